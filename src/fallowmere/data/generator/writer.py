@@ -39,13 +39,13 @@ def generate_data(directory: Path, settings: GeneratorSettings, worker_count: in
     if directory.exists() and any(directory.iterdir()):
         raise InputError(f"{directory} is not empty; choose a new directory for generated data")
     get_truth_path(directory).parent.mkdir(parents=True)
-    write_bank = partial(_write_bank, directory, settings)
+    write = partial(write_bank, directory, settings)
     arguments = (range(settings.bank_count), draw_bank_sizes(settings))
     if worker_count == 1:
-        banks = dict(map(write_bank, *arguments))
+        banks = dict(map(write, *arguments))
     else:
         with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as executor:
-            banks = dict(executor.map(write_bank, *arguments))
+            banks = dict(executor.map(write, *arguments))
     truth = Truth(settings, banks)
     for path, value in ((get_truth_path(directory), truth), (directory / SCHEMA_FILE_NAME, SCHEMA)):
         path.write_bytes(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
@@ -70,9 +70,10 @@ class _TableWriter:
             self._writer.close()
 
 
-def _write_bank(
+def write_bank(
     directory: Path, settings: GeneratorSettings, index: int, row_count: int
 ) -> tuple[str, BankTruth]:
+    """Write the tables and true labels of bank `index` with `row_count` training rows; return its id too."""
     bank_id = f"bank-{index:04d}"
     (directory / bank_id).mkdir()
     bank_rng, validation_rng, test_rng, train_rng = np.random.default_rng([settings.seed, 2, index]).spawn(4)
