@@ -56,6 +56,7 @@ def measure_stages(run_path: Path) -> dict[str, list[float]]:
     intervals = {
         **dict(zip(STAGE_EVENTS, pairwise([starts, *ends]), strict=True)),
         WHOLE_ROUND: (starts, commits),
+        "last upload to seal": (last_uploads, ends[0]),
         "last upload to commit": (last_uploads, commits),
         "last upload to view at every aggregator": (last_uploads, _find_served_times(run_path, records)),
     }
