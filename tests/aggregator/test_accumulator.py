@@ -39,7 +39,7 @@ def accumulator(tmp_path):
     with closing(Accumulator(1, LAYOUT, tmp_path)) as accumulator:
         for bank in ("bank-0", "bank-1", "bank-2", "bank-1"):
             accumulator.store_payload(create_offer(bank, PAYLOADS[bank]), PAYLOADS[bank])
-        accumulator.add_stored_payloads()
+        accumulator.add_pending_payloads()
         yield accumulator
 
 

@@ -1,5 +1,7 @@
 """Properties of encoded uploads and of their sums."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -148,12 +150,13 @@ def test_subtraction_is_exact():
     assert serialize_sum(total) == serialize_sum(sum_payloads(MIXED_LAYOUT, [*payloads[1:3], payloads[4]]))
 
 
-def test_batch_equals_its_payloads_added_one_by_one():
+@pytest.mark.parametrize("task_block_count", [1, 13, 10_000])
+def test_batch_on_several_threads_equals_its_payloads_added_one_by_one(monkeypatch, task_block_count):
+    monkeypatch.setattr("fallowmere.codec.integer_sum.TASK_BLOCK_COUNT", task_block_count)
     payloads = [*create_payloads(5), encode_abstention(MIXED_LAYOUT)]
     total = IntegerSum(MIXED_LAYOUT)
-    with pytest.raises(PayloadError):
-        total.add_payloads([*payloads, b""])
-    total.add_payloads(payloads)
+    with ThreadPoolExecutor(3) as executor:
+        total.add_parsed_payloads([parse_payload(MIXED_LAYOUT, payload) for payload in payloads], executor)
     assert serialize_sum(total) == serialize_sum(sum_payloads(MIXED_LAYOUT, payloads))
 
 
@@ -277,7 +280,7 @@ def test_terms_saturate_instead_of_overflowing():
     segment = Segment("x", BLOCK_SIZE, 1, 1.0)
     for _ in range(MAX_CONTRIBUTORS):
         accumulate_blocks(
-            np.ones((1, 1), np.float32), codes, 1, np.zeros(1, np.uint64), 1 / segment.unit, totals
+            np.ones((1, 1), np.float32), codes, 1, np.zeros(1, np.uint64), 1 / segment.unit, totals, 0, 1
         )
     assert abs(int(totals[0])) == MAX_CONTRIBUTORS * MAX_TERM
     assert not totals[1:].any()

@@ -4,12 +4,14 @@ import os
 import tempfile
 import threading
 from collections.abc import Iterable, Set
+from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
 
-from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.integer_sum import IntegerSum, ParsedPayload
 from fallowmere.codec.layout import PayloadError, UploadLayout
 from fallowmere.codec.payload import parse_payload
+from fallowmere.concurrency import count_cores
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.messages import Offer
 from fallowmere.protocol.records import Contribution
@@ -23,6 +25,8 @@ _REASONS = {
 
 # With more payloads in one pass over the sum, arithmetic binds and not memory (journal/fan-in.md).
 _BATCH_SIZE = 8
+# With more threads, the event loop's TLS binds and not the additions.
+_MAX_THREAD_COUNT = 4
 
 _PayloadKey = tuple[str, str]
 
@@ -40,15 +44,17 @@ class Accumulator:
         self.layout = layout
         self._lock = threading.Lock()
         self._included: set[_PayloadKey] = set()
+        self._pending: dict[_PayloadKey, ParsedPayload] = {}
+        self._executor = ThreadPoolExecutor(min(count_cores(), _MAX_THREAD_COUNT), "adder")
         self._offsets: dict[_PayloadKey, int] = {}
         self._spool = tempfile.TemporaryFile(dir=spool_directory)  # noqa: SIM115 (closed by `close`)
 
     def store_payload(self, offer: Offer, payload: Buffer) -> None:
-        """Keep a copy of `payload`, or refuse it and change nothing."""
+        """Keep a copy of `payload`, or refuse it and change nothing. It stays in memory until it is added."""
         if (digest := compute_digest(payload)) != offer.digest:
             raise RefusalError(Reason.MALFORMED, f"the payload has digest {digest}, not {offer.digest}")
         try:
-            parse_payload(self.layout, payload)
+            parsed = parse_payload(self.layout, payload)
         except PayloadError as error:
             raise RefusalError(_REASONS[error.kind], str(error)) from error
         key = (offer.bank, offer.digest)
@@ -59,12 +65,13 @@ class Accumulator:
                 self._spool.write(payload)
                 self._spool.flush()
                 self._offsets[key] = offset
+                self._pending[key] = parsed
 
-    def add_stored_payloads(self) -> None:
-        """Add all stored payloads that the sum lacks, so that `copy_sum` has little left to do."""
+    def add_pending_payloads(self) -> None:
+        """Add the payloads that were stored since the last call, so that `copy_sum` has little left to do."""
         with self._lock:
             self._check_open()
-            self._include_payloads(self._offsets.keys())
+            self._include_payloads(self._pending.keys())
 
     def copy_sum(self, contributions: Iterable[Contribution]) -> IntegerSum:
         """Return the sum of exactly `contributions`."""
@@ -80,8 +87,9 @@ class Accumulator:
             return self._sum.copy()
 
     def close(self) -> None:
-        """Release the copies of the payloads."""
+        """Release the threads and the copies of the payloads."""
         with self._lock:
+            self._executor.shutdown()
             self._spool.close()
 
     @cached_property
@@ -93,12 +101,17 @@ class Accumulator:
         missing = list(keys - self._included)
         for start in range(0, len(missing), _BATCH_SIZE):
             batch = missing[start : start + _BATCH_SIZE]
-            self._sum.add_payloads([self._read_payload(key) for key in batch])
+            self._sum.add_parsed_payloads([self._take_payload(key) for key in batch], self._executor)
             self._included.update(batch)
 
     def _check_open(self) -> None:
         if self._spool.closed:
             raise RefusalError(Reason.WRONG_BASE, f"round {self.round} is already committed")
+
+    def _take_payload(self, key: _PayloadKey) -> ParsedPayload:
+        if key in self._pending:
+            return self._pending.pop(key)
+        return parse_payload(self.layout, self._read_payload(key))
 
     def _read_payload(self, key: _PayloadKey) -> bytes:
         return os.pread(self._spool.fileno(), self.layout.payload_size, self._offsets[key])

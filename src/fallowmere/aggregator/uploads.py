@@ -52,7 +52,7 @@ class UploadReceiver:
             loop = asyncio.get_running_loop()
             await loop.run_in_executor(self._decoder, accumulator.store_payload, offer, payload)
             # This waits behind the uploads that arrived meanwhile, so a burst is added in batches.
-            await loop.run_in_executor(self._decoder, accumulator.add_stored_payloads)
+            await loop.run_in_executor(self._decoder, accumulator.add_pending_payloads)
             self._state.leaf.accept_upload(admission)
             log_event(
                 "upload_accepted",

@@ -1,12 +1,14 @@
 """The exact sum of uploads, in fixed point."""
 
 from collections.abc import Sequence
-from typing import Any, Self
+from concurrent.futures import Executor
+from functools import partial
+from typing import Any, Self, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.codec.kernels import Floats, accumulate_blocks, accumulate_values, restore_blocks
+from fallowmere.codec.kernels import Codes, Floats, accumulate_blocks, accumulate_values, restore_blocks
 from fallowmere.codec.layout import (
     BUCKET_COUNT,
     MAX_CONTRIBUTORS,
@@ -21,6 +23,10 @@ from fallowmere.hashing import Buffer
 
 # A chunk and the one that is added to it stay in a core's L2 cache.
 CHUNK_BYTES = 256 * 1024
+# A task for another thread decodes this many blocks: about 3 ms, against 0.1 ms to hand it over.
+TASK_BLOCK_COUNT = 5400
+
+ParsedPayload = tuple[int, list[ParsedSegment]]
 
 
 class IntegerSum:
@@ -74,15 +80,17 @@ class IntegerSum:
 
     def add_payload(self, payload: Buffer) -> None:
         """Validate `payload` and add it."""
-        self.add_payloads([payload])
+        self.add_parsed_payloads([parse_payload(self.layout, payload)])
 
-    def add_payloads(self, payloads: Sequence[Buffer]) -> None:
-        """Validate one or more `payloads`, and add them in one pass over the sum's memory."""
-        self._accumulate(payloads, 1)
+    def add_parsed_payloads(
+        self, payloads: Sequence[ParsedPayload], executor: Executor | None = None
+    ) -> None:
+        """Add one or more `payloads` in one pass over the sum's memory, which `executor`'s threads share."""
+        self._accumulate(payloads, 1, executor)
 
     def subtract_payload(self, payload: Buffer) -> None:
         """Remove a payload that was added, exactly."""
-        self._accumulate([payload], -1)
+        self._accumulate([parse_payload(self.layout, payload)], -1, None)
 
     def get_norm_histograms(self) -> dict[str, NDArray[np.int64]]:
         """Return, for each segment, how many banks reported each bucket of the norm."""
@@ -112,40 +120,51 @@ class IntegerSum:
         if not 0 <= (count := self.payload_count + change) <= MAX_CONTRIBUTORS:
             raise OverflowError(f"a sum holds 0 to {MAX_CONTRIBUTORS} payloads, not {count}")
 
-    def _accumulate(self, payloads: Sequence[Buffer], sign: int) -> None:
-        parsed = [parse_payload(self.layout, payload) for payload in payloads]
+    def _accumulate(self, payloads: Sequence[ParsedPayload], sign: int, executor: Executor | None) -> None:
         self._check_capacity(sign * len(payloads))
         self._header[0] += sign * len(payloads)
-        for index in range(len(self.layout.segments)):
-            seeds = [derive_seed(seed, index) for seed, _ in parsed]
-            self._accumulate_segment(index, seeds, [parts[index] for _, parts in parsed], sign)
-
-    def _accumulate_segment(
-        self, index: int, seeds: list[int], parts: list[ParsedSegment], sign: int
-    ) -> None:
-        segment, totals = self.layout.segments[index], self._totals[index]
-        factor = sign / segment.unit
-        dense_norms, dense_codes = [], []
-        for seed, part in zip(seeds, parts, strict=True):
-            self._histograms[index, (0, 1), (part.norm_bucket, part.row_bucket)] += sign
-            magnitudes, codes = part.vector.magnitudes, part.vector.codes
-            if codes is None:
-                accumulate_values(magnitudes, factor, totals)
-            elif part.rows is None:
-                dense_norms.append(magnitudes)
-                dense_codes.append(codes)
+        for index, (segment, totals) in enumerate(zip(self.layout.segments, self._totals, strict=True)):
+            seeds = [derive_seed(seed, index) for seed, _ in payloads]
+            parts = [segments[index] for _, segments in payloads]
+            for part in parts:
+                self._histograms[index, (0, 1), (part.norm_bucket, part.row_bucket)] += sign
+            factor = sign / segment.unit
+            if not segment.is_quantized:
+                for part in parts:
+                    accumulate_values(part.vector.magnitudes, factor, totals)
+            elif segment.row_capacity is None:
+                _accumulate_dense(parts, segment.bits, seeds, factor, totals, executor)
             else:
                 shared_seed = derive_seed(self.layout.rotation_seed, index)
-                values = dequantize_vector(magnitudes, codes, segment.bits, shared_seed, seed)
-                matrix = values.reshape(-1, ROW_WIDTH)[: len(part.rows)]
-                terms = np.rint(matrix * np.float64(factor)).astype(np.int32)
-                totals.reshape(-1, ROW_WIDTH)[part.rows] += terms
-        if dense_codes:
-            accumulate_blocks(
-                np.stack(dense_norms),
-                np.stack(dense_codes),
-                segment.bits,
-                np.array(seeds, np.uint64),
-                factor,
-                totals,
-            )
+                for seed, part in zip(seeds, parts, strict=True):
+                    _accumulate_sparse(part, segment.bits, shared_seed, seed, factor, totals)
+
+
+def _accumulate_dense(
+    parts: Sequence[ParsedSegment],
+    bits: int,
+    seeds: Sequence[int],
+    factor: float,
+    totals: NDArray[np.int32],
+    executor: Executor | None,
+) -> None:
+    norms = np.stack([part.vector.magnitudes for part in parts])
+    codes = np.stack([cast(Codes, part.vector.codes) for part in parts])
+    accumulate = partial(accumulate_blocks, norms, codes, bits, np.array(seeds, np.uint64), factor, totals)
+    block_count, step = norms.shape[1], max(TASK_BLOCK_COUNT // len(parts), 1)
+    if executor is None or block_count <= step:
+        accumulate(0, block_count)
+    else:
+        starts = range(0, block_count, step)
+        list(executor.map(accumulate, starts, [*starts[1:], block_count]))
+
+
+def _accumulate_sparse(
+    part: ParsedSegment, bits: int, shared_seed: int, seed: int, factor: float, totals: NDArray[np.int32]
+) -> None:
+    assert part.rows is not None
+    values = dequantize_vector(
+        part.vector.magnitudes, cast(Codes, part.vector.codes), bits, shared_seed, seed
+    )
+    matrix = values.reshape(-1, ROW_WIDTH)[: len(part.rows)]
+    totals.reshape(-1, ROW_WIDTH)[part.rows] += np.rint(matrix * np.float64(factor)).astype(np.int32)

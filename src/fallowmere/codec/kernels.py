@@ -184,6 +184,8 @@ def decode_blocks(
     types.uint64[::1],
     types.float64,
     types.int32[::1],
+    types.int64,
+    types.int64,
 )
 def accumulate_blocks(
     norms: Floats,
@@ -192,14 +194,17 @@ def accumulate_blocks(
     seeds: NDArray[np.uint64],
     factor: float,
     totals: NDArray[np.int32],
+    start: int,
+    stop: int,
 ) -> None:
     """Decode into the shared rotation, multiply by `factor`, round, limit to `MAX_TERM`, and add.
 
-    `norms`, `codes` and `seeds` have one row for each payload. All payloads share one pass over `totals`.
+    `norms`, `codes` and `seeds` have one row for each payload. All payloads share one pass over the blocks
+    `start` to `stop` of `totals`, so calls with disjoint ranges can run at the same time.
     """
     block = simd.allocate_block()
     bound = simd.broadcast_value(float(MAX_TERM))
-    for block_index in range(norms.shape[1]):
+    for block_index in range(start, stop):
         for index in range(len(seeds)):
             if norms[index, block_index] != 0:
                 norm = _decode_block(codes[index], bits, seeds[index], block_index, block, totals)
