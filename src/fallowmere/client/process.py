@@ -1,5 +1,6 @@
 """Assembles and runs a bank's client."""
 
+import asyncio
 from contextlib import closing
 
 from fallowmere.client.connection import AggregatorConnection
@@ -8,6 +9,7 @@ from fallowmere.client.meter import Meter
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, read_progress
 from fallowmere.client.worker import Worker
 from fallowmere.config import NodeConfig
+from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.errors import InputError
 from fallowmere.events import log_event, open_event_log
 from fallowmere.files import lock_directory
@@ -31,6 +33,8 @@ async def run_client(node: NodeConfig, hooks: ClientHooks | None = None) -> None
         log_event("progress_loaded", highest_round=progress.highest_round)
         cache_directory = directory / CACHE_DIRECTORY_NAME
         trainer = ClientTrainer(run.training, run.schema, node.name, node.data_directory, cache_directory)
+        # Indexing 80M rows takes half a minute, for which no round should wait. It also finds bad data.
+        await asyncio.to_thread(trainer.open_bank, create_identity_scaling(run.schema))
         with closing(Meter(directory, policy)) as meter:
             async with create_session(
                 node.credentials, Role.AGGREGATOR, node.proxy, meter.count_bytes
