@@ -12,7 +12,7 @@ loop. The transfers also all ended last, so training, uploads and decoding could
 | --- | --- |
 | Smaller chunks | Shortens an iteration in proportion, costs more calls, and all transfers still end last. |
 | A semaphore around whole transfers | A few banks on slow links would hold it, and stall all others. |
-| One chunk an iteration, to the oldest transfer that can write | Chosen (`transport/send_queue.py`). A transfer whose socket is full is not in the queue. |
+| One chunk an iteration, to the oldest transfer that can write | Chosen (`transport/transfer_queue.py`). A transfer whose socket is full is not in the queue. |
 
 ## Measured
 

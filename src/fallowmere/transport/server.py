@@ -18,16 +18,14 @@ from fallowmere.transport.guard import MAX_DISCARD_SECONDS, PEER_KEY, Guard
 from fallowmere.transport.identity import Credentials, Identity, Role, load_revoked_serials
 from fallowmere.transport.listener import SHUTDOWN_TIMEOUT_SECONDS, ByteObserver, Listener
 from fallowmere.transport.routes import HELLO_PATH
-from fallowmere.transport.send_queue import SendQueue
 from fallowmere.transport.tls import create_server_context
-from fallowmere.transport.wire import (
-    IDLE_TIMEOUT_SECONDS,
-)
+from fallowmere.transport.transfer_queue import TransferQueue
+from fallowmere.transport.wire import IDLE_TIMEOUT_SECONDS, WRITE_CHUNK_BYTES
 
 LISTEN_BACKLOG = 4096
 BODY_STALL_SECONDS = 60.0
 
-_SEND_QUEUE_KEY = web.AppKey("send_queue", SendQueue)
+_TRANSFER_QUEUE_KEY = web.AppKey("transfer_queue", TransferQueue)
 
 
 @asynccontextmanager
@@ -53,7 +51,7 @@ async def serve(
     """
     context = create_server_context(credentials)
     revocation_sets = (load_revoked_serials(credentials), revoked_serials)
-    app[_SEND_QUEUE_KEY] = SendQueue()
+    app[_TRANSFER_QUEUE_KEY] = TransferQueue()
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -93,23 +91,29 @@ async def defer_continue(request: web.Request) -> None:
 
 
 async def read_body(
-    request: web.BaseRequest, max_size: int, stall_seconds: float = BODY_STALL_SECONDS
+    request: web.Request, max_size: int, stall_seconds: float = BODY_STALL_SECONDS
 ) -> bytearray:
     """Return the body of `request`, whose route must have `expect_handler=defer_continue` or get no `Expect`.
 
-    A body that is declared longer than `max_size` is refused before it is requested.
+    A body that is declared longer than `max_size` is refused before it is requested. One that waits for
+    `100 Continue` takes turns with the other transfers; control messages do not.
     """
     if request.body_exists and request.content_length is None:
         raise RefusalError(Reason.MALFORMED, "the request has a body but no Content-Length")
     size = request.content_length or 0
     if size > max_size:
         raise RefusalError(Reason.OVERSIZED, f"the body has {size} bytes, at most {max_size} are allowed")
-    if hdrs.EXPECT in request.headers:
+    is_deferred = hdrs.EXPECT in request.headers
+    wait_for_turn = request.app[_TRANSFER_QUEUE_KEY].start_transfer()
+    if is_deferred:
+        await wait_for_turn()
         await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     body = bytearray(size)
     offset = 0
     try:
         while offset < size:
+            if is_deferred:
+                await wait_for_turn()
             async with asyncio.timeout(stall_seconds):
                 chunk = await request.content.readany()
             if not chunk:
@@ -127,8 +131,10 @@ async def send_blob(request: web.Request, buffer: Buffer) -> web.StreamResponse:
     response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: "application/octet-stream"})
     response.content_length = len(content)
     await response.prepare(request)
-    async for chunk in request.app[_SEND_QUEUE_KEY].iterate_chunks(content):
-        await response.write(chunk)
+    wait_for_turn = request.app[_TRANSFER_QUEUE_KEY].start_transfer()
+    for offset in range(0, len(content), WRITE_CHUNK_BYTES):
+        await wait_for_turn()
+        await response.write(content[offset : offset + WRITE_CHUNK_BYTES])
     await response.write_eof()
     return response
 
