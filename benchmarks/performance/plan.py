@@ -13,6 +13,7 @@ from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.settings import SimulationSettings, override_settings
 from fallowmere.cluster.topology import plan_run
 from fallowmere.data.generator.transactions import SCHEMA
+from fallowmere.data.generator.writer import format_bank_id
 from fallowmere.provisioning.provision import provision
 from fallowmere.toml_files import encode_toml
 
@@ -29,7 +30,7 @@ def main(
     """Put one server on each HOST, coordinators first, in the tree that `simulate` would use."""
     settings = override_settings(SimulationSettings(), config_path, {})
     with PortReservations() as reservations:
-        run = plan_run(settings, SCHEMA, [f"bank-{index:04d}" for index in range(bank_count)], reservations)
+        run = plan_run(settings, SCHEMA, [format_bank_id(index) for index in range(bank_count)], reservations)
     if len(hosts) < len(run.servers):
         raise click.UsageError(f"{bank_count} banks need {len(run.servers)} server hosts, not {len(hosts)}")
     free_hosts = iter(hosts)

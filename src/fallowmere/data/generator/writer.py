@@ -70,11 +70,16 @@ class _TableWriter:
             self._writer.close()
 
 
+def format_bank_id(index: int) -> str:
+    """Return the id of the generated bank `index`."""
+    return f"bank-{index:04d}"
+
+
 def write_bank(
     directory: Path, settings: GeneratorSettings, index: int, row_count: int
 ) -> tuple[str, BankTruth]:
     """Write the tables and true labels of bank `index` with `row_count` training rows; return its id too."""
-    bank_id = f"bank-{index:04d}"
+    bank_id = format_bank_id(index)
     (directory / bank_id).mkdir()
     bank_rng, validation_rng, test_rng, train_rng = np.random.default_rng([settings.seed, 2, index]).spawn(4)
     with threadpool_limits(1):
