@@ -11,7 +11,7 @@ from fallowmere.codec.kernels import compute_norm
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.codec.payload import encode_payload
 from fallowmere.codec.row_capacities import choose_encoding
-from fallowmere.codec.sparse import find_nonzero_rows
+from fallowmere.codec.sparse import count_required_rows, find_nonzero_rows
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.training.job import create_learner
 from fallowmere.training.settings import TrainingSettings
@@ -44,7 +44,8 @@ class RecordedRun:
 def sum_through_codec(vectors: list[Vector], bits: int) -> Vector:
     """Return the sum of `vectors` as an aggregator gets it, when each is uploaded at `bits` bits."""
     segment = Segment("vector", len(vectors[0]), bits, norm_limit=4 * max(map(compute_norm, vectors)))
-    segment = choose_encoding(segment, median_low(len(find_nonzero_rows(vector)) for vector in vectors))
+    counts = [count_required_rows(segment, vector, find_nonzero_rows(segment, vector)) for vector in vectors]
+    segment = choose_encoding(segment, median_low(counts), bits)
     total = IntegerSum(UploadLayout((segment,), rotation_seed=0))
     for seed, vector in enumerate(vectors):
         total.add_payload(encode_payload(total.layout, {segment.name: vector}, seed))

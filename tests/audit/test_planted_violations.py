@@ -63,7 +63,7 @@ def test_budget_exceeded(audit_with_bug):
     # A schedule, even an empty one, routes the banks through the counting proxy.
     violations = audit_with_bug(
         "meters_forget_charges",
-        round_count=8,
+        round_count=20,
         faults=api.FaultSchedule(faults=()),
         budget=api.BudgetSettings(limit_bytes=70_000),
     )

@@ -14,7 +14,12 @@ from fallowmere.codec.layout import (
     UploadLayout,
 )
 from fallowmere.codec.payload import encode_payload, get_bucket, parse_payload
-from fallowmere.codec.row_capacities import choose_encoding, estimate_row_count, has_enough_rows
+from fallowmere.codec.row_capacities import (
+    choose_encoding,
+    estimate_row_count,
+    guess_row_count,
+    has_enough_rows,
+)
 
 SIZE = 600 * ROW_WIDTH - 3  # Three index groups; the last row is incomplete.
 
@@ -47,7 +52,32 @@ def test_rows_within_capacity_arrive_and_the_others_stay_zero(rows):
     total = sum_uploads(create_layout(8, 256), values)
     np.testing.assert_array_equal(total.decode()["x"][values == 0], 0)
     assert compute_error(total.decode()["x"], values) < 1e-3
-    assert len(rows) <= estimate_row_count(total.get_row_histograms()["x"]) <= 1.2 * len(rows)
+
+
+def report_row_count(values):
+    return estimate_row_count(sum_uploads(create_layout(2, 128), values).get_row_histograms()["x"])
+
+
+def create_rows(*groups):
+    """Return a vector that starts with `count` rows of `value` for each pair in `groups`."""
+    values = np.concatenate([np.full(count * ROW_WIDTH, value, np.float32) for count, value in groups])
+    return np.pad(values, (0, SIZE - len(values)))
+
+
+@pytest.mark.parametrize(
+    ("groups", "expected"),
+    [([(300, 1)], 300), ([(20, 1), (400, 1e-6)], 40), ([(20, 1), (570, 1e-6)], 590)],
+    ids=["equal rows", "a few rows dominate", "a dense segment"],
+)
+def test_reported_row_count_follows_the_concentration(groups, expected):
+    assert expected <= report_row_count(create_rows(*groups)) <= 1.2 * expected
+
+
+def test_sampling_to_the_reported_row_count_adds_at_most_half_the_squared_norm():
+    values = create_rows((10, 1), (400, 0.04))
+    capacity = report_row_count(values)
+    assert capacity < 200
+    assert compute_error(sum_uploads(create_layout(8, capacity), values).decode()["x"], values) < 0.5
 
 
 def test_sampling_of_excess_rows_is_unbiased():
@@ -87,11 +117,31 @@ def test_invalid_indices_are_refused(indices):
 
 def test_the_smaller_encoding_is_chosen():
     dense = Segment("x", 2**20, 1, 1.0)
-    assert choose_encoding(dense, 1000).row_capacity == 1024
-    assert choose_encoding(dense, dense.row_count // 2) == dense
-    assert choose_encoding(Segment("x", 2**20, 32, 1.0), 1000).row_capacity is None
-    assert not has_enough_rows(choose_encoding(dense, None), dense.row_count)
+    assert choose_encoding(dense, 1000, 1).row_capacity == 1024
+    assert choose_encoding(dense, dense.row_count // 2, 1) == dense
+    assert choose_encoding(Segment("x", 2**20, 32, 1.0), 1000, 32).row_capacity is None
+    assert not has_enough_rows(choose_encoding(dense, guess_row_count(dense), 1), dense.row_count)
     assert has_enough_rows(dense, dense.row_count)
+
+
+def test_dense_layers_with_some_zero_rows_keep_their_bits():
+    dense = Segment("x", 2**14, 3, 1.0)
+    assert choose_encoding(dense, dense.row_count * 2 // 3, 1) == dense
+    assert [choose_encoding(dense, 100, min_bits).bits for min_bits in (1, 4)] == [2, 4]
+
+
+def test_sparse_histograms_arrive_exactly_and_their_mass_is_limited():
+    layout = UploadLayout((Segment("x", 2 * 300 * 3, 32, 1.0, (300, 3), row_capacity=4),), rotation_seed=0)
+    histograms = np.zeros((2, 300, 3), np.float32)
+    histograms[0, [0, 299]] = histograms[1, 7] = 0.5, 0.25, 0.125
+    np.testing.assert_array_equal(sum_uploads(layout, histograms, 2).decode()["x"], 2 * histograms.ravel())
+
+    payload = bytearray(encode_payload(layout, {"x": histograms}, 0))
+    offset = PAYLOAD_HEADER_SIZE + layout.segments[0].index_size
+    payload[offset : offset + 4] = np.float32(-0.6).tobytes()
+    with pytest.raises(PayloadError) as error:
+        parse_payload(layout, payload)
+    assert error.value.kind == "norm_exceeded"
 
 
 @pytest.mark.parametrize("false_count", [0, 1, 10**9])

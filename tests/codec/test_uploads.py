@@ -265,7 +265,7 @@ def test_bank_cannot_report_less_than_its_norm_or_hide_in_an_abstention():
 
 
 def test_mass_of_each_histogram_is_limited():
-    layout = UploadLayout((Segment("x", 8, 32, 1.0, histogram_size=4),), rotation_seed=0)
+    layout = UploadLayout((Segment("x", 8, 32, 1.0, histogram_shape=(4, 1)),), rotation_seed=0)
     payload = encode_payload(layout, {"x": np.full(8, 0.24, np.float32)}, 0)
     parse_payload(layout, payload)
     with pytest.raises(PayloadError) as error:

@@ -114,6 +114,9 @@ def create_payload(layout, seed):
     upload = {
         segment.name: rng.uniform(0.009, 0.01, segment.size).astype(np.float32) for segment in layout.segments
     }
+    for segment in layout.segments:
+        if segment.row_capacity is not None:
+            upload[segment.name][segment.row_capacity :] = 0
     return encode_payload(layout, upload, seed)
 
 

@@ -10,7 +10,7 @@ import pytest
 from safetensors.numpy import save_file
 
 from fallowmere.bilevel.default.state import SINGULAR_SCALES
-from fallowmere.bilevel.problem import ENCODER, HEAD, SCORED_BLOCKS
+from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, SCORED_BLOCKS, WEIGHTING
 from fallowmere.bilevel.registry import ALGORITHMS
 from fallowmere.codec.container import unpack_container
 from fallowmere.codec.integer_sum import IntegerSum
@@ -288,7 +288,15 @@ def test_unknown_model_is_an_input_error(create_simulator, model):
 
 
 @pytest.mark.parametrize(
-    "table", [{"upload_bits": 0}, {"download_bits": 16}, {"local_steps": 0}, {"seed": -1}, {"bits": 1}]
+    "table",
+    [
+        {"upload_bits": 0},
+        {"small_upload_bits": 9},
+        {"download_bits": 16},
+        {"local_steps": 0},
+        {"seed": -1},
+        {"bits": 1},
+    ],
 )
 def test_invalid_setting_is_named(table):
     with pytest.raises(msgspec.ValidationError, match=next(iter(table))):
@@ -301,6 +309,19 @@ def test_full_uploads_become_sparse_only_if_the_updates_are(create_simulator):
     assert [dense.run_round(dense.bank_ids[:3])["skipped"] for _ in range(3)][::2] == [1, 0]
     assert all(segment.row_capacity is None for segment in dense.snapshot.layout.segments)
     assert 5 * sparse.snapshot.layout.payload_size < dense.snapshot.layout.payload_size
+
+
+@pytest.mark.parametrize("bits", [1, 3])
+def test_only_the_dense_layers_are_uploaded_in_full_from_the_first_round(create_simulator, bits):
+    simulator = create_simulator(small_upload_bits=bits)
+    for _ in range(3):
+        segments = simulator.snapshot.layout.segments
+        dense_bits = {
+            item.name: item.bits for item in segments if item.is_quantized and not item.row_capacity
+        }
+        assert dense_bits[ENCODER] == bits
+        assert not dense_bits.keys() & {EMBEDDING, WEIGHTING}
+        assert simulator.run_round(simulator.bank_ids)["skipped"] == 0
 
 
 def test_algorithm_receives_the_shapes_of_the_encoder(create_simulator):

@@ -8,7 +8,7 @@ import msgspec
 
 from fallowmere.errors import FallowmereError
 
-PAYLOAD_FORMAT_VERSION = 4
+PAYLOAD_FORMAT_VERSION = 5
 PAYLOAD_HEADER_SIZE = 16
 BLOCK_SIZE = 1024
 UNCOMPRESSED_BITS = 32
@@ -64,26 +64,27 @@ def choose_bits(sizes: Mapping[str, int], bits: int, small_bits: int) -> dict[st
 class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     """One named vector of an upload. Its decoded norm is at most `norm_limit`.
 
-    The norm is Euclidean, unless `histogram_size` is set. The vector then consists of uncompressed
-    histograms of that size, and its norm is the largest sum of absolute values in one of them.
-
     If `row_capacity` is set, the segment is sparse: a payload has at most that many rows of it.
+
+    The norm is Euclidean, unless `histogram_shape` is set. The vector then consists of uncompressed
+    histograms of that shape, (bins, values in a bin), and a row is one bin. The norm is the largest sum of
+    absolute values over the bins of one histogram.
     """
 
     name: str
     size: int
     bits: int
     norm_limit: float
-    histogram_size: int | None = None
+    histogram_shape: tuple[int, int] | None = None
     row_capacity: int | None = None
 
     def __post_init__(self) -> None:
         if self.size < 0 or self.bits not in SUPPORTED_BITS or not 0 < self.norm_limit < math.inf:
             raise ValueError(f"invalid size, bits or norm_limit in {self!r}")
-        size = self.histogram_size
-        if size is not None and (self.is_quantized or size < 1 or self.size % size):
-            raise ValueError(f"invalid histogram_size in {self!r}")
-        if self.row_capacity is not None and (not self.is_quantized or self.row_capacity < 1):
+        shape = self.histogram_shape
+        if shape is not None and (self.is_quantized or min(shape) < 1 or self.size % math.prod(shape)):
+            raise ValueError(f"invalid histogram_shape in {self!r}")
+        if self.row_capacity is not None and (self.row_capacity < 1 or not (self.is_quantized or shape)):
             raise ValueError(f"invalid row_capacity in {self!r}")
 
     @property
@@ -92,9 +93,14 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.bits != UNCOMPRESSED_BITS
 
     @property
+    def row_width(self) -> int:
+        """The number of consecutive values that form a row."""
+        return ROW_WIDTH if self.histogram_shape is None else self.histogram_shape[1]
+
+    @property
     def row_count(self) -> int:
-        """The number of rows of `ROW_WIDTH` values."""
-        return -(-self.size // ROW_WIDTH)
+        """The number of rows, of which the last may be incomplete."""
+        return -(-self.size // self.row_width)
 
     @property
     def group_count(self) -> int:
@@ -104,7 +110,7 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def value_count(self) -> int:
         """The number of values that a payload carries."""
-        return self.size if self.row_capacity is None else self.row_capacity * ROW_WIDTH
+        return self.size if self.row_capacity is None else self.row_capacity * self.row_width
 
     @property
     def index_size(self) -> int:

@@ -22,7 +22,15 @@ from fallowmere.codec.quantizer import (
     parse_quantized,
     quantize_vector,
 )
-from fallowmere.codec.sparse import Indices, find_nonzero_rows, pack_indices, parse_indices, select_rows
+from fallowmere.codec.sparse import (
+    Indices,
+    count_required_rows,
+    expand_rows,
+    find_nonzero_rows,
+    pack_indices,
+    parse_indices,
+    select_rows,
+)
 from fallowmere.hashing import Buffer
 
 _HEADER = struct.Struct("<4sIQ")
@@ -57,9 +65,10 @@ class ParsedSegment:
     """One segment of a valid payload.
 
     Attributes:
-        rows: The rows that `vector` holds, or None if the segment is dense.
+        rows: The rows that were sent, or None if the segment is dense. A quantized `vector` holds only
+            those, and an uncompressed one holds all rows.
         norm_bucket: The bucket of the norm before clipping, and at least that of the actual norm.
-        row_bucket: The bucket of the squared number of nonzero rows; the square makes buckets twice as fine.
+        row_bucket: The bucket of the squared `count_required_rows`; the square makes buckets twice as fine.
     """
 
     vector: EncodedVector
@@ -82,20 +91,20 @@ def encode_payload(layout: UploadLayout, upload: Mapping[str, Floats], seed: int
     buckets = bytearray()
     for index, segment in enumerate(layout.segments):
         values = np.ascontiguousarray(upload[segment.name], np.float32).ravel()
-        rows = find_nonzero_rows(values)
-        if segment.row_capacity is not None:
-            kept_rows, values = select_rows(
-                values, rows, segment.row_capacity, derive_seed(seed, "rows", index)
-            )
+        rows = find_nonzero_rows(segment, values)
+        required_row_count = count_required_rows(segment, values, rows)
+        kept_rows = None
+        if (capacity := segment.row_capacity) is not None:
+            kept_rows, values = select_rows(segment, values, rows, capacity, derive_seed(seed, "rows", index))
             parts.append(pack_indices(segment, kept_rows))
         if segment.is_quantized:
             seeds = derive_seed(layout.rotation_seed, index), derive_seed(seed, index)
             vector = EncodedVector(*quantize_vector(values, segment.bits, *seeds))
         else:
             vector = EncodedVector(values, None)
-        norm = _compute_finite_norm(segment, vector)
+        norm = _compute_finite_norm(segment, _expand_uncompressed(segment, vector, kept_rows))
         parts += vector.clip(norm, segment.norm_limit).to_buffers()
-        buckets.extend((get_bucket(norm), get_bucket(len(rows) ** 2)))
+        buckets.extend((get_bucket(norm), get_bucket(required_row_count**2)))
     return b"".join([*parts, buckets])
 
 
@@ -129,7 +138,7 @@ def _parse_segment(segment: Segment, buffer: memoryview, norm_bucket: int, row_b
     if segment.is_quantized:
         vector = parse_quantized(values, segment.value_count)
     else:
-        vector = EncodedVector(np.frombuffer(values, np.float32), None)
+        vector = _expand_uncompressed(segment, EncodedVector(np.frombuffer(values, np.float32), None), rows)
     norm = _compute_finite_norm(segment, vector)
     if norm > segment.norm_limit:
         message = f"segment {segment.name!r} has norm {norm:.4g}, above the limit {segment.norm_limit:.4g}"
@@ -139,11 +148,17 @@ def _parse_segment(segment: Segment, buffer: memoryview, norm_bucket: int, row_b
     return ParsedSegment(vector, rows, max(norm_bucket, get_bucket(norm)), row_bucket)
 
 
+def _expand_uncompressed(segment: Segment, vector: EncodedVector, rows: Indices | None) -> EncodedVector:
+    if rows is None or segment.is_quantized:
+        return vector
+    return EncodedVector(expand_rows(segment, rows, vector.magnitudes), None)
+
+
 def _compute_finite_norm(segment: Segment, vector: EncodedVector) -> float:
     norm = compute_norm(vector.magnitudes)
     if not math.isfinite(norm):
         raise PayloadError("non_finite", f"segment {segment.name!r} contains NaN or infinity")
-    if segment.histogram_size is None:
+    if segment.histogram_shape is None:
         return norm
-    histograms = np.abs(vector.magnitudes).reshape(-1, segment.histogram_size)
+    histograms = np.abs(vector.magnitudes).reshape(-1, *segment.histogram_shape)
     return float(histograms.sum(axis=1, dtype=np.float64).max(initial=0))

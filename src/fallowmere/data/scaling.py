@@ -25,7 +25,7 @@ MIN_BIN_ROW_COUNT = 10
 # Bins are powers of 4 from 2^-40 to 2^64 for each sign, followed by one bin for zero.
 _MIN_EXPONENT, _BINS_PER_SIGN = -20, 52
 BIN_COUNT = 2 * _BINS_PER_SIGN + 1
-_MOMENT_COUNT = 3
+MOMENT_COUNT = 3
 # The smallest spread within a bin that float32 moments resolve.
 _MIN_BIN_DEVIATION = 3e-4
 _NORMAL_QUANTILE = np.vectorize(NormalDist().inv_cdf, otypes=[np.float64])
@@ -89,13 +89,13 @@ class Scaling:
 
 def get_histogram_size(schema: Schema) -> int:
     """Return the length of the vector that `count_records` returns."""
-    return len(schema.numeric) * _MOMENT_COUNT * BIN_COUNT + 2 * HASH_BUCKET_COUNT
+    return len(schema.numeric) * MOMENT_COUNT * BIN_COUNT + 2 * HASH_BUCKET_COUNT
 
 
 def count_records(records: Records, schema: Schema) -> NDArray[np.float32]:
     """Return the histograms of `records` as shares of their count, so that all banks weigh the same."""
     hashes = (records["categorical"][:, schema.segment_index], records["source"])
-    parts: list[NDArray[np.number]] = [_count_column(column).ravel() for column in records["numeric"].T]
+    parts: list[NDArray[np.number]] = [_count_column(column).T.ravel() for column in records["numeric"].T]
     parts += [np.bincount(column % HASH_BUCKET_COUNT, minlength=HASH_BUCKET_COUNT) for column in hashes]
     return (np.concatenate(parts) / max(len(records), 1)).astype(np.float32)
 
@@ -105,7 +105,7 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     moments, segment_shares, source_shares = np.split(
         histograms.astype(np.float64), [-2 * HASH_BUCKET_COUNT, -HASH_BUCKET_COUNT]
     )
-    columns = [_fit_column(column) for column in moments.reshape(-1, _MOMENT_COUNT, BIN_COUNT)]
+    columns = [_fit_column(column.T) for column in moments.reshape(-1, BIN_COUNT, MOMENT_COUNT)]
     center, width, mean, deviation = np.array(columns, np.float32).reshape(-1, 4).T.copy()
     return Scaling(
         center, width, mean, deviation, _rank_buckets(segment_shares), _rank_buckets(source_shares)
@@ -125,8 +125,8 @@ def _count_column(values: NDArray[np.float32]) -> Vector:
     position = np.log2(np.maximum(magnitude, smallest)) / 2 - _MIN_EXPONENT
     offset, index = np.modf(np.minimum(position, _BINS_PER_SIGN - 1e-9))
     bins = np.where(magnitude < smallest, BIN_COUNT - 1, index + _BINS_PER_SIGN * (values < 0)).astype(int)
-    moments = np.stack([np.bincount(bins, offset**power, BIN_COUNT) for power in range(_MOMENT_COUNT)])
-    uniform_moments = moments[0] / np.arange(1, _MOMENT_COUNT + 1)[:, None]
+    moments = np.stack([np.bincount(bins, offset**power, BIN_COUNT) for power in range(MOMENT_COUNT)])
+    uniform_moments = moments[0] / np.arange(1, MOMENT_COUNT + 1)[:, None]
     return np.where(moments[0] < MIN_BIN_ROW_COUNT, uniform_moments, moments)
 
 

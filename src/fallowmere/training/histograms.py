@@ -1,32 +1,46 @@
-"""The uploads of the first round, from whose sum the scaling is fitted."""
+"""The uploads of the first round, from whose sum the scaling is fitted (journal/feature-scaling.md).
+
+Most bins are empty, so the segments are sparse. A bank that fills more bins than fit samples them by mass.
+"""
+
+import math
 
 import numpy as np
 
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
-from fallowmere.data.scaling import BIN_COUNT, HASH_BUCKET_COUNT, get_histogram_size
+from fallowmere.data.scaling import BIN_COUNT, HASH_BUCKET_COUNT, MOMENT_COUNT
 from fallowmere.data.schema import Schema
 
-_NUMERIC, _CATEGORICAL = "numeric_histograms", "categorical_histograms"
-_CATEGORICAL_SIZE = 2 * HASH_BUCKET_COUNT
+_NAMES = _NUMERIC, _SEGMENT, _SOURCE = "numeric_histograms", "segment_histogram", "source_histogram"
+# The columns share their capacity. The spare bins are for a schema with a few columns of a wide range.
+_BINS_PER_COLUMN, _SPARE_BIN_COUNT = 14, 24
+_BUCKET_CAPACITY = 64
 # Each histogram holds shares of the bank's rows, so no bank can weigh more than another.
 _MAX_MASS = 1.01
 
 
 def create_histogram_segments(schema: Schema) -> tuple[Segment, ...]:
     """Return the segments that `split_histograms` fills."""
-    numeric_size = get_histogram_size(schema) - _CATEGORICAL_SIZE
+
+    def create_segment(name: str, count: int, shape: tuple[int, int], capacity: int) -> Segment:
+        return Segment(name, count * math.prod(shape), UNCOMPRESSED_BITS, _MAX_MASS, shape, capacity)
+
+    column_count = len(schema.numeric)
+    bin_capacity = _BINS_PER_COLUMN * column_count + _SPARE_BIN_COUNT
     return (
-        Segment(_NUMERIC, numeric_size, UNCOMPRESSED_BITS, _MAX_MASS, BIN_COUNT),
-        Segment(_CATEGORICAL, _CATEGORICAL_SIZE, UNCOMPRESSED_BITS, _MAX_MASS, HASH_BUCKET_COUNT),
+        create_segment(_NUMERIC, column_count, (BIN_COUNT, MOMENT_COUNT), bin_capacity),
+        create_segment(_SEGMENT, 1, (HASH_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
+        create_segment(_SOURCE, 1, (HASH_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
     )
 
 
 def split_histograms(histograms: Vector) -> Arrays:
     """Return the upload for the result of `compute_histograms`."""
-    return {_NUMERIC: histograms[:-_CATEGORICAL_SIZE], _CATEGORICAL: histograms[-_CATEGORICAL_SIZE:]}
+    parts = np.split(histograms, [-2 * HASH_BUCKET_COUNT, -HASH_BUCKET_COUNT])
+    return dict(zip(_NAMES, parts, strict=True))
 
 
 def join_histograms(sums: Arrays) -> Vector:
     """Return the argument of `fit_scaling` for the sum of the uploads."""
-    return np.concatenate([sums[_NUMERIC], sums[_CATEGORICAL]]).clip(0)
+    return np.concatenate([sums[name] for name in _NAMES]).clip(0)

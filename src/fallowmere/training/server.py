@@ -6,15 +6,20 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fallowmere.bilevel.algorithm import STATISTICS
-from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.problem import ENCODER, Arrays
 from fallowmere.codec.container import pack_container, unpack_container
 from fallowmere.codec.downloads import choose_formats
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment, UploadLayout, choose_bits
+from fallowmere.codec.layout import MAX_SMALL_SIZE, UNCOMPRESSED_BITS, Segment, UploadLayout, choose_bits
 from fallowmere.codec.norm_limits import assess_segment, get_initial_limit
 from fallowmere.codec.payload import ABSTENTION_BUCKET
 from fallowmere.codec.quantizer import derive_seed
-from fallowmere.codec.row_capacities import choose_encoding, estimate_row_count, has_enough_rows
+from fallowmere.codec.row_capacities import (
+    choose_encoding,
+    estimate_row_count,
+    guess_row_count,
+    has_enough_rows,
+)
 from fallowmere.data.scaling import create_identity_scaling, fit_scaling
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
@@ -25,8 +30,6 @@ from fallowmere.training.job import NUMERICAL_ERRORS, Learner, create_learner, c
 from fallowmere.training.settings import TrainingSettings, compute_job_digest
 from fallowmere.training.views import View, ViewHeader, encode_view
 from fallowmere.training.warm_start import load_warm_start
-
-_SMALL_SEGMENT_BITS = 3
 
 
 @dataclass(frozen=True)
@@ -69,6 +72,12 @@ def _adapt_layout(state: _State, total: IntegerSum) -> tuple[_State, bool, int]:
         is_usable &= assessment.is_usable and has_enough_rows(segment, row_count)
         clipped_count = max(clipped_count, assessment.clipped_count)
     return replace(state, norm_limits=norm_limits, row_counts=row_counts), is_usable, clipped_count
+
+
+def _get_row_count(state: _State, segment: Segment) -> int:
+    """Return the rows that the banks reported for `segment`, or a guess before its first upload."""
+    is_dense = segment.name.endswith(ENCODER) and segment.size < MAX_SMALL_SIZE
+    return state.row_counts.get(segment.name, segment.row_count if is_dense else guess_row_count(segment))
 
 
 class ServerTrainer:
@@ -159,13 +168,12 @@ class ServerTrainer:
             return UploadLayout(create_histogram_segments(self._schema), rotation_seed)
         segments = []
         sizes = self._learner.algorithm.get_upload_sizes(state.algorithm)
-        widths = choose_bits(sizes, self._settings.upload_bits, _SMALL_SEGMENT_BITS)
+        widths = choose_bits(sizes, self._settings.upload_bits, self._settings.small_upload_bits)
         for name, size in sizes.items():
             bits = UNCOMPRESSED_BITS if name == STATISTICS else widths[name]
             norm_limit = state.norm_limits.get(name, get_initial_limit(bits != UNCOMPRESSED_BITS))
-            segments.append(
-                choose_encoding(Segment(name, size, bits, norm_limit), state.row_counts.get(name))
-            )
+            dense = Segment(name, size, bits, norm_limit)
+            segments.append(choose_encoding(dense, _get_row_count(state, dense), self._settings.upload_bits))
         return UploadLayout(tuple(segments), rotation_seed)
 
     def _create_snapshot(self, state: _State, metrics: dict[str, float]) -> Snapshot:

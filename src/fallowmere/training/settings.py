@@ -23,6 +23,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         seed: Determines the initial parameters, the batches and the codec's rotations.
         local_steps: Steps that a bank takes in one round.
         upload_bits: Bits per uploaded value of the large segments, 1 to 8, or 32 for no compression.
+        small_upload_bits: The least bits per uploaded value of the small dense segments, such as the
+            built-in models' dense layers. journal/upload-size.md has the quality at each value.
         download_bits: Bits per downloaded value of the large arrays, 1 to 8, or 32 for no compression.
         options: Hyperparameters of `algorithm` that differ from its defaults.
         warm_start: Path of an exported model to start from. Only coordinators read it.
@@ -34,13 +36,14 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     seed: int = 0
     local_steps: int = 20
     upload_bits: int = 1
+    small_upload_bits: int = 3
     download_bits: int = 4
     options: dict[str, bool | int | float | str] = {}
     warm_start: str | None = None
 
     def __post_init__(self) -> None:
-        for name, bits in (("upload_bits", self.upload_bits), ("download_bits", self.download_bits)):
-            if bits not in SUPPORTED_BITS:
+        for name in ("upload_bits", "small_upload_bits", "download_bits"):
+            if (bits := getattr(self, name)) not in SUPPORTED_BITS:
                 raise ValueError(f"{name} must be 1 to 8 or 32, not {bits}")
         if self.local_steps < 1:
             raise ValueError(f"local_steps must be at least 1, not {self.local_steps}")
