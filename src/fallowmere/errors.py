@@ -1,5 +1,8 @@
 """Errors that are reported to the user without a traceback."""
 
+INPUT_ERROR_EXIT_CODE = 2
+"""The exit code of a node that a restart does not help. click uses the same for a usage error."""
+
 
 class FallowmereError(Exception):
     """A failure whose message names the cause and is complete without a traceback."""

@@ -1,13 +1,16 @@
 """What the commands that act as one node have in common."""
 
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
 import click
 
+from fallowmere.cli._event_echo import echo_events
 from fallowmere.cli._options import EXISTING_DIRECTORY, OUTPUT_DIRECTORY
+from fallowmere.concurrency import run_until_terminated
 from fallowmere.config import NodeConfig, load_node
-from fallowmere.errors import InputError
+from fallowmere.errors import INPUT_ERROR_EXIT_CODE, InputError
 from fallowmere.events import EVENT_FILE_NAME
 from fallowmere.transport.identity import Role
 
@@ -23,20 +26,34 @@ listen_option = click.option(
 )
 
 
-def load_role(role: Role, bundle_directory: Path, **overrides: Any) -> NodeConfig:
-    """Read the bundle of a node that must have `role`."""
-    node = load_node(bundle_directory, **overrides)
-    if node.role is not role:
-        raise InputError(
-            f"{bundle_directory} is the bundle of {node.role} {node.name!r}, expected role {role}"
-        )
-    return node
+class _NodeInputError(click.ClickException):
+    exit_code = INPUT_ERROR_EXIT_CODE
 
 
-def announce_server(node: NodeConfig) -> None:
-    """Print where the server `node` listens and logs."""
-    click.echo(
-        f"Starting {node.role} {node.name} on host {node.bind_host}, port {node.server.port}; "
-        f"events go to {node.state_directory / EVENT_FILE_NAME}",
-        err=True,
-    )
+def run_node(
+    role: Role,
+    run_process: Callable[[NodeConfig], Coroutine[Any, Any, None]],
+    bundle_directory: Path,
+    **overrides: Any,
+) -> None:
+    """Run `run_process` for the bundle of a node with `role`, until it returns or a signal ends it.
+
+    A failure that a restart does not correct exits with `INPUT_ERROR_EXIT_CODE`.
+    """
+    try:
+        node = load_node(bundle_directory, **overrides)
+        if node.role is not role:
+            raise InputError(
+                f"{bundle_directory} is the bundle of {node.role} {node.name!r}, expected role {role}"
+            )
+        _announce_node(node)
+        with echo_events():
+            run_until_terminated(run_process(node))
+    except (InputError, PermissionError) as error:
+        raise _NodeInputError(str(error)) from error
+
+
+def _announce_node(node: NodeConfig) -> None:
+    address = "" if node.role is Role.CLIENT else f" on host {node.bind_host}, port {node.server.port}"
+    event_path = node.state_directory / EVENT_FILE_NAME
+    click.echo(f"Starting {node.role} {node.name}{address}; events go to {event_path}", err=True)

@@ -6,14 +6,7 @@ from typing import Any
 import click
 
 from fallowmere.aggregator.process import run_aggregator
-from fallowmere.cli._nodes import (
-    announce_server,
-    bundle_argument,
-    listen_option,
-    load_role,
-    state_directory_option,
-)
-from fallowmere.concurrency import run_until_terminated
+from fallowmere.cli._nodes import bundle_argument, listen_option, run_node, state_directory_option
 from fallowmere.transport.identity import Role
 
 
@@ -23,6 +16,4 @@ from fallowmere.transport.identity import Role
 @listen_option
 def command(bundle_directory: Path, **overrides: Any) -> None:
     """Run one aggregator from its start-up bundle."""
-    node = load_role(Role.AGGREGATOR, bundle_directory, **overrides)
-    announce_server(node)
-    run_until_terminated(run_aggregator(node))
+    run_node(Role.AGGREGATOR, run_aggregator, bundle_directory, **overrides)

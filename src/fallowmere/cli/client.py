@@ -5,10 +5,9 @@ from typing import Any
 
 import click
 
-from fallowmere.cli._nodes import bundle_argument, load_role, state_directory_option
+from fallowmere.cli._nodes import bundle_argument, run_node, state_directory_option
 from fallowmere.cli._options import EXISTING_DIRECTORY, OUTPUT_FILE
 from fallowmere.client.process import run_client
-from fallowmere.concurrency import run_until_terminated
 from fallowmere.config import NodeConfig
 from fallowmere.transport.identity import Role
 
@@ -31,7 +30,7 @@ from fallowmere.transport.identity import Role
 @click.option("--proxy", metavar="URL", help="A proxy that tunnels HTTPS, as http://host:port.")
 def command(bundle_directory: Path, **overrides: Any) -> None:
     """Take part in a run as one bank, until the final model is stored."""
-    run_until_terminated(_run_and_report(load_role(Role.CLIENT, bundle_directory, **overrides)))
+    run_node(Role.CLIENT, _run_and_report, bundle_directory, **overrides)
 
 
 async def _run_and_report(node: NodeConfig) -> None:

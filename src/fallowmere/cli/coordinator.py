@@ -1,19 +1,13 @@
 """`fallowmere coordinator`."""
 
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import click
 
-from fallowmere.cli._nodes import (
-    announce_server,
-    bundle_argument,
-    listen_option,
-    load_role,
-    state_directory_option,
-)
+from fallowmere.cli._nodes import bundle_argument, listen_option, run_node, state_directory_option
 from fallowmere.cli._options import EXISTING_FILE
-from fallowmere.concurrency import run_until_terminated
 from fallowmere.coordinator.process import run_coordinator
 from fallowmere.transport.identity import Role
 
@@ -35,6 +29,5 @@ from fallowmere.transport.identity import Role
 )
 def command(bundle_directory: Path, force_recovery: bool, **overrides: Any) -> None:
     """Run one coordinator replica and its etcd member from its start-up bundle."""
-    node = load_role(Role.COORDINATOR, bundle_directory, **overrides)
-    announce_server(node)
-    run_until_terminated(run_coordinator(node, force_recovery=force_recovery))
+    run_process = partial(run_coordinator, force_recovery=force_recovery)
+    run_node(Role.COORDINATOR, run_process, bundle_directory, **overrides)

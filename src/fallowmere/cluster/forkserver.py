@@ -19,9 +19,8 @@ from typing import NoReturn
 
 import msgspec
 
-from fallowmere.errors import FallowmereError, InputError
+from fallowmere.errors import INPUT_ERROR_EXIT_CODE, FallowmereError, InputError
 
-INPUT_ERROR_EXIT_CODE = 2
 REAP_INTERVAL_SECONDS = 0.02
 
 _PR_SET_PDEATHSIG = 1

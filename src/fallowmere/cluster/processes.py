@@ -12,13 +12,12 @@ from pathlib import Path
 import msgspec
 
 from fallowmere.cluster.forkserver import (
-    INPUT_ERROR_EXIT_CODE,
     Exited,
     SpawnRequest,
     Started,
     signal_group,
 )
-from fallowmere.errors import FallowmereError, InputError
+from fallowmere.errors import INPUT_ERROR_EXIT_CODE, FallowmereError, InputError
 
 MAX_OUTPUT_BYTES = 4000
 

@@ -18,38 +18,9 @@ from fallowmere.config import (
 from fallowmere.protocol.settings import resolve_cohort
 from fallowmere.provisioning.authority import Authority, Issuance, list_members
 from fallowmere.provisioning.certificates import PEM
+from fallowmere.provisioning.systemd import format_unit
 from fallowmere.toml_files import encode_toml
 from fallowmere.transport.identity import RevocationList, Role
-
-_UNIT_TEMPLATE = """\
-[Unit]
-Description=Fallowmere {role}
-Wants=network-online.target
-After=network-online.target time-sync.target
-StartLimitIntervalSec=0
-
-[Service]
-User=fallowmere
-ExecStart=/opt/fallowmere/bin/fallowmere {role} /etc/fallowmere/{role} --state-directory ${{STATE_DIRECTORY}}
-StateDirectory=fallowmere/{role}
-StateDirectoryMode=0700
-CacheDirectory=fallowmere
-Environment=XDG_CACHE_HOME=%C/fallowmere NUMBA_CACHE_DIR=%C/fallowmere/numba
-Restart=on-failure
-RestartSec=5
-KillMode=mixed
-LimitNOFILE=65536
-UMask=0077
-NoNewPrivileges=yes
-PrivateDevices=yes
-PrivateTmp=yes
-ProtectHome=read-only
-ProtectSystem=strict
-
-[Install]
-WantedBy=multi-user.target
-"""
-
 
 _SETTING_EXAMPLES = {
     Role.COORDINATOR: '# listen_host = "0.0.0.0"\n# etcd_path = "/usr/bin/etcd"\n',
@@ -82,7 +53,7 @@ def _create_role_files(authority: Authority, run: RunConfig) -> dict[Role, dict[
         Role.CLIENT: common | {RUN_FILE_NAME: encode_toml(_create_bank_run(run))},
     }
     for role, files in files_by_role.items():
-        files[f"fallowmere-{role}.service"] = _UNIT_TEMPLATE.format(role=role).encode()
+        files[f"fallowmere-{role}.service"] = format_unit(role, run).encode()
     return files_by_role | {Role.OPERATOR: common}
 
 
