@@ -6,32 +6,37 @@ import click
 
 from fallowmere.errors import FallowmereError
 
-COMMAND_NAMES = (
-    "demo",
-    "generate",
-    "simulate",
-    "audit",
-    "provision",
-    "preflight",
-    "coordinator",
-    "aggregator",
-    "client",
-    "status",
-    "dashboard",
-    "report",
-    "check-data",
-    "export",
-    "predict",
-    "explain",
-)
+# Listed here so that `--help` imports no command, which would compile the kernels.
+COMMAND_SUMMARIES = {
+    "demo": "Generate data, train, audit and compare with a baseline.",
+    "generate": "Write the tables of a synthetic consortium.",
+    "simulate": "Train with a whole cluster of processes on this machine.",
+    "audit": "Check that a local run kept the five promises.",
+    "provision": "Create, renew and revoke certificates and start-up bundles.",
+    "preflight": "Check a bundle and its connections.",
+    "coordinator": "Run one coordinator replica.",
+    "aggregator": "Run one aggregator.",
+    "client": "Take part in a run as one bank.",
+    "status": "Show the open round and the health of every server.",
+    "dashboard": "Serve a live, read-only page on the loopback interface.",
+    "report": "Write a self-contained HTML report with plots.",
+    "check-data": "Check tables against the schema.",
+    "export": "Write a committed round as safetensors and ONNX.",
+    "predict": "Score a table with an exported model.",
+    "explain": "Show a bank's source weights and most suspect labels.",
+}
 
 
 class _LazyGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return list(COMMAND_NAMES)
+        return list(COMMAND_SUMMARIES)
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl(list(COMMAND_SUMMARIES.items()))
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        if cmd_name not in COMMAND_NAMES:
+        if cmd_name not in COMMAND_SUMMARIES:
             return None
         command: click.Command = importlib.import_module(
             f"fallowmere.cli.{cmd_name.replace('-', '_')}"
@@ -43,6 +48,14 @@ class _LazyGroup(click.Group):
             return super().invoke(ctx)
         except (FallowmereError, OSError) as error:
             raise click.ClickException(str(error)) from error
+        except RuntimeError as error:
+            # numba has no error class for this.
+            if "no locator available" not in str(error):
+                raise
+            raise click.ClickException(
+                "there is no writable directory for the compiled kernels; "
+                "set HOME or NUMBA_CACHE_DIR to a directory that this user may write"
+            ) from error
 
 
 @click.group(cls=_LazyGroup, name="fallowmere")
