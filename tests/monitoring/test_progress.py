@@ -11,8 +11,8 @@ def test_bank_that_vanishes_with_its_grant_is_reported_before_the_timeout():
     script.upload("a")
     script.get_leaf("b").close_poll("b")
     script.advance()
-    assert "1 banks are working" in describe_progress(script.leader.get_status(script.now))
+    assert "1 bank working" in describe_progress(script.leader.get_status(script.now))
     script.advance(2)
     progress = describe_progress(script.leader.get_status(script.now))
-    assert progress.startswith("Round 1: waiting for banks; 1 are available")
-    assert "1 more are overdue" in progress
+    assert progress.startswith("Round 1: waiting for banks; 1 available for a quorum of 2")
+    assert "1 more overdue" in progress

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 import click
 
 from fallowmere.api import ProgressListener, Summary
+from fallowmere.plurals import format_count
 from fallowmere.protocol.records import CommitRecord
 
 TERMINAL_INTERVAL_SECONDS = 0.1
@@ -34,7 +35,7 @@ class ConsoleListener(ProgressListener):
             return
         interval = TERMINAL_INTERVAL_SECONDS if self._is_terminal else LOG_INTERVAL_SECONDS
         self._next_commit_time = time.monotonic() + interval
-        figures = [f"{len(record.contributions)} banks"]
+        figures = [format_count(len(record.contributions), "bank")]
         figures += [
             f"{label} {record.metrics[key]:.4f}"
             for key, label in _METRIC_LABELS.items()

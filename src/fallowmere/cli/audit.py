@@ -9,6 +9,7 @@ from fallowmere.audit.checker import audit_run
 from fallowmere.audit.report import AuditReport, PromiseReport, Verdict
 from fallowmere.cli._options import EXISTING_DIRECTORY, json_option
 from fallowmere.cli._tables import escape_text, format_json, format_table
+from fallowmere.plurals import format_count
 
 # Status 2 is that of a usage error.
 _EXIT_STATUSES = {Verdict.HELD: 0, Verdict.VIOLATED: 1, Verdict.INCONCLUSIVE: 3}
@@ -26,7 +27,8 @@ def format_report(report: AuditReport) -> str:
         f"VIOLATION {entry.promise}: {line}" for entry in report.promises for line in _list_violations(entry)
     ]
     details += [f"Not checked, {entry.promise}: {gap}" for entry in report.promises for gap in entry.gaps]
-    conclusion = f"{_CONCLUSIONS[report.verdict]} in {report.committed_rounds} committed rounds."
+    rounds = format_count(report.committed_rounds, "committed round")
+    conclusion = f"{_CONCLUSIONS[report.verdict]} in {rounds}."
     return "\n".join(
         [format_table(("promise", "verdict", "checked"), rows), *map(escape_text, details), conclusion]
     )

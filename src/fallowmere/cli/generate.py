@@ -9,6 +9,7 @@ from fallowmere.cli._options import OUTPUT_DIRECTORY, POSITIVE_INTEGER
 from fallowmere.concurrency import count_cores
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.generator.settings import BANK_SIZE_RATIO, REGIMES
+from fallowmere.plurals import format_count
 
 _DEFAULTS = GeneratorSettings()
 
@@ -53,4 +54,5 @@ def command(data_directory: Path, worker_count: int | None, **options: Any) -> N
     settings = GeneratorSettings(**options)
     truth = generate_data(data_directory, settings, worker_count or count_cores())
     row_count = sum(bank.train_row_count for bank in truth.banks.values())
-    click.echo(f"Wrote {len(truth.banks)} banks with {row_count:,} training rows to {data_directory}")
+    banks = format_count(len(truth.banks), "bank")
+    click.echo(f"Wrote {banks} with {row_count:,} training rows to {data_directory}")

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from fallowmere.cli._options import EXISTING_PATH, OUTPUT_FILE
+from fallowmere.plurals import format_count
 from fallowmere.serving.export import load_export, predict_table
 
 
@@ -24,4 +25,4 @@ def command(model_path: Path, table_path: Path, output_path: Path) -> None:
     MODEL is the output of `export`. TABLE is Parquet, CSV or a partitioned directory of any size.
     """
     row_count = predict_table(load_export(model_path), table_path, output_path)
-    click.echo(f"Wrote {row_count:,} scores to {output_path}")
+    click.echo(f"Wrote {format_count(row_count, 'score')} to {output_path}")

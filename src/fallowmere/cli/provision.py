@@ -8,6 +8,7 @@ import click
 
 from fallowmere.cli._options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_DIRECTORY
 from fallowmere.config import load_run
+from fallowmere.plurals import format_count
 from fallowmere.provisioning import lifecycle
 from fallowmere.provisioning.provision import (
     BUNDLES_DIRECTORY_NAME,
@@ -58,7 +59,7 @@ def create_bundles(config: Path, output: Path, requests: Path | None, lifetime: 
     signing_requests = lifecycle.find_signing_requests(requests) if requests else None
     result = provision(run, output, signing_requests, lifetime)
     click.echo(
-        f"Issued {len(result.issued)} certificates and kept {len(result.unchanged)}. "
+        f"Issued {format_count(len(result.issued), 'certificate')} and kept {len(result.unchanged)}. "
         f"The bundles are in {output / BUNDLES_DIRECTORY_NAME}."
     )
     for name in result.revoked:
@@ -87,7 +88,8 @@ def create_request(name: str, output: Path) -> None:
 def renew_certificates(directory: Path, names: tuple[str, ...], lifetime: timedelta) -> None:
     """Issue new certificates for the same keys to NAMES, or to everyone."""
     renewed = lifecycle.renew_certificates(directory, names, lifetime)
-    click.echo(f"Renewed {len(renewed)} certificates. Copy the bundles' *.pem files; no restart is needed.")
+    certificates = format_count(len(renewed), "certificate")
+    click.echo(f"Renewed {certificates}. Copy the bundles' *.pem files; no restart is needed.")
 
 
 @command.command("rekey")

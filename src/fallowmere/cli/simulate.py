@@ -14,6 +14,7 @@ from fallowmere.cli._console import (
 from fallowmere.cli._options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_DIRECTORY, POSITIVE_INTEGER
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.settings import override_settings
+from fallowmere.plurals import format_count
 
 _DEFAULTS = api.SimulationSettings()
 
@@ -97,14 +98,16 @@ def command(
         summary = api.simulate(
             data_directory, output_directory, settings, faults=faults, listener=ConsoleListener()
         )
-    click.echo(f"Committed {summary.committed_rounds} rounds in {summary.wall_seconds:.0f} s")
+    click.echo(f"Committed {format_count(summary.committed_rounds, 'round')} in {summary.wall_seconds:.0f} s")
     if faults_path:
         click.echo(
-            f"Injected {summary.injected_faults} faults; {summary.aborted_attempts} attempts were aborted"
+            f"Injected {format_count(summary.injected_faults, 'fault')}, "
+            f"with {format_count(summary.aborted_attempts, 'aborted attempt')}"
         )
     click.echo(
-        f"Mean average precision {format_figure(summary.mean_average_precision)} over {len(summary.banks)} "
-        f"banks with test labels (10th percentile {format_figure(summary.p10_average_precision)}; "
+        f"Mean average precision {format_figure(summary.mean_average_precision)} "
+        f"over {format_count(len(summary.banks), 'bank')} with test labels "
+        f"(10th percentile {format_figure(summary.p10_average_precision)}; "
         f"recall at 1% false positives {format_figure(summary.recall_at_1_percent_fpr)})"
     )
     click.echo(describe_uploads(summary))

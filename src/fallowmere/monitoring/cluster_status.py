@@ -12,6 +12,7 @@ import msgspec
 from fallowmere.aggregator.status import AggregatorStatus
 from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.coordinator.status import CoordinatorStatus
+from fallowmere.plurals import format_count
 from fallowmere.protocol.leader import LeaderStatus, Phase
 from fallowmere.protocol.membership import LIVENESS_TIMEOUT_SECONDS
 from fallowmere.protocol.records import CommitRecord, decode_record
@@ -60,24 +61,25 @@ def describe_progress(leader: LeaderStatus | None) -> str:
         return "No coordinator leads; a majority of the replicas must be serving"
     if leader.phase is Phase.FINISHED:
         return f"Finished with round {leader.round - 1}"
-    prefix = f"Round {leader.round}" + (
-        f", after {leader.attempt} aborted attempts" if leader.attempt else ""
-    )
+    prefix = f"Round {leader.round}"
+    if leader.attempt:
+        prefix += f", after {format_count(leader.attempt, 'aborted attempt')}"
+    contributions = format_count(leader.contributed_count, "contribution")
     if leader.phase is not Phase.COLLECTING:
-        return f"{prefix}: merging {leader.contributed_count} contributions"
+        return f"{prefix}: merging {contributions}"
     if not leader.live_aggregators:
         return f"{prefix}: waiting for an aggregator"
     awaited_count = leader.working_count - leader.overdue_count
     available_count = leader.contributed_count + awaited_count + leader.eligible_count
     if available_count < leader.quorum:
         return (
-            f"{prefix}: waiting for banks; {available_count} are available, the quorum is {leader.quorum}, "
-            f"{leader.overdue_count} more are overdue with an upload, "
-            f"and {leader.over_budget_count} more have no budget left in this window"
+            f"{prefix}: waiting for banks; {available_count} available for a quorum of {leader.quorum}, "
+            f"{leader.overdue_count} more overdue with an upload, "
+            f"{leader.over_budget_count} more without budget in this window"
         )
     return (
-        f"{prefix}: {leader.contributed_count} contributions for a quorum of {leader.quorum}; "
-        f"{leader.working_count} banks are working"
+        f"{prefix}: {contributions} for a quorum of {leader.quorum}; "
+        f"{format_count(leader.working_count, 'bank')} working"
     )
 
 
@@ -135,7 +137,7 @@ class Monitor:
         else:
             note = f"leader of epoch {leader.epoch}" if leader else "follower"
         if replica.missing_blob_count:
-            note += f"; fetching {replica.missing_blob_count} blobs"
+            note += f"; fetching {format_count(replica.missing_blob_count, 'blob')}"
         health = ServerHealth(server.name, Role.COORDINATOR, is_serving, replica.report.head_round, note)
         return health, leader
 
@@ -146,7 +148,7 @@ class Monitor:
         details = status.details
         is_linked = details.head_round >= 0 and details.leader_silence_seconds < LIVENESS_TIMEOUT_SECONDS
         note = (
-            f"{details.polling_bank_count} banks waiting"
+            f"{format_count(details.polling_bank_count, 'bank')} waiting"
             if is_linked
             else f"no leader for {details.leader_silence_seconds:.0f} s"
         )

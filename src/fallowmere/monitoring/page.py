@@ -10,6 +10,7 @@ from fallowmere.files import write_atomically
 from fallowmere.monitoring.cluster_status import open_monitor
 from fallowmere.monitoring.overview import History, Overview, fetch_overview, read_overview
 from fallowmere.monitoring.plots import draw_plots
+from fallowmere.plurals import format_count
 from fallowmere.provisioning.provision import load_operator
 from fallowmere.run_layout import RunLayout
 from fallowmere.transport.identity import Role
@@ -30,6 +31,7 @@ def render_page(overview: Overview, refresh_seconds: int | None = None) -> str:
     """Return the page, which reloads itself if `refresh_seconds` is given."""
     participation = overview.history.participation
     return _templates.get_template("page.html.j2").render(
+        format_count=format_count,
         overview=overview,
         run=overview.run,
         refresh_seconds=refresh_seconds,
