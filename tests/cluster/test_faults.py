@@ -95,7 +95,7 @@ def test_killing_one_server_aborts_no_round_and_no_bank_pays_twice(data_director
 
 
 def test_meters_agree_with_the_proxy_and_every_window_is_within_the_budget(data_directory, tmp_path):
-    banks = traffic.measure_traffic(data_directory, tmp_path, round_count=16)
+    banks = traffic.measure_traffic(data_directory, tmp_path, round_count=40)
     assert len(banks) == 6
     for bank in banks:
         assert bank.payload_bytes < bank.proxy_bytes <= bank.meter_bytes < 1.05 * bank.proxy_bytes
