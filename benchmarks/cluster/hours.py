@@ -14,13 +14,13 @@ from pathlib import Path
 
 import click
 
-from benchmarks.cluster.evidence import iterate_events, read_commit_times
+from benchmarks.cluster.evidence import iterate_events
 from benchmarks.cluster.workspace import open_output, output_option
 from benchmarks.learning.comparison import load_criteria
 from benchmarks.learning.reporting import map_in_processes, print_table
 from benchmarks.learning.runs import select_evaluated_banks
 from benchmarks.learning.storage import REFERENCE_BANK_COUNT, Dataset
-from benchmarks.learning.usefulness import compute_hours
+from benchmarks.learning.usefulness import UsefulnessCriteria, compute_hours
 from benchmarks.performance.report import FIRST_TIMED_ROUND, print_stages
 from fallowmere import api
 from fallowmere.cli._console import ConsoleListener
@@ -28,7 +28,7 @@ from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.settings import SHORT_WINDOW_SECONDS
 from fallowmere.concurrency import count_cores
-from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
+from fallowmere.config import load_run
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.training.settings import get_parameter_count
 from fallowmere.training.simulator import Simulator
@@ -58,7 +58,8 @@ def evaluate_checkpoints(
 ) -> Iterator[ClusterCheckpoint]:
     """Score the state of every `interval`th round, which the coordinators have retained."""
     directory = RunDirectory(run_path)
-    commit_times = read_commit_times(run_path)
+    commits = iterate_events(run_path, Role.COORDINATOR, "round_committed")
+    commit_times = {event["round"]: event["time"] for event in commits}
     charges = list(iterate_events(run_path, Role.CLIENT, "bytes_sent"))
     records = CommitHistory(directory).read_new_records()[interval::interval]
     state_paths = [
@@ -70,7 +71,7 @@ def evaluate_checkpoints(
     for record, average_precision in zip(records, map_in_processes(score, state_paths), strict=True):
         uploaded_bytes = Counter()
         for charge in charges:
-            if charge["monotonic"] <= commit_times[record.round]:
+            if charge["time"] <= commit_times[record.round]:
                 uploaded_bytes[charge["node"]] += charge["byte_count"]
         yield ClusterCheckpoint(
             round=record.round,
@@ -79,6 +80,42 @@ def evaluate_checkpoints(
             total_bytes=uploaded_bytes.total(),
             average_precision=average_precision,
         )
+
+
+def print_hours(run_path: Path, started_at: float, dataset: Dataset, criteria: UsefulnessCriteria) -> None:
+    """Print a run that began at wall time `started_at`; exit with code 1 if no checkpoint is useful."""
+    run = load_run(RunDirectory(run_path).config_path)
+    score = partial(score_state, dataset, run.training)
+    checkpoints = list(evaluate_checkpoints(score, run_path, run.retention.checkpoint_interval, started_at))
+    parameter_count = get_parameter_count(run.training, run.schema)
+    hours = {
+        point: compute_hours(point.wall_seconds, point.busiest_bytes, parameter_count)
+        for point in checkpoints
+    }
+    print_stages(run_path)
+    print_table(
+        f"{len(run.banks)} banks, {run.training.model} model, {run.budget.window_seconds:g} s budget window",
+        ["round", "wall seconds", "busiest bank's MB", "hours", "mean AP", "gap closed", "best baseline"],
+        [
+            (
+                point.round,
+                f"{point.wall_seconds:.1f}",
+                f"{point.busiest_bytes / 1e6:.3f}",
+                f"{hours[point]:.4f}",
+                f"{point.average_precision:.3f}",
+                f"{criteria.compute_gap_share(point.average_precision):.0%}",
+                f"{criteria.get_baseline_precision(point.total_bytes):.3f}",
+            )
+            for point in checkpoints
+        ],
+    )
+    print(f"\nAudit: {api.audit_run(run_path).verdict}")
+    useful = [
+        point for point in checkpoints if criteria.is_useful(point.average_precision, point.total_bytes)
+    ]
+    if not useful:
+        raise SystemExit(f"The model is not useful within {run.rounds.count} rounds")
+    print(f"\nHours to a useful model: {hours[useful[0]]:.4f} (round {useful[0].round})")
 
 
 @click.command(context_settings={"show_default": True})
@@ -113,44 +150,11 @@ def main(
         budget=api.BudgetSettings(window_seconds=window_seconds),
         retention=api.RetentionSettings(checkpoint_interval=interval),
     )
-    score = partial(score_state, dataset, settings.training)
     with open_output(output_directory) as directory:
-        started_at = time.monotonic()
+        started_at = time.time()
         api.simulate(dataset.directory, directory / "run", settings, listener=ConsoleListener())
-        checkpoints = list(evaluate_checkpoints(score, directory / "run", interval, started_at))
-        print_stages(directory / "run")
-        verdict = api.audit_run(directory / "run").verdict
-
-    parameter_count = get_parameter_count(
-        settings.training, load_schema(dataset.directory / SCHEMA_FILE_NAME)
-    )
-    hours = {
-        point: compute_hours(point.wall_seconds, point.busiest_bytes, parameter_count)
-        for point in checkpoints
-    }
-    print_table(
-        f"{bank_count} banks, {model} model, {window_seconds:g} s budget window, {count_cores()} cores",
-        ["round", "wall seconds", "busiest bank's MB", "hours", "mean AP", "gap closed", "best baseline"],
-        [
-            (
-                point.round,
-                f"{point.wall_seconds:.1f}",
-                f"{point.busiest_bytes / 1e6:.3f}",
-                f"{hours[point]:.4f}",
-                f"{point.average_precision:.3f}",
-                f"{criteria.compute_gap_share(point.average_precision):.0%}",
-                f"{criteria.get_baseline_precision(point.total_bytes):.3f}",
-            )
-            for point in checkpoints
-        ],
-    )
-    print(f"\nAudit: {verdict}")
-    useful = [
-        point for point in checkpoints if criteria.is_useful(point.average_precision, point.total_bytes)
-    ]
-    if not useful:
-        raise SystemExit(f"The model is not useful within {round_count} rounds")
-    print(f"\nHours to a useful model: {hours[useful[0]]:.4f} (round {useful[0].round})")
+        print(f"\n{count_cores()} cores")
+        print_hours(directory / "run", started_at, dataset, criteria)
 
 
 if __name__ == "__main__":

@@ -25,6 +25,7 @@ from fallowmere.transport.identity import Role
 
 # Round 1 sums histograms, and banks connect and fill their caches during rounds 2 and 3.
 FIRST_TIMED_ROUND = 4
+LAUNCHES_DIRECTORY_NAME = "launches"
 WHOLE_ROUND = "whole round"
 # Each stage ends with the leader's event of that name.
 STAGE_EVENTS = {
@@ -36,6 +37,11 @@ STAGE_EVENTS = {
 }
 
 Times = dict[int, float]
+
+
+def read_launch_time(run_path: Path) -> float:
+    """Return the wall time at which the first machine started `benchmarks.performance.host`."""
+    return min(float(path.read_text()) for path in (run_path / LAUNCHES_DIRECTORY_NAME).iterdir())
 
 
 def read_timed_records(run_path: Path) -> list[CommitRecord]:
