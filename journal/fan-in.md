@@ -101,6 +101,28 @@ The median fell by about a tenth of a second, and p99 did not. The later commit 
 batches, for the lower CPU time. About 0.65 s still pass before the seal, and I have not timed its steps again.
 Even at 3 ms each, a leaf's 125 additions take 0.38 s on one thread. The next thing to try is to split a batch's blocks among threads.
 
+**Fourth guess: one thread, and this one was right.** A batch is now cut into ranges of blocks, which four threads add. The ranges are disjoint, so the
+threads need neither a lock nor a sum of their own, and the result is the same bit for bit. The same commit adds a payload from memory, where it used to be
+read back from the spool and validated again. 1,000 banks on 32 cores, alternately, 20 timed rounds a run:
+
+| version | last upload to seal, p50 / p99 | served, p99 | loop delays (longest) |
+| --- | --- | --- | --- |
+| one thread (b37ab37) | 0.83 / 0.99, 0.33 / 0.94, 0.66 / 0.79 | 1.50, 1.38, 1.22 | 8, 4, 3 (120 ms) |
+| four threads (794127e) | 0.34 / 0.38, 0.32 / 0.43, 0.33 / 0.36 | 0.92, 0.87, 0.78 | 6, 0, 2 (63 ms) |
+
+What is left is near this machine's limit. If all uploads arrive at once, 1,000 additions of 7 ms on 32 vCPUs take 0.22 s.
+
+**The last loop delays** all came 0.7 to 0.9 s before a commit, during the burst, when a leaf decrypts a chunk of many uploads in one iteration. Uploads now take
+turns in the queue that already ordered downloads (`fan-out.md`), and wait for one before their `100 Continue`. So a backlog stays at the banks.
+
+| version | served, p99 | whole round, p50 | loop delays (longest) |
+| --- | --- | --- | --- |
+| all uploads at once (42b12b0) | 0.85, 0.89, 0.87 | 3.78, 3.89, 3.89 | 2, 2, 4 (58 ms) |
+| in turns (a64eb88) | 0.88, 0.90, 0.82 | 3.84, 3.79, 3.64 | 0, 0, 0 |
+
+Holding uploads back could shorten *served* without helping anybody, because the last one arrives later. The whole round shows that it costs nothing. I also considered a
+selector that reports only a few ready sockets an iteration, and did not build it: the leader's link would have waited behind the uploads all the same.
+
 ## Separate machines again
 
 Other machines, with faster links: three sums reached a branch in 0.35 s. 1,000 banks on 12 machines, 40 rounds, in this order,
@@ -126,7 +148,6 @@ were in branches in round 5. I attribute them to zeroing a sum on pages that the
 - **Faster TLS in asyncio.** Receiving and adding 21.6 MB took 40 and 44 ms. Reading whole records straight from the
   `ssl` object gave 41 and 40 ms, and a larger `mmap` threshold 42 and 37 ms. That is noise. The cipher and the kernel
   are over half of the time, and the rest needs another TLS stack.
-- **Several decoder threads.** Planned when decoding took 17 ms. At 3 ms an upload it keeps up with a 1 Gbit/s link, though not with a burst on loopback.
 - **Fetching the view before its commit.** It would save about 0.1 s, but caches would then hold uncommitted states.
 - **16-bit totals on the wire.** A term is about 1,900 units, so even small sums overflow 16 bits. It would cost precision.
 - **Forwarding payloads instead of sums** for small cohorts. The leader's work would grow with the cohort, and it would
