@@ -16,6 +16,7 @@ from pathlib import Path
 
 import click
 
+from benchmarks.performance.usage import read_peak_bytes
 from fallowmere.cli._tables import format_table
 from fallowmere.data.bank import BankData
 from fallowmere.data.layout import list_banks
@@ -60,14 +61,8 @@ def measure_client(
         start_up_seconds,
         statistics.median(durations[1:]),
         max(durations[1:]),
-        read_peak_megabytes(),
+        read_peak_bytes(os.getpid()) / 1e6,
     )
-
-
-def read_peak_megabytes() -> float:
-    """Return this process's peak resident memory. `ru_maxrss` would include its parent's before exec."""
-    status = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
-    return int(status["VmHWM"].split()[0]) * 1024 / 1e6
 
 
 def evict_pages(directory: Path) -> None:

@@ -3,7 +3,7 @@
 python -m benchmarks.performance.client [--model small|full]
 """
 
-import resource
+import os
 import statistics
 import time
 from collections.abc import Callable
@@ -15,6 +15,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.learning.reporting import print_table
 from benchmarks.learning.storage import Dataset
+from benchmarks.performance.usage import read_peak_bytes
 from fallowmere.bilevel.default.client import LocalRound
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.stratified import TRAIN_BATCH, TRUSTED_BATCH
@@ -82,7 +83,7 @@ def main(model: str) -> None:
         ),
         (
             "Peak memory, with the server and 4 banks in the process",
-            f"{resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000:.0f} MB",
+            f"{read_peak_bytes(os.getpid()) / 1e6:.0f} MB",
         ),
     ]
     print_table(f"Client, {model} model", ["Measurement", "Median"], rows)
