@@ -21,8 +21,8 @@ PLANTED_BUGS = {
     "first_payload_summed_repeatedly": [
         Mutation(
             "fallowmere.aggregator.accumulator:Accumulator._include_payloads",
-            "self._read_payload(key)",
-            "self._read_payload(next(iter(self._offsets)))",
+            "self._take_payload(key)",
+            "self._take_payload(key) and self._take_payload(next(iter(self._offsets)))",
         ),
     ],
     "publish_before_commit": [
