@@ -1,6 +1,7 @@
 """Quality and hours when banks drop out, rejoin late or stay absent, and when stale state is let in."""
 
 import dataclasses
+import itertools
 import statistics
 from collections.abc import Sequence
 from typing import Literal
@@ -9,10 +10,17 @@ import click
 import msgspec
 import numpy as np
 
-from benchmarks.learning.comparison import ROUND_COUNT, SeedResults, format_hours, load_results
+from benchmarks.learning.comparison import (
+    Method,
+    SeedResults,
+    format_hours,
+    list_methods,
+    list_runs,
+    load_results,
+)
 from benchmarks.learning.references import POOLED_CLEAN, Consortium
 from benchmarks.learning.reporting import format_range, map_in_processes, print_table
-from benchmarks.learning.runs import COHORT_SIZE, Checkpoint, list_evaluated_rounds, record_checkpoints
+from benchmarks.learning.runs import Checkpoint, Run, measure_run, record_checkpoints
 from benchmarks.learning.storage import REPORTED_SEEDS, Dataset, load_or_compute
 from fallowmere.bilevel.default.state import DIRECTION
 from fallowmere.bilevel.problem import Arrays
@@ -20,7 +28,6 @@ from fallowmere.data.generator.settings import REGIMES
 from fallowmere.data.generator.truth import load_truth
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.quality import Quality
-from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 from fallowmere.training.views import View
 
@@ -45,6 +52,7 @@ class Scenario(msgspec.Struct, frozen=True):
 
 
 SCENARIOS = {
+    "No churn": Scenario(),
     "30% dropout, late rejoins": Scenario(0.3),
     "One region absent": Scenario(is_region_absent=True),
     "Both": Scenario(0.3, is_region_absent=True),
@@ -63,12 +71,12 @@ def list_absent_region(dataset: Dataset) -> set[str]:
 class ChurningConsortium:
     """Draws a simulator's cohorts under a scenario, and gives returning banks their stale view."""
 
-    def __init__(self, simulator: Simulator, dataset: Dataset, scenario: Scenario) -> None:
-        self.simulator, self.scenario = simulator, scenario
-        self.rng = np.random.default_rng(dataset.seed)
+    def __init__(self, simulator: Simulator, run: Run, scenario: Scenario) -> None:
+        self.simulator, self.cohort_size, self.scenario = simulator, run.cohort_size, scenario
+        self.rng = np.random.default_rng(run.dataset.seed)
         self.departure_rounds: dict[str, int] = {}
         self.past_views: dict[int, Arrays] = {}
-        self.never_present = list_absent_region(dataset) if scenario.is_region_absent else set()
+        self.never_present = list_absent_region(run.dataset) if scenario.is_region_absent else set()
         simulator.clients = {
             name: ReturningClient(self, name, client) for name, client in simulator.clients.items()
         }
@@ -80,7 +88,7 @@ class ChurningConsortium:
             name for name, left in self.departure_rounds.items() if simulator.round < left + ABSENCE_ROUNDS
         }
         contributors = []
-        for bank_id in simulator.draw_cohort(COHORT_SIZE, absent=away | self.never_present):
+        for bank_id in simulator.draw_cohort(self.cohort_size, absent=away | self.never_present):
             if self.rng.random() >= self.scenario.dropout_rate:
                 contributors.append(bank_id)
                 continue
@@ -112,18 +120,32 @@ class ReturningClient:
         return self.client.train_on_view(self.consortium.select_view(self.bank_id, view), private_state)
 
 
-def measure_churn(job: tuple[Dataset, Scenario]) -> list[Checkpoint]:
+def measure_churn(job: tuple[Dataset, Method, Scenario]) -> list[Checkpoint]:
     """Return the checkpoints of the default under one scenario, from disk if they have been measured."""
-    dataset, scenario = job
+    dataset, method, scenario = job
+    [run] = list_runs(dataset, method)
+    if scenario == Scenario():
+        return measure_run(run)
     options = {"absence_decay": 1.0} if scenario.stale_part == "momentum" else {}
-    settings = TrainingSettings(seed=dataset.seed, options=options)
+    settings = msgspec.structs.replace(run.settings, options=options)
 
     def train() -> list[Checkpoint]:
         simulator = Simulator(settings, dataset.directory, dataset.cache_directory)
-        consortium = ChurningConsortium(simulator, dataset, scenario)
-        return record_checkpoints(simulator, list_evaluated_rounds(ROUND_COUNT), consortium.draw_cohort)
+        consortium = ChurningConsortium(simulator, run, scenario)
+        return record_checkpoints(simulator, run.evaluated_rounds, consortium.draw_cohort)
 
-    return load_or_compute("churn", (dataset, settings, scenario), list[Checkpoint], train)
+    return load_or_compute("churn", (run, scenario), list[Checkpoint], train)
+
+
+def format_scenario(results: dict[Dataset, SeedResults], method: Method, scenario: Scenario) -> list[str]:
+    """Return the final quality, its change from no churn, and the hours to a useful model."""
+    finals, changes, hours = [], [], []
+    for dataset, result in results.items():
+        checkpoints = measure_churn((dataset, method, scenario))
+        finals.append(checkpoints[-1].average_precision)
+        changes.append(finals[-1] / result.checkpoints[method][-1].average_precision - 1)
+        hours.append(format_hours(result, checkpoints, SeedResults.is_useful))
+    return [f"{statistics.fmean(finals):.3f}", format_range(changes, "+.1%"), ", ".join(hours)]
 
 
 def measure_pooled_without_region(dataset: Dataset) -> float:
@@ -146,29 +168,17 @@ def main(regime: str, seeds: Sequence[int]) -> None:
     datasets = [Dataset(regime, seed) for seed in seeds]
     for dataset in datasets:
         dataset.generate()
-    map_in_processes(measure_churn, [(dataset, item) for item in SCENARIOS.values() for dataset in datasets])
-    results = [load_results(dataset, ["default"], "global") for dataset in datasets]
-    for dataset, result in zip(datasets, results, strict=True):
-        for name, scenario in SCENARIOS.items():
-            result.checkpoints[name] = measure_churn((dataset, scenario))
-    rows = []
-    for name in results[0].checkpoints:
-        finals = [
-            [result.checkpoints[key][-1].average_precision for result in results] for key in (name, "default")
-        ]
-        changes = np.divide(*finals) - 1
-        hours = format_hours(results, name, SeedResults.is_useful)
-        label = "No churn" if name == "default" else name
-        rows.append([label, f"{statistics.fmean(finals[0]):.3f}", format_range(changes, "+.1%"), hours])
+    methods = list_methods("default")
+    map_in_processes(measure_churn, itertools.product(datasets, methods, SCENARIOS.values()))
+    results = {dataset: load_results(dataset, ["default"], "global") for dataset in datasets}
+    header = ["Scenario", "Final mean AP", "Change", "Hours (uploads) to useful"]
+    for method in methods:
+        rows = [[name, *format_scenario(results, method, item)] for name, item in SCENARIOS.items()]
+        print_table(f"Churn, {regime}, {method.label}", header, rows)
     pooled = map_in_processes(measure_pooled_without_region, datasets)
-    changes = np.divide(pooled, [result.criteria.pooled for result in results]) - 1
-    label = "Pooled clean labels, one region absent"
-    rows.append([label, f"{statistics.fmean(pooled):.3f}", format_range(changes, "+.1%"), ""])
-    print_table(
-        f"Churn, {regime}",
-        ["Scenario", "Final mean AP", "Change", "Hours (round) to useful"],
-        rows,
-    )
+    changes = np.divide(pooled, [result.criteria.pooled for result in results.values()]) - 1
+    row = ["One region absent", f"{statistics.fmean(pooled):.3f}", format_range(changes, "+.1%")]
+    print_table("Pooled clean labels", header[:3], [row])
 
 
 if __name__ == "__main__":

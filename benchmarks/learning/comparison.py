@@ -1,20 +1,22 @@
 """Quality and hours to a useful model of every algorithm, against the references.
 
-All algorithms use the same model, codec and cohorts. A baseline is reported at its best checkpoint on the
-test rows; the default is reported at its last one.
+All algorithms use the same model and codec, and run in two setups: the product's defaults, and their own
+best cohort size and bits. A baseline is reported at its best checkpoint of either on the test rows; the
+default is reported at the last checkpoint of each.
 """
 
 import itertools
 import statistics
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from operator import attrgetter
+from typing import NamedTuple
 
 import click
 
 from benchmarks.learning.references import References, measure_references
 from benchmarks.learning.reporting import format_range, map_in_processes, print_table
 from benchmarks.learning.runs import Checkpoint, Run, find_best_checkpoint, list_evaluated_rounds, measure_run
+from benchmarks.learning.setups import ECONOMICAL, STANDARD, Setup
 from benchmarks.learning.storage import REFERENCE_BANK_COUNT, REPORTED_SEEDS, Dataset
 from benchmarks.learning.usefulness import (
     UsefulnessCriteria,
@@ -26,33 +28,63 @@ from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.training.quality import Quality
 from fallowmere.training.settings import TrainingSettings, get_parameter_count
 
+# Rounds are those of the standard cohort.
 ROUND_COUNT = 160
 FEDNEST_ROUND_COUNT = 560  # 80 iterations of 7 rounds upload as much as 160 rounds of the others.
-PRETRAINING_ROUNDS = (10, 20, 40, 60, 120)  # The best switch depends on the bytes available, so each is run.
+# The best switch depends on the bytes available, so each is run.
+PRETRAINING_ROUNDS = (10, 20, 30, 40, 50, 60, 120)
 FINETUNING_ROUNDS = 40
 PUBLISHED = ("fedbioacc", "fedbio", "simfbo", "fednest")
 SINGLE_LEVEL = ("fedadam-finetune", "trusted-only", "fedadam")
 ALGORITHMS = ("default", *PUBLISHED, *SINGLE_LEVEL, "fedavg")
 
 
-def list_runs(dataset: Dataset, algorithm: str, model: str = "small", head: str = "global") -> list[Run]:
-    """Return the runs whose checkpoints together represent `algorithm`."""
+class Method(NamedTuple):
+    """An algorithm in the standard setup or in its economical one."""
 
-    def create_run(evaluated_rounds: tuple[int, ...], **options: int) -> Run:
+    algorithm: str
+    is_economical: bool
+
+    def get_setup(self, head: str) -> Setup:
+        """Return the setup. Its options were tuned for a global head, so private heads do not get them."""
+        setup = ECONOMICAL[self.algorithm] if self.is_economical else STANDARD
+        return setup if head == "global" else Setup(setup.cohort_size, setup.bits)
+
+    @property
+    def label(self) -> str:
+        """The name in a table."""
+        return f"`{self.algorithm}`, economical" if self.is_economical else f"`{self.algorithm}`"
+
+
+def list_methods(*algorithms: str) -> list[Method]:
+    """Return each of `algorithms` in both setups."""
+    return [Method(algorithm, is_economical) for algorithm in algorithms for is_economical in (False, True)]
+
+
+def list_runs(dataset: Dataset, method: Method, model: str = "small", head: str = "global") -> list[Run]:
+    """Return the runs whose checkpoints together represent `method`."""
+    setup = method.get_setup(head)
+
+    def create_run(evaluated_rounds: Iterable[int], **options: int) -> Run:
         settings = TrainingSettings(
-            algorithm=algorithm, head=head, model=model, seed=dataset.seed, options=options
+            algorithm=method.algorithm, head=head, model=model, seed=dataset.seed, options=options
         )
-        return Run(dataset, settings, evaluated_rounds)
+        scaled_rounds = tuple(map(setup.scale_rounds, evaluated_rounds))
+        return Run(dataset, setup.apply(settings), scaled_rounds, setup.cohort_size)
 
-    if algorithm == "fedadam-finetune":
+    if method.algorithm == "fedadam-finetune":
         offsets = list_evaluated_rounds(FINETUNING_ROUNDS)
         return [
-            create_run(tuple(switch + offset for offset in offsets), pretraining_rounds=switch)
+            create_run([switch + offset for offset in offsets], pretraining_rounds=setup.scale_rounds(switch))
             for switch in PRETRAINING_ROUNDS
         ]
-    if algorithm == "fednest":
-        return [create_run(list_evaluated_rounds(FEDNEST_ROUND_COUNT, interval=35))]
-    return [create_run(list_evaluated_rounds(ROUND_COUNT))]
+    round_count = FEDNEST_ROUND_COUNT if method.algorithm == "fednest" else ROUND_COUNT
+    return [create_run(list_evaluated_rounds(round_count))]
+
+
+def list_baseline_runs(dataset: Dataset, algorithms: Sequence[str], model: str = "small") -> list[Run]:
+    """Return the runs of `algorithms` in both setups, with a global head."""
+    return [run for method in list_methods(*algorithms) for run in list_runs(dataset, method, model)]
 
 
 def load_checkpoints(runs: Sequence[Run]) -> list[Checkpoint]:
@@ -63,11 +95,11 @@ def load_checkpoints(runs: Sequence[Run]) -> list[Checkpoint]:
 def load_criteria(dataset: Dataset, model: str = "small") -> UsefulnessCriteria:
     """Return what a useful model must reach on `dataset`. Whatever is not on disk is measured first."""
     references = measure_references(dataset, model)
-    runs = [run for algorithm in SINGLE_LEVEL for run in list_runs(dataset, algorithm, model)]
+    checkpoints = map_in_processes(measure_run, list_baseline_runs(dataset, SINGLE_LEVEL, model))
     return UsefulnessCriteria(
         references.alone.mean_average_precision,
         references.pooled_clean.mean_average_precision,
-        load_checkpoints(runs),
+        list(itertools.chain(*checkpoints)),
     )
 
 
@@ -79,12 +111,17 @@ class SeedResults:
     criteria: UsefulnessCriteria
     parameter_count: int
     published_checkpoints: list[Checkpoint]
-    checkpoints: dict[str, list[Checkpoint]]
+    checkpoints: dict[Method, list[Checkpoint]]
 
-    def get_reported_quality(self, algorithm: str) -> Quality:
-        """Return the quality at the default's last checkpoint, or at another algorithm's best."""
-        checkpoints = self.checkpoints[algorithm]
-        return (checkpoints[-1] if algorithm == "default" else find_best_checkpoint(checkpoints)).quality
+    def list_checkpoints(self, methods: Sequence[Method]) -> list[Checkpoint]:
+        """Return the checkpoints of all `methods`."""
+        return [checkpoint for method in methods for checkpoint in self.checkpoints[method]]
+
+    def get_reported_quality(self, methods: Sequence[Method]) -> Quality:
+        """Return the quality at the default's last checkpoint, or at the best of a baseline's `methods`."""
+        checkpoints = self.list_checkpoints(methods)
+        is_default = methods[0].algorithm == "default"
+        return (checkpoints[-1] if is_default else find_best_checkpoint(checkpoints)).quality
 
     def get_hours(self, checkpoint: Checkpoint) -> float:
         """Return the hours that the run took up to `checkpoint`."""
@@ -115,9 +152,11 @@ class SeedResults:
         """Return whether `checkpoint` meets both conditions."""
         return self.criteria.is_useful(checkpoint.average_precision, checkpoint.total_bytes)
 
-    def find_first_checkpoint(self, algorithm: str, condition: "Condition") -> Checkpoint | None:
-        """Return the checkpoint of `algorithm` with the fewest bytes at which `condition` holds, if any."""
-        return next((item for item in self.checkpoints[algorithm] if condition(self, item)), None)
+    def find_first_checkpoint(
+        self, checkpoints: Sequence[Checkpoint], condition: "Condition"
+    ) -> Checkpoint | None:
+        """Return the one of `checkpoints` with the fewest hours at which `condition` holds, if any."""
+        return min((item for item in checkpoints if condition(self, item)), key=self.get_hours, default=None)
 
 
 Condition = Callable[[SeedResults, Checkpoint], bool]
@@ -130,8 +169,8 @@ def load_results(dataset: Dataset, algorithms: Sequence[str], head: str) -> Seed
         measure_references(dataset),
         load_criteria(dataset),
         get_parameter_count(TrainingSettings(), schema),
-        load_checkpoints([run for algorithm in PUBLISHED for run in list_runs(dataset, algorithm)]),
-        {algorithm: load_checkpoints(list_runs(dataset, algorithm, head=head)) for algorithm in algorithms},
+        load_checkpoints(list_baseline_runs(dataset, PUBLISHED)),
+        {item: load_checkpoints(list_runs(dataset, item, head=head)) for item in list_methods(*algorithms)},
     )
 
 
@@ -149,72 +188,69 @@ def format_quality(seeds: Sequence[SeedResults], qualities: Sequence[Quality]) -
     ]
 
 
-def format_hours(seeds: Sequence[SeedResults], algorithm: str, condition: Condition) -> str:
-    """Return for each seed the hours and the round at which `condition` first holds, or a dash."""
-    cells = []
-    for seed in seeds:
-        first = seed.find_first_checkpoint(algorithm, condition)
-        cells.append("-" if first is None else f"{seed.get_hours(first):.3f} ({first.round_count})")
-    return ", ".join(cells)
+def format_hours(seed: SeedResults, checkpoints: Sequence[Checkpoint], condition: Condition) -> str:
+    """Return the hours and the uploads of all banks after which `condition` first holds, or a dash."""
+    first = seed.find_first_checkpoint(checkpoints, condition)
+    return "-" if first is None else f"{seed.get_hours(first):.3f} ({first.upload_count})"
 
 
-def format_speedup(
-    seed: SeedResults, baselines: Sequence[str], condition: Condition, get_cost: Callable[[Checkpoint], float]
-) -> str:
-    """Return the lowest cost at which one of `baselines` meets `condition`, over the default's cost.
+def format_speedup(seed: SeedResults, own: Method, baselines: Sequence[Method], condition: Condition) -> str:
+    """Return the fewest hours after which one of `baselines` meets `condition`, over those of `own`.
 
-    A baseline that never meets it counts with the cost of its whole run, which makes the ratio a lower bound.
+    A baseline that never meets it counts with its whole run, which makes the ratio a lower bound.
     """
-    own = seed.find_first_checkpoint("default", condition)
-    if own is None:
+    own_first = seed.find_first_checkpoint(seed.checkpoints[own], condition)
+    if own_first is None:
         return "-"
     costs = []
-    for algorithm in baselines:
-        first = seed.find_first_checkpoint(algorithm, condition)
-        costs.append((get_cost(first or seed.checkpoints[algorithm][-1]), first is None))
-    cost, is_lower_bound = min(costs)
-    return f"{'>' if is_lower_bound else ''}{cost / get_cost(own):.1f}"
+    for method in baselines:
+        first = seed.find_first_checkpoint(seed.checkpoints[method], condition)
+        costs.append((seed.get_hours(first or seed.checkpoints[method][-1]), first is None))
+    hours, is_lower_bound = min(costs)
+    return f"{'>' if is_lower_bound else ''}{hours / seed.get_hours(own_first):.1f}"
 
 
 def print_speedups(results: Mapping[str, Sequence[SeedResults]]) -> None:
-    """Print by what factor the default is cheaper than the fastest baseline, for each regime and seed."""
+    """Print by what factor the default is faster than the fastest baseline, for each regime and seed."""
     levels: list[tuple[str, str, Sequence[str], Condition]] = [
         ("useful", "bilevel", PUBLISHED, SeedResults.is_useful),
         ("published level", "bilevel", PUBLISHED, SeedResults.matches_published),
         ("best baseline's level", "all", ALGORITHMS[1:], SeedResults.matches_baselines),
     ]
+    standard, economical = list_methods("default")
     rows = []
-    for (level, group, baselines, condition), (regime, seeds) in itertools.product(levels, results.items()):
-        hours = [format_speedup(seed, baselines, condition, seed.get_hours) for seed in seeds]
-        total_bytes = [
-            format_speedup(seed, baselines, condition, attrgetter("total_bytes")) for seed in seeds
+    for (level, group, algorithms, condition), (regime, seeds) in itertools.product(levels, results.items()):
+        pairs = [
+            (economical, list_methods(*algorithms)),
+            (standard, [Method(algorithm, is_economical=False) for algorithm in algorithms]),
         ]
-        rows.append([level, group, regime, ", ".join(hours), ", ".join(total_bytes)])
-    print_table("Speed-up", ["Target", "Baselines", "Regime", "In hours", "In bytes of all banks"], rows)
+        cells = [", ".join(format_speedup(seed, *pair, condition) for seed in seeds) for pair in pairs]
+        rows.append([level, group, regime, *cells])
+    print_table("Speed-up", ["Target", "Baselines", "Regime", "Own setups", "Standard setup for all"], rows)
 
 
-def print_comparison(title: str, seeds: Sequence[SeedResults]) -> None:
+def format_method(seeds: Sequence[SeedResults], methods: Sequence[Method]) -> list[str]:
+    """Return the table row for the best of `methods`."""
+    return [
+        methods[0].label,
+        *format_quality(seeds, [seed.get_reported_quality(methods) for seed in seeds]),
+        *(
+            ", ".join(format_hours(seed, seed.list_checkpoints(methods), condition) for seed in seeds)
+            for condition in (SeedResults.matches_published, SeedResults.is_useful)
+        ),
+    ]
+
+
+def print_comparison(title: str, seeds: Sequence[SeedResults], algorithms: Sequence[str]) -> None:
     """Print one regime's table."""
-    rows = [
-        [
-            f"`{algorithm}`",
-            *format_quality(seeds, [seed.get_reported_quality(algorithm) for seed in seeds]),
-            format_hours(seeds, algorithm, SeedResults.matches_published),
-            format_hours(seeds, algorithm, SeedResults.is_useful),
-        ]
-        for algorithm in seeds[0].checkpoints
-    ]
-    rows += [
-        [
-            name.replace("_", " "),
-            *format_quality(seeds, [getattr(seed.references, name) for seed in seeds]),
-            "",
-            "",
-        ]
-        for name in References.__struct_fields__
-    ]
+    groups = [[method] for method in list_methods("default") if "default" in algorithms]
+    groups += [list_methods(algorithm) for algorithm in algorithms if algorithm != "default"]
+    rows = [format_method(seeds, methods) for methods in groups]
+    for name in References.__struct_fields__:
+        qualities = [getattr(seed.references, name) for seed in seeds]
+        rows.append([name.replace("_", " "), *format_quality(seeds, qualities), "", ""])
     header = ["Method", "Mean AP", "Gap closed", "p10 AP", "Recall", "Worse than alone"]
-    print_table(title, [*header, "Hours (round) to published level", "Hours (round) to useful"], rows)
+    print_table(title, [*header, "Hours (uploads) to published level", "Hours (uploads) to useful"], rows)
 
 
 @click.command()
@@ -233,16 +269,19 @@ def main(
         dataset.generate()
     map_in_processes(measure_references, datasets)
     jobs = dict.fromkeys(
-        [*((name, head) for name in algorithms), *((name, "global") for name in (*PUBLISHED, *SINGLE_LEVEL))]
+        [
+            *itertools.product(list_methods(*algorithms), [head]),
+            *itertools.product(list_methods(*PUBLISHED, *SINGLE_LEVEL), ["global"]),
+        ]
     )
-    runs = [run for dataset in datasets for name, mode in jobs for run in list_runs(dataset, name, head=mode)]
+    runs = [run for dataset in datasets for item, mode in jobs for run in list_runs(dataset, item, head=mode)]
     map_in_processes(measure_run, runs)
     results = {
         regime: [load_results(dataset, algorithms, head) for dataset in datasets if dataset.regime == regime]
         for regime in regimes
     }
     for regime, seed_results in results.items():
-        print_comparison(f"{regime}, {head} head", seed_results)
+        print_comparison(f"{regime}, {head} head", seed_results, algorithms)
     if set(algorithms) == set(ALGORITHMS):
         print_speedups(results)
 

@@ -12,19 +12,24 @@ from fallowmere.training.simulator import Simulator
 
 COHORT_SIZE = 30
 EVALUATED_BANK_COUNT = 120
+# What a bank's meter counts on a real cluster beyond its payloads (journal/upload-size.md): the handshake
+# and first poll, and the three requests of each contribution.
+CONNECTION_BYTES, CONTRIBUTION_BYTES = 1675, 790
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
     """A run after `round_count` rounds, the first of which fits the scaling.
 
     Attributes:
-        busiest_bytes: The most that one bank has uploaded.
-        total_bytes: What all banks together have uploaded.
+        upload_count: The uploads of all banks.
+        busiest_bytes: The most that one bank has sent, protocol overhead included.
+        total_bytes: What all banks together have sent.
         compute_seconds: The sum over the rounds of the simulator's CPU time divided by the cohort size,
             which stands in for wall time with one machine per bank and no network.
     """
 
     round_count: int
+    upload_count: int
     busiest_bytes: int
     total_bytes: int
     compute_seconds: float
@@ -50,17 +55,26 @@ def select_evaluated_banks(bank_ids: Sequence[str]) -> list[str]:
     return list(bank_ids[:: -(-len(bank_ids) // EVALUATED_BANK_COUNT)])
 
 
-def list_evaluated_rounds(round_count: int, interval: int = 5) -> tuple[int, ...]:
-    """Return multiples of `interval` that are further apart once they are large, then `round_count`.
+def list_evaluated_rounds(round_count: int) -> tuple[int, ...]:
+    """Return multiples of 5 that are further apart once they are large, then `round_count`.
 
-    Every fourth multiple is included. By default those are the last rounds before the busiest of 600 banks
-    uploads again, so no method is charged for an upload because of a late evaluation.
+    Every multiple of 20 is included. Those are the last rounds before the busiest of 600 banks uploads
+    again, so no method is charged for an upload because of a late evaluation.
     """
-    rounds = [interval]
+    rounds = [5]
     while rounds[-1] < round_count:
-        multiple = rounds[-1] // interval
-        rounds.append(rounds[-1] + interval * (1 if multiple < 10 else 2 if multiple < 16 else 4))
+        rounds.append(rounds[-1] + (5 if rounds[-1] < 50 else 10 if rounds[-1] < 80 else 20))
     return (*rounds[:-1], round_count)
+
+
+def list_sent_bytes(simulator: Simulator) -> list[int]:
+    """Return what each bank's meter would show on a cluster without faults."""
+    return [
+        CONNECTION_BYTES
+        + CONTRIBUTION_BYTES * simulator.selection_counts[name]
+        + simulator.uploaded_bytes[name]
+        for name in simulator.bank_ids
+    ]
 
 
 def record_checkpoints(
@@ -74,11 +88,9 @@ def record_checkpoints(
             simulator.run_round(cohort)
             compute_seconds += (time.process_time() - start_time) / len(cohort)
         quality = simulator.evaluate(select_evaluated_banks(simulator.bank_ids))
-        uploaded_bytes = simulator.uploaded_bytes
+        upload_count, sent_bytes = simulator.selection_counts.total(), list_sent_bytes(simulator)
         checkpoints.append(
-            Checkpoint(
-                round_count, max(uploaded_bytes.values()), uploaded_bytes.total(), compute_seconds, quality
-            )
+            Checkpoint(round_count, upload_count, max(sent_bytes), sum(sent_bytes), compute_seconds, quality)
         )
     return checkpoints
 

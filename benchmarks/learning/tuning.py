@@ -14,7 +14,8 @@ import msgspec
 import numpy as np
 
 from benchmarks.learning.reporting import map_in_processes, print_table
-from benchmarks.learning.runs import COHORT_SIZE, select_evaluated_banks
+from benchmarks.learning.runs import select_evaluated_banks
+from benchmarks.learning.setups import ECONOMICAL, STANDARD, Setup
 from benchmarks.learning.storage import TUNING_SEED, Dataset, get_root_directory
 from fallowmere.bilevel.problem import HeadMode
 from fallowmere.bilevel.registry import parse_options
@@ -58,6 +59,7 @@ class Search(msgspec.Struct, frozen=True):
     algorithm: str
     head: HeadMode
     trial_count: int
+    setup: Setup = STANDARD
 
     @property
     def dataset(self) -> Dataset:
@@ -67,11 +69,12 @@ class Search(msgspec.Struct, frozen=True):
     @property
     def directory(self) -> Path:
         """The directory with one file for each finished trial."""
-        return get_root_directory() / "results" / "tuning" / f"{self.algorithm}-{self.head}"
+        name = f"{self.algorithm}-{self.head}-{self.setup.cohort_size}-{self.setup.bits}"
+        return get_root_directory() / "results" / "tuning" / name
 
     @property
     def evaluated_rounds(self) -> tuple[int, ...]:
-        """The rounds after which a trial is evaluated and may be stopped."""
+        """The rounds of the standard cohort after which a trial is evaluated and may be stopped."""
         if self.algorithm == "fedadam-finetune":
             return (20, PRETRAINING_ROUNDS + 10, PRETRAINING_ROUNDS + 20, PRETRAINING_ROUNDS + 40)
         if self.algorithm == "trusted-only":
@@ -85,7 +88,7 @@ class Search(msgspec.Struct, frozen=True):
         excluded = FIXED_OPTIONS + (PRIVATE_HEAD_OPTIONS if self.head == "global" else ())
         if self.algorithm == "trusted-only":
             excluded += ("half_weight_batches",)
-        defaults = msgspec.structs.asdict(parse_options(self.algorithm, self.head, {}))
+        defaults = msgspec.structs.asdict(parse_options(self.algorithm, self.head, self.setup.options))
         return {name: value for name, value in defaults.items() if name not in excluded}
 
     def load_trials(self) -> list[Trial]:
@@ -103,6 +106,8 @@ SEARCHES = (
     Search("fedadam", "global", 55),
     Search("fednest", "global", 40),
     Search("fedavg", "global", 30),
+    Search("fedadam-finetune", "global", 72, ECONOMICAL["fedadam-finetune"]),
+    Search("simfbo", "global", 48, ECONOMICAL["simfbo"]),
     Search("simfbo", "local", 80),
     Search("fedbioacc", "local", 36),
     Search("fedadam-finetune", "local", 55),
@@ -160,17 +165,23 @@ def is_promoted(trial: Trial, trials: Sequence[Trial]) -> bool:
 
 def measure_trial(search: Search, options: Options, *, may_stop: bool) -> Trial:
     """Train with `options` up to the last evaluation or, if `may_stop`, until the trial is not promoted."""
-    switch = {"pretraining_rounds": PRETRAINING_ROUNDS} if search.algorithm == "fedadam-finetune" else {}
-    settings = TrainingSettings(
-        algorithm=search.algorithm, head=search.head, seed=TUNING_SEED, options=options | switch
+    setup = search.setup
+    switch = {"pretraining_rounds": setup.scale_rounds(PRETRAINING_ROUNDS)}
+    settings = setup.apply(
+        TrainingSettings(
+            algorithm=search.algorithm,
+            head=search.head,
+            seed=TUNING_SEED,
+            options=options | switch if search.algorithm == "fedadam-finetune" else options,
+        )
     )
     simulator = Simulator(settings, search.dataset.directory, search.dataset.cache_directory)
     # Fitting the private heads of all evaluated banks would take as long as the training.
     bank_ids = select_evaluated_banks(simulator.bank_ids)[:: 1 if search.head == "global" else 2]
     trial = Trial(options, [])
     for round_count in search.evaluated_rounds:
-        while simulator.round < round_count:
-            simulator.run_round(simulator.draw_cohort(COHORT_SIZE))
+        while simulator.round < setup.scale_rounds(round_count):
+            simulator.run_round(simulator.draw_cohort(setup.cohort_size))
         trial = Trial(options, [*trial.precisions, simulator.evaluate(bank_ids).mean_average_precision])
         if may_stop and not is_promoted(trial, search.load_trials()):
             break
@@ -196,7 +207,15 @@ def format_result(search: Search) -> list[object]:
     trials = search.load_trials()
     best = rank_trials(trials)[0]
     precisions = [", ".join(f"{value:.4f}" for value in trial.precisions) for trial in (trials[0], best)]
-    return [search.algorithm, search.head, len(trials), search.evaluated_rounds, *precisions, best.options]
+    return [
+        search.algorithm,
+        search.head,
+        search.setup,
+        len(trials),
+        search.evaluated_rounds,
+        *precisions,
+        best.options,
+    ]
 
 
 @click.command()
@@ -209,7 +228,16 @@ def main(algorithms: Sequence[str]) -> None:
     jobs = [(search, index) for search in searches for index in range(search.trial_count)]
     # Interleaving the searches lets each trial see more finished ones.
     map_in_processes(run_trial, sorted(jobs, key=lambda job: job[1] / job[0].trial_count))
-    header = ["Algorithm", "Head", "Trials", "Rounds", "AP of trial 0", "AP of the best", "Best options"]
+    header = [
+        "Algorithm",
+        "Head",
+        "Setup",
+        "Trials",
+        "Rounds",
+        "AP of trial 0",
+        "AP of the best",
+        "Best options",
+    ]
     print_table("Tuned options", header, map(format_result, searches))
 
 

@@ -15,7 +15,7 @@ import click
 from msgspec.structs import replace
 
 from benchmarks.cluster.hours import print_hours
-from benchmarks.learning.comparison import SINGLE_LEVEL, list_runs, load_checkpoints
+from benchmarks.learning.comparison import SINGLE_LEVEL, Method, list_runs, load_checkpoints
 from benchmarks.learning.references import Consortium, Recipe
 from benchmarks.learning.reporting import map_in_processes, print_table
 from benchmarks.learning.runs import Run, find_best_checkpoint, measure_run
@@ -48,7 +48,9 @@ def measure_pooled_clean(extract: Extract) -> list[Quality]:
 def measure_criteria(extract: Extract) -> UsefulnessCriteria:
     """Return and print what a useful model must reach."""
     map_in_processes(extract.index_bank, list_banks(extract.directory))
-    runs: dict[str, list[Run]] = {name: list_runs(extract, name, MODEL_NAME) for name in SINGLE_LEVEL}
+    runs: dict[str, list[Run]] = {
+        name: list_runs(extract, Method(name, is_economical=False), MODEL_NAME) for name in SINGLE_LEVEL
+    }
     all_runs = [run for group in runs.values() for run in group]
     jobs: list[Callable[[], object]] = [partial(measure_run, run) for run in all_runs]
     map_in_processes(call, [partial(measure_pooled_clean, extract), *jobs])

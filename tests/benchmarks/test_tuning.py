@@ -15,7 +15,7 @@ from benchmarks.learning.tuning import (
 from fallowmere.bilevel.registry import parse_options
 
 
-@pytest.mark.parametrize("search", SEARCHES, ids=lambda search: f"{search.algorithm}-{search.head}")
+@pytest.mark.parametrize("search", SEARCHES, ids=lambda search: search.directory.name)
 def test_proposals_are_valid_options(search):
     defaults = search.get_defaults()
     assert decode_options(list(defaults), encode_options(defaults)) == pytest.approx(defaults)

@@ -2,14 +2,16 @@
 
 import pytest
 
-from benchmarks.learning.comparison import SeedResults, format_speedup
+from benchmarks.learning.comparison import ALGORITHMS, SeedResults, format_speedup, list_methods, list_runs
 from benchmarks.learning.runs import Checkpoint, list_evaluated_rounds
+from benchmarks.learning.storage import REFERENCE_BANK_COUNT, Dataset
 from benchmarks.learning.usefulness import UsefulnessCriteria, compute_hours, compute_share_worse
+from fallowmere.bilevel.registry import parse_options
 from fallowmere.training.quality import BankQuality, Quality
 
 
 def create_checkpoint(total_bytes, average_precision):
-    return Checkpoint(0, 0, total_bytes, 0.0, Quality({}, average_precision))
+    return Checkpoint(0, 0, total_bytes, total_bytes, 0.0, Quality({}, average_precision))
 
 
 @pytest.mark.parametrize(
@@ -44,8 +46,13 @@ def test_evaluated_rounds_end_at_round_count():
     assert list_evaluated_rounds(77) == (5, 10, 15, 20, 25, 30, 35, 40, 45, 50, 60, 70, 77)
 
 
-def test_evaluated_rounds_include_the_last_round_of_each_pass_over_the_banks():
-    assert set(range(20, 161, 20)) <= set(list_evaluated_rounds(160))
+@pytest.mark.parametrize("method", list_methods(*ALGORITHMS), ids=str)
+def test_every_pass_over_the_banks_ends_with_an_evaluation(method):
+    for run in list_runs(Dataset(), method):
+        parse_options(method.algorithm, "global", run.settings.options)
+        counts = [round_count * run.cohort_size for round_count in run.evaluated_rounds]
+        passes = range(REFERENCE_BANK_COUNT, counts[-1] + 1, REFERENCE_BANK_COUNT)
+        assert {count for count in passes if count >= counts[0]} <= set(counts)
 
 
 @pytest.mark.parametrize(
@@ -65,5 +72,5 @@ def test_speedup_is_against_the_cheapest_baseline(default_precision, baselines, 
         "stopped": [create_checkpoint(100, 0.2), create_checkpoint(300, 0.2)],
     }
     results = SeedResults(None, UsefulnessCriteria(0.1, 0.3, []), 1, [], checkpoints)
-    speedup = format_speedup(results, baselines, SeedResults.is_useful, lambda item: item.total_bytes)
+    speedup = format_speedup(results, "default", baselines, SeedResults.is_useful)
     assert speedup == expected

@@ -34,6 +34,7 @@ class Simulator:
         round: The number of committed rounds.
         snapshot: The result of the last round.
         private_states: The private state of each bank that has contributed.
+        selection_counts: How often `draw_cohort` has selected each bank, dropouts included.
         uploaded_bytes: The payload bytes that each bank has sent, without protocol overhead.
         downloaded_bytes: The view bytes that each bank has received.
     """
@@ -64,11 +65,11 @@ class Simulator:
         self.round = 0
         self.snapshot = self.server.initialize()
         self.private_states: dict[str, bytes] = {}
+        self.selection_counts: Counter[str] = Counter()
         self.uploaded_bytes: Counter[str] = Counter()
         self.downloaded_bytes: Counter[str] = Counter()
         self._data_directory = data_directory
         self._rng = create_rng(settings.seed, "cohorts")
-        self._selection_counts: Counter[str] = Counter()
         self._test_rows: dict[str, list[Rows]] = {}
 
     def draw_cohort(self, size: int, dropout_rate: float = 0, absent: Collection[str] = ()) -> list[str]:
@@ -78,8 +79,8 @@ class Simulator:
         """
         shuffled = [self.bank_ids[index] for index in self._rng.permutation(len(self.bank_ids))]
         present = [bank_id for bank_id in shuffled if bank_id not in absent]
-        selected = sorted(present, key=self._selection_counts.__getitem__)[:size]
-        self._selection_counts.update(selected)
+        selected = sorted(present, key=self.selection_counts.__getitem__)[:size]
+        self.selection_counts.update(selected)
         return [bank_id for bank_id in selected if self._rng.random() >= dropout_rate] or selected[:1]
 
     def run_round(self, cohort: Sequence[str]) -> dict[str, float]:
