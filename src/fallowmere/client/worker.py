@@ -16,7 +16,6 @@ from fallowmere.client.storage import (
     retain_payload,
 )
 from fallowmere.config import NodeConfig
-from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.files import write_atomically
 from fallowmere.hashing import Buffer
@@ -71,8 +70,6 @@ class Worker:
 
     async def _recover(self, error: Exception) -> None:
         reason = error.reason if isinstance(error, RefusalError) else None
-        if reason is Reason.MODEL_MISMATCH:
-            raise InputError(str(error)) from error
         aggregator, diagnosis = self._connection.aggregator, diagnose_failure(error)
         log_event("request_failed", aggregator=aggregator, reason=diagnosis.code, error=diagnosis.cause)
         if reason is not Reason.NOT_FOUND:
