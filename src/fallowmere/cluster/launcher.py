@@ -21,6 +21,7 @@ from fallowmere.cluster.supervisor import NodeSupervisor
 from fallowmere.cluster.tasks import NodeTask, PrepareTask
 from fallowmere.concurrency import count_cores, open_task_group
 from fallowmere.config import RunConfig
+from fallowmere.plurals import format_count
 from fallowmere.provisioning.authority import list_members
 from fallowmere.provisioning.provision import provision
 from fallowmere.transport.identity import Role
@@ -94,7 +95,7 @@ class Launcher:
         # Banks differ 40-fold in size; in this order, the workers' shares are nearly equal.
         banks = sorted(self._run.banks, key=lambda bank: -sum(self._manifest.table_bytes[bank]))
         worker_count = min(count_cores(), len(banks))
-        self._listener.report_message(f"Checking and indexing the data of {len(banks)} banks")
+        self._listener.report_message(f"Checking and indexing the data of {format_count(len(banks), 'bank')}")
         async with open_task_group() as group:
             group.create_task(asyncio.to_thread(provision, self._run, self._directory.path))
             for index in range(worker_count):
@@ -103,8 +104,8 @@ class Launcher:
     async def _train(self, spawner: ProcessSpawner) -> LaunchResult:
         run = self._run
         self._listener.report_message(
-            f"Starting {len(run.coordinators)} coordinators, {len(run.aggregators)} aggregators "
-            f"and {len(run.banks)} bank processes"
+            f"Starting {format_count(len(run.coordinators), 'coordinator')}, "
+            f"{format_count(len(run.aggregators), 'aggregator')} and {format_count(len(run.banks), 'client')}"
         )
         nodes = {
             name: NodeSupervisor(name, self._directory.get_state_directory(role, name), spawner)

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+from fallowmere.plurals import format_count
 from fallowmere.replication.reports import Phase, ReplicaReport, get_majority
 
 
@@ -98,7 +99,7 @@ def _check_quorum(reports: Sequence[ReplicaReport], names: Sequence[str]) -> Wai
         return None
     missing_names = sorted(set(names) - {report.name for report in reports})
     return Wait(
-        f"{len(reports)} replicas are reachable and {required_count} are required to rule out "
+        f"{format_count(len(reports), 'replica')} reachable, {required_count} required to rule out "
         f"a rolled-back disk; waiting for {', '.join(missing_names)}"
     )
 
