@@ -16,7 +16,7 @@ import click
 
 from benchmarks.cluster.evidence import iterate_events
 from benchmarks.cluster.workspace import open_output, output_option
-from benchmarks.learning.comparison import load_criteria
+from benchmarks.learning.comparison import Method, load_criteria
 from benchmarks.learning.reporting import map_in_processes, print_table
 from benchmarks.learning.runs import select_evaluated_banks
 from benchmarks.learning.storage import REFERENCE_BANK_COUNT, Dataset
@@ -29,6 +29,7 @@ from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.settings import SHORT_WINDOW_SECONDS
 from fallowmere.concurrency import count_cores
 from fallowmere.config import load_run
+from fallowmere.data.generator.settings import REGIMES
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.training.settings import get_parameter_count
 from fallowmere.training.simulator import Simulator
@@ -120,8 +121,10 @@ def print_hours(run_path: Path, started_at: float, dataset: Dataset, criteria: U
 
 @click.command(context_settings={"show_default": True})
 @click.option("--banks", "bank_count", type=click.IntRange(min=2), default=REFERENCE_BANK_COUNT)
+@click.option("--regime", type=click.Choice(list(REGIMES)), default="typical")
 @click.option("--seed", default=0, help="Of the data and of the training.")
 @click.option("--model", type=click.Choice(["small", "full"]), default="small")
+@click.option("--economical", "is_economical", is_flag=True, help="A smaller cohort and fewer bits.")
 @click.option(
     "--rounds",
     "round_count",
@@ -133,20 +136,23 @@ def print_hours(run_path: Path, started_at: float, dataset: Dataset, criteria: U
 @output_option
 def main(
     bank_count: int,
+    regime: str,
     seed: int,
     model: str,
+    is_economical: bool,
     round_count: int,
     interval: int,
     window_seconds: float,
     output_directory: Path | None,
 ) -> None:
     """Print quality and hours at each checkpoint; exit with code 1 if none is useful."""
-    dataset = Dataset(seed=seed, bank_count=bank_count)
+    dataset = Dataset(regime, seed, bank_count)
     dataset.generate()
     criteria = load_criteria(dataset, model)
+    setup = Method("default", is_economical).get_setup("global")
     settings = api.SimulationSettings(
-        training=api.TrainingSettings(model=model, seed=seed),
-        rounds=api.RoundSettings(count=round_count),
+        training=setup.apply(api.TrainingSettings(model=model, seed=seed)),
+        rounds=api.RoundSettings(count=round_count, cohort_size=min(setup.cohort_size, bank_count)),
         budget=api.BudgetSettings(window_seconds=window_seconds),
         retention=api.RetentionSettings(checkpoint_interval=interval),
     )
