@@ -29,7 +29,7 @@ Logarithmic bins cover any scale but cannot resolve a latitude of 48.1 ± 0.05, 
 a column. Instead each of 105 wide bins (powers of 4, both signs) carries the mean and variance of the logarithm
 within it. That is 315 floats a column, and resolves a spread of 0.05% of the magnitude. The moments of a bin with one row
 would be that row's value, so bins with fewer than 10 rows report those of a uniform distribution. A bin in which all
-rows are equal still reveals their common value.
+rows are equal still reveals their common value. Since `upload-size.md`, only the nonempty bins are sent.
 
 ## Failures
 - The first fit used plain means and deviations, so one bank that put its mass at 2^60 could squash a column for all.

@@ -46,6 +46,8 @@ longer binds.
 - **Totals are not rotated,** because banks send different rows. One value can then hold the whole norm, so the unit is
   limit / 2^19 and nothing saturates.
 
+Since `upload-size.md`, small segments are sparse too, and the capacity is below the count of nonzero rows.
+
 ## Cost
 
 An aggregator sees exactly which hashed rows a bank used. The dense 1-bit upload already gave them away with an AUC of
