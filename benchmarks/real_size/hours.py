@@ -6,7 +6,7 @@ It needs the extracts of all banks, with the results of `real_size.alone`. Poole
 single-level baselines are first trained on the extracts, unless their results are stored.
 """
 
-from collections.abc import Callable
+import itertools
 from functools import partial
 from operator import call
 from pathlib import Path
@@ -15,10 +15,16 @@ import click
 from msgspec.structs import replace
 
 from benchmarks.cluster.hours import print_hours
-from benchmarks.learning.comparison import SINGLE_LEVEL, Method, list_runs, load_checkpoints
+from benchmarks.learning.comparison import (
+    FINETUNING_ROUNDS,
+    SINGLE_LEVEL,
+    Method,
+    list_baseline_runs,
+    list_runs,
+)
 from benchmarks.learning.references import Consortium, Recipe
 from benchmarks.learning.reporting import map_in_processes, print_table
-from benchmarks.learning.runs import Run, find_best_checkpoint, measure_run
+from benchmarks.learning.runs import Run, find_best_checkpoint, list_evaluated_rounds, measure_run
 from benchmarks.learning.storage import load_or_compute
 from benchmarks.learning.usefulness import UsefulnessCriteria
 from benchmarks.performance.report import read_launch_time
@@ -27,9 +33,12 @@ from benchmarks.real_size.data import CLEAN, MODEL_NAME, Extract, bank_count_opt
 from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD
 from fallowmere.data.layout import list_banks
 from fallowmere.training.quality import Quality
+from fallowmere.training.settings import TrainingSettings
 
 # Tuned on seed 100 (journal/main-job.md).
 POOLED_CLEAN = Recipe({ENCODER: 1e-3, EMBEDDING: 1e-3, HEAD: 1e-3}, (160_000, 240_000, 320_000), 0.998)
+# A global head takes hundreds of rounds at this size, so the best baseline gets as many.
+LATE_PRETRAINING_ROUNDS = (960, 480, 240)
 
 
 def measure_pooled_clean(extract: Extract) -> list[Quality]:
@@ -45,26 +54,42 @@ def measure_pooled_clean(extract: Extract) -> list[Quality]:
     )
 
 
+def list_single_level_runs(extract: Extract) -> list[Run]:
+    """Return the usual baselines, longest first, with later fine-tuning and with private heads too."""
+    settings = TrainingSettings(algorithm="fedadam-finetune", model=MODEL_NAME, seed=extract.seed)
+    late_runs = [
+        Run(
+            extract,
+            replace(settings, options={"pretraining_rounds": switch}),
+            tuple(switch + offset for offset in list_evaluated_rounds(FINETUNING_ROUNDS)),
+        )
+        for switch in LATE_PRETRAINING_ROUNDS
+    ]
+    private_runs = list_runs(extract, Method("fedadam", is_economical=False), MODEL_NAME, head="local")
+    return [*late_runs, *private_runs, *list_baseline_runs(extract, SINGLE_LEVEL, MODEL_NAME)]
+
+
 def measure_criteria(extract: Extract) -> UsefulnessCriteria:
     """Return and print what a useful model must reach."""
     map_in_processes(extract.index_bank, list_banks(extract.directory))
-    runs: dict[str, list[Run]] = {
-        name: list_runs(extract, Method(name, is_economical=False), MODEL_NAME) for name in SINGLE_LEVEL
-    }
-    all_runs = [run for group in runs.values() for run in group]
-    jobs: list[Callable[[], object]] = [partial(measure_run, run) for run in all_runs]
-    map_in_processes(call, [partial(measure_pooled_clean, extract), *jobs])
+    runs = list_single_level_runs(extract)
+    pooled_qualities, *checkpoint_lists = map_in_processes(
+        call, [partial(measure_pooled_clean, extract), *(partial(measure_run, run) for run in runs)]
+    )
     criteria = UsefulnessCriteria(
         compute_alone_precision(extract),
-        max(quality.mean_average_precision for quality in measure_pooled_clean(extract)),
-        load_checkpoints(all_runs),
+        max(quality.mean_average_precision for quality in pooled_qualities),
+        list(itertools.chain(*checkpoint_lists)),
     )
-    rows = [("each bank alone", criteria.alone), ("pooled clean labels", criteria.pooled)]
-    rows += [
-        (name, find_best_checkpoint(load_checkpoints(group)).average_precision)
-        for name, group in runs.items()
-    ]
-    print_table("References", ["method", "best mean AP"], [(name, f"{value:.4f}") for name, value in rows])
+    rows = [("each bank alone", "", "", criteria.alone), ("pooled clean labels", "", "", criteria.pooled)]
+    for run, best in zip(runs, map(find_best_checkpoint, checkpoint_lists), strict=True):
+        name = f"`{run.settings.algorithm}`, {run.settings.head} head"
+        rows.append((name, run.cohort_size, best.round_count, best.average_precision))
+    print_table(
+        "References",
+        ["method", "cohort", "best round", "mean AP"],
+        [(*cells, f"{precision:.4f}") for *cells, precision in rows],
+    )
     return criteria
 
 
