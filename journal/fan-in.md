@@ -120,6 +120,9 @@ turns in the queue that already ordered downloads (`fan-out.md`), and wait for o
 | all uploads at once (42b12b0) | 0.85, 0.89, 0.87 | 3.78, 3.89, 3.89 | 2, 2, 4 (58 ms) |
 | in turns (a64eb88) | 0.88, 0.90, 0.82 | 3.84, 3.79, 3.64 | 0, 0, 0 |
 
+With 100 clients, the two changes took the mean round from 1.04, 0.99 and 1.04 s (7162e1c) to 0.86, 0.87 and 0.90 s, and with uncompressed uploads, which
+the second validation had slowed, from 4.9, 5.1 and 4.9 s to 4.1, 3.9 and 4.4 s.
+
 Holding uploads back could shorten *served* without helping anybody, because the last one arrives later. The whole round shows that it costs nothing. I also considered a
 selector that reports only a few ready sockets an iteration, and did not build it: the leader's link would have waited behind the uploads all the same.
 
