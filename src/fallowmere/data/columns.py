@@ -103,7 +103,9 @@ def _parse_text(batch: Batch, name: str, column: pa.Array) -> pa.Array:
     pattern = rf"^([-+]?((\d+[{mark}]?\d*|[{mark}]\d+)(e[-+]?\d+)?|inf|infinity)|true|false)$"
     invalid_index = pc.index(pc.match_substring_regex(text, pattern), False).as_py()
     if invalid_index >= 0:
-        expected = f"a number such as 1234{mark}5, without a thousands separator or a unit"
+        expected = (
+            f"a number such as 1234{mark}5 without a thousands separator or a unit, or an ISO 8601 time"
+        )
         raise ColumnError(batch, name, invalid_index, expected)
     if mark != ".":
         text = pc.replace_substring(text, mark, ".")
