@@ -52,6 +52,10 @@ starts with 1,024 rows instead of 9,728.
 columns share 14 each; beyond that, bins are sampled by mass. The source has its own 64 buckets, so that a segment with hundreds of values cannot displace a rare source. I
 stopped at 3 kB: round 1 takes the place of an upload in its banks' rotation, so anything below the size of an upload is free.
 
+My first version sampled bins by their absolute mass. With 60 signed columns that each fill over 30 bins, and 2 to 4 banks, it starved the columns that are 95% to 99% null: their scaled
+deviation was up to 7 instead of 1. Bins now count relative to their own column, which gives 0.8 to 1.2. Generated banks fill at most 94 of the 192 bins. With 150 to 300 segments
+and 2 to 4 banks, sampling puts at most 8% of the rows into another segment's row of the full head, against none with exact histograms; in the small head it adds 3 points at most.
+
 **Sparse rows keep 2 bits.** One bit saved another 790 bytes and changed nothing at 600 banks (147.0 against 146.4 at round 100, six runs). But both sets of
 4 banks lost 2 to 6 points with either head, since few banks average little of the noise.
 

@@ -40,6 +40,15 @@ def test_columns_are_scaled_as_with_exact_histograms(transform):
     assert np.sqrt(np.mean((scaled - expected) ** 2, axis=0)).max() < 0.2
 
 
+def test_mostly_null_columns_keep_their_bins_when_the_capacity_is_exceeded():
+    schema, records = create_records(column_count=40)
+    rng = np.random.default_rng(0)
+    records["numeric"] = rng.standard_normal((ROW_COUNT, 40)) ** 5
+    records["numeric"][np.arange(ROW_COUNT) % 50 > 0, :10] = np.nan
+    scaled = fit_through_codec(records, schema).transform_records(records[::50], schema).numeric[:, :10]
+    np.testing.assert_allclose(scaled.std(axis=0), 1, atol=0.25)
+
+
 def test_many_segments_neither_displace_a_rare_source_nor_a_frequent_segment():
     schema, records = create_records(column_count=1)
     records["categorical"][:, 0] = np.where(np.arange(ROW_COUNT) % 10, np.arange(ROW_COUNT) % 1000, 1010)

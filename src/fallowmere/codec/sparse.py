@@ -46,10 +46,14 @@ def select_rows(
 
     Excess rows are dropped by priority sampling (Duffield, Lund and Thorup, 2007), which is unbiased: large
     rows are always kept, and a small row is kept with a probability that its values are then divided by.
+    A bin counts relative to its histogram, so that one of little mass keeps as many bins as the others.
     """
     matrix = _gather_rows(segment, values, rows)
     if len(rows) > capacity:
         norms = _compute_row_norms(matrix)
+        if segment.histogram_shape is not None:
+            histograms = rows // segment.histogram_shape[0]
+            norms /= np.bincount(histograms, norms)[histograms]
         priorities = norms / (1 - np.random.default_rng(seed).random(len(rows)))
         threshold = np.partition(priorities, -capacity - 1)[-capacity - 1]
         is_kept = priorities > threshold
