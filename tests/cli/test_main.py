@@ -22,6 +22,13 @@ def test_help_lists_every_command_without_importing_one():
     assert "numpy" not in result.stderr
 
 
+def test_signing_request_loads_no_kernels(tmp_path):
+    arguments = ("provision", "request", "bank-a", "--output", tmp_path)
+    result = run_python("-X", "importtime", "-m", "fallowmere", *arguments)
+    assert (tmp_path / "bank-a.csr").exists()
+    assert "numba" not in result.stderr
+
+
 def test_user_without_a_writable_kernel_cache_gets_advice(tmp_path):
     (tmp_path / "file").touch()
     variables = {

@@ -16,7 +16,6 @@ from fallowmere.provisioning.provision import (
     load_operator,
     provision,
 )
-from fallowmere.training.job import create_learner
 
 _days_option = click.option(
     "--days",
@@ -53,6 +52,9 @@ def command() -> None:
 @_days_option
 def create_bundles(config: Path, output: Path, requests: Path | None, lifetime: timedelta) -> None:
     """Create or update a bundle for each node and bank in CONFIG. No key is ever replaced."""
+    # The import compiles kernels, which must not delay a revocation or a signing request.
+    from fallowmere.training.job import create_learner
+
     run = load_run(config)
     # Rejects an unknown model, algorithm or option before any bundle is handed out.
     create_learner(run.training, run.schema)
