@@ -58,7 +58,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
 def describe_progress(leader: LeaderStatus | None) -> str:
     """Return what the cluster is doing, or what it lacks."""
     if leader is None:
-        return "No coordinator leads; a majority of the replicas must be serving"
+        return "No leading coordinator answers; a majority of the replicas must be serving and reachable"
     if leader.phase is Phase.FINISHED:
         return f"Finished with round {leader.round - 1}"
     prefix = f"Round {leader.round}"

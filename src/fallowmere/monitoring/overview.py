@@ -75,6 +75,11 @@ class Overview:
     bytes_by_bank: dict[str, int]
     quality: FinalQuality | None = None
 
+    @property
+    def banks(self) -> list[str]:
+        """The configured banks, and those that joined after `run` was read."""
+        return sorted({*self.run.banks, *self.history.participation, *self.bytes_by_bank})
+
 
 async def fetch_overview(monitor: Monitor, history: History) -> Overview:
     """Ask the running cluster, and extend `history` by the rounds committed since the previous call."""

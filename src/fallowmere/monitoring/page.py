@@ -37,7 +37,7 @@ def render_page(overview: Overview, refresh_seconds: int | None = None) -> str:
         refresh_seconds=refresh_seconds,
         figures=_list_figures(overview),
         plots=draw_plots(overview),
-        rarest_banks=sorted(overview.run.banks, key=participation.__getitem__)[:LISTED_BANK_COUNT],
+        rarest_banks=sorted(overview.banks, key=participation.__getitem__)[:LISTED_BANK_COUNT],
     )
 
 
@@ -60,7 +60,7 @@ def _list_figures(overview: Overview) -> dict[str, str]:
     figures = {
         "Committed rounds": f"{max(len(rounds) - 1, 0)} of {overview.run.rounds.count}",
         "Aborted attempts": str(sum(point.aborted_count for point in rounds)),
-        "Banks merged": str(len(overview.history.participation)),
+        "Contributing banks": str(len(overview.history.participation)),
     }
     if overview.budget_bytes:
         figures["Highest budget use"] = (

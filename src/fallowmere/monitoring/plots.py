@@ -8,7 +8,7 @@ from itertools import pairwise
 import matplotlib
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from matplotlib.ticker import MaxNLocator
+from matplotlib.ticker import LogLocator, MaxNLocator
 
 from fallowmere.monitoring.overview import Overview
 
@@ -80,7 +80,13 @@ def _plot_round_times(axes: Axes, overview: Overview) -> None:
         (point.round, time) for point, time in zip(points, seconds, strict=True) if point.aborted_count
     ]:
         axes.plot(*zip(*aborts, strict=True), "x", color=_RED, label="retried after an abort")
-    axes.set(xlabel="round", ylabel="seconds", ylim=(0, None))
+    axes.set(xlabel="round", ylabel="seconds")
+    # One wait for banks or for budget would flatten all other rounds on a linear scale.
+    if positive_seconds := [value for value in seconds if value > 0]:
+        axes.set(yscale="log", ylim=(min(positive_seconds) / 2, max(positive_seconds) * 2))
+        axes.yaxis.set_major_locator(LogLocator(subs=(1, 3)))
+        axes.yaxis.set_major_formatter("{x:g}")
+        axes.minorticks_off()
 
 
 def _plot_contributions(axes: Axes, overview: Overview) -> None:
@@ -93,9 +99,7 @@ def _plot_contributions(axes: Axes, overview: Overview) -> None:
 
 def _plot_participation(axes: Axes, overview: Overview) -> None:
     participation = overview.history.participation
-    _plot_ranking(
-        axes, [participation[bank] for bank in {*overview.run.banks, *participation}], "merged rounds"
-    )
+    _plot_ranking(axes, [participation[bank] for bank in overview.banks], "merged rounds")
 
 
 def _plot_budget(axes: Axes, overview: Overview) -> None:
