@@ -15,8 +15,8 @@ The same measurement limits what secure aggregation can promise. The sum of 30 u
 of the cohort used a row (AUC 0.84), and every bank downloads that sum as the next model. Secure aggregation hides
 which bank it was. Hiding that a value occurred at all needs noise or a minimum count.
 
-These figures predate sparse uploads (journal/sparse-uploads.md), which name the rows outright: the AUC is now 1.00 for
-one upload and 0.98 for the sum. Masking needs the dense form, so it would also give up their saving.
+These figures predate sparse uploads (journal/sparse-uploads.md), which name a sample of the rows outright;
+docs/security.md has the present figures. Masking needs the dense form, so it would also give up their saving.
 
 ## The codec
 
@@ -56,11 +56,12 @@ Arithmetic for 5.4M values, 40 MB an hour, and 600 banks of which 30 upload in a
 
 | upload | bytes | uploads per bank and hour | rounds an hour |
 | --- | --- | --- | --- |
-| today, 1 bit | 0.69 MB | 58 | 1,160 |
+| sparse, as sent today | 0.037 MB | 1,080 | 21,600 |
+| dense, 1 bit | 0.69 MB | 58 | 1,160 |
 | masked, 5 bits | 3.38 MB | 11.9 | 237 |
 | masked, 6 bits | 4.05 MB | 9.9 | 198 |
 
-Wherever the budget binds, **hours to a useful model grow five- to sixfold**. Key material is negligible: two public
+Wherever the budget binds, **hours to a useful model grow five- to sixfold** against dense uploads, and about a hundredfold against sparse ones. Key material is negligible: two public
 keys, and for each of 29 neighbors two encrypted shares and one revealed share, come to about 3 kB, or 0.1%. A cheaper
 way to get the factor back is to upload fewer values: the embedding table is about 90% of the upload, and a bank uses 0.2% of
 it. The index set would have to be the same for the whole cohort, or it reveals exactly what the masks are to hide.
