@@ -153,12 +153,13 @@ async def test_other_versions_job_and_clock(directory):
 async def test_proxy(directory, closed_port):
     async with serve_hello(directory) as port, CountingProxy(login="bank:secret") as proxy:
         for login, proxy_port, expected in [
-            ("bank:secret", proxy.port, []),
-            ("bank:wrong-secret", proxy.port, ["proxy_authentication"]),
-            ("bank:secret", closed_port, ["proxy_unreachable"]),
+            ("bank:secret@", proxy.port, []),
+            ("", proxy.port, ["proxy_authentication"]),
+            ("bank:wrong-secret@", proxy.port, ["proxy_authentication"]),
+            ("bank:secret@", closed_port, ["proxy_unreachable"]),
         ]:
             assert (
-                await list_problems(directory, port, proxy=f"http://{login}@{HOST}:{proxy_port}") == expected
+                await list_problems(directory, port, proxy=f"http://{login}{HOST}:{proxy_port}") == expected
             )
 
 

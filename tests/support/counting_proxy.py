@@ -57,7 +57,9 @@ class CountingProxy:
         self.byte_count += len(request)
         self.connect_byte_count += len(request)
         if self.login and base64.b64encode(self.login.encode()) not in request:
-            writer.write(b"HTTP/1.1 407 Proxy Authentication Required\r\nContent-Length: 0\r\n\r\n")
+            # As Tinyproxy does.
+            status = 401 if b"proxy-authorization:" in request.lower() else 407
+            writer.write(b"HTTP/1.1 %d Refused\r\nContent-Length: 0\r\n\r\n" % status)
             raise PermissionError
         return int(request.split()[1].rsplit(b":", 1)[1])
 

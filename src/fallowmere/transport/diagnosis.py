@@ -1,6 +1,7 @@
 """Explains why a request failed, and what to do about it."""
 
 import errno
+import os
 import ssl
 from http import HTTPStatus
 
@@ -13,6 +14,8 @@ from fallowmere.transport.tls import ServerRoleError
 # OpenSSL's X509_V_ERR_* codes.
 _NOT_YET_VALID, _EXPIRED = 9, 10
 _NAME_MISMATCHES = (62, 64)
+# Tinyproxy answers a wrong password with 401.
+_PROXY_LOGIN_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.PROXY_AUTHENTICATION_REQUIRED)
 
 _REFUSAL_ADVICE = {
     Reason.CERTIFICATE_EXPIRED: "Check both clocks, or ask the operator to run `fallowmere provision renew`.",
@@ -35,9 +38,9 @@ def diagnose_failure(error: Exception) -> Diagnosis:
     match error:
         case RefusalError(reason=reason, detail=detail):
             return Diagnosis(reason.value, detail, _REFUSAL_ADVICE.get(reason, "See the server's event log."))
-        case aiohttp.ClientHttpProxyError(status=HTTPStatus.PROXY_AUTHENTICATION_REQUIRED):
+        case aiohttp.ClientHttpProxyError(status=status) if status in _PROXY_LOGIN_STATUSES:
             advice = "Put valid credentials in the proxy URL: http://user:password@host:port."
-            return Diagnosis("proxy_authentication", "the proxy answered 407", advice)
+            return Diagnosis("proxy_authentication", f"the proxy answered {status}", advice)
         case aiohttp.ClientHttpProxyError(status=status):
             advice = "Allow CONNECT to the server's host and port, and check that the server is running."
             return Diagnosis("proxy_refused", f"the proxy answered CONNECT with {status}", advice)
@@ -57,10 +60,9 @@ def diagnose_failure(error: Exception) -> Diagnosis:
         case TimeoutError():
             advice = "Check firewalls on the path, or set a proxy if this network needs one."
             return Diagnosis("timeout", "no answer within the timeout", advice)
-        case aiohttp.ClientConnectorError(errno=code) if code not in (None, errno.ECONNRESET):
-            return Diagnosis(
-                "unreachable", str(error.os_error), "Check that the server runs at this address."
-            )
+        case aiohttp.ClientConnectorError(errno=int(code), host=host, port=port) if code != errno.ECONNRESET:
+            cause_text = f"no connection to {host}:{port}: {os.strerror(code)}"
+            return Diagnosis("unreachable", cause_text, "Check that the server runs at this address.")
         case aiohttp.ClientPayloadError():
             advice = "This is expected while the server or a proxy restarts."
             return Diagnosis("bad_response", f"the response was cut off or invalid: {error}", advice)
