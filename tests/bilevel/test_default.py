@@ -167,7 +167,7 @@ def test_outer_steps_are_annealed_only_when_the_data_is_exhausted(banks):
         federation.run_round()
         return np.linalg.norm(federation.state[ENCODER] - before)
 
-    assert measure_last_step(5) == pytest.approx(measure_last_step(1e9) / (20 / 2) ** 2, rel=0.3)
+    assert measure_last_step(5) == pytest.approx(measure_last_step(1e9) / (2 * 20 / 2) ** 2, rel=0.3)
 
 
 def measure_statistics(loss, weight, logits=(), labels=()):

@@ -102,12 +102,14 @@ class LocalRound:
     """The constants of one bank's local steps. All blocks are compact.
 
     The bank's inner loss is `train_weight * g`. Both Hessian products are linear in v, and scale with it.
+    `trusted_factor` falls from 1 as the bank reuses its trusted rows.
     """
 
     sample: Sample
     options: FallowmereOptions
     train_weight: float
-    hypergradient_coefficient: float
+    trusted_factor: float
+    shrinkage: float
     step_sizes: dict[str, float]
     shared_names: tuple[str, ...]
     corrections: Arrays
@@ -115,8 +117,7 @@ class LocalRound:
     def run(self, point: Arrays, residuals: Arrays, step_count: int) -> tuple[Arrays, float]:
         """Advance `point` and `residuals` in place. Return the mean directions and the curvature."""
         totals = {name: np.zeros_like(point[name]) for name in (*self.shared_names, EMBEDDING)}
-        outer, train = self.hypergradient_coefficient, self.train_weight * self.options.train_coefficient
-        mixture = Mixture(outer, outer, train, self.options.trusted_embedding_share)
+        mixture = self._create_mixture()
         for batch_index in range(step_count):
             own_point = add_residuals(point, residuals)
             own_point[AUXILIARY] = self.train_weight * own_point[AUXILIARY]
@@ -131,11 +132,17 @@ class LocalRound:
             self._take_step(point, residuals, directions)
         return {name: total / np.float32(step_count) for name, total in totals.items()}, curvature
 
+    def _create_mixture(self) -> Mixture:
+        """The embedding's coefficient on the trusted rows has a finite sum over a bank's contributions."""
+        outer = self.trusted_factor * self.options.hypergradient_coefficient
+        embedding_share = self.trusted_factor**3 * self.options.trusted_embedding_share
+        return Mixture(outer, outer, self.train_weight * self.options.train_coefficient, embedding_share)
+
     def _take_step(self, point: Arrays, residuals: Arrays, directions: Arrays) -> None:
         for name, correction in self.corrections.items():
             directions[name] += correction
         for name, residual in residuals.items():
-            directions[name] += self.options.shrinkage * residual
+            directions[name] += self.train_weight * self.shrinkage * residual
         moving = point | residuals
         for name, step_size in self.step_sizes.items():
             directions[name] *= step_size
@@ -158,7 +165,8 @@ class Client:
         options = self.options
         freshness = compute_freshness(view, private_state, options)
         contribution_count = get_scalar(private_state, CONTRIBUTION_COUNT)
-        start = view | {OFFSETS: private_state.get(OFFSETS, view[OFFSETS])}
+        offsets = np.float32(options.offsets_retention) * private_state.get(OFFSETS, view[OFFSETS])
+        start = view | {OFFSETS: offsets}
         private_names = INNER_BLOCKS if self.head == "local" else ()
         residuals = {name: restore_residual(name, view, private_state, freshness) for name in private_names}
         corrections = self._compute_corrections(view, private_state, freshness)
@@ -176,9 +184,8 @@ class Client:
             sample,
             options,
             train_weight,
-            hypergradient_coefficient=(
-                options.hypergradient_coefficient / (1 + contribution_count / options.trusted_half_life)
-            ),
+            trusted_factor=1 / (1 + contribution_count / options.trusted_half_life),
+            shrinkage=options.compute_shrinkage(batch_count),
             step_sizes=self._compute_step_sizes(view, step_count),
             shared_names=DENSE_BLOCKS[self.head],
             corrections=support.gather_point(corrections),
@@ -202,7 +209,10 @@ class Client:
     def fit_head(
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
     ) -> Vector:
-        """Return the bank's own head for the encoder of `model`: the prior plus a fitted residual."""
+        """Return the bank's own head for the encoder of `model`: the prior plus a fitted residual.
+
+        No hypergradient depends on this fit, so it uses the trusted rows too.
+        """
         options = self.options
         freshness = compute_freshness(model, private_state, options)
         full_residual = restore_residual(HEAD, model, private_state, freshness)
@@ -211,10 +221,13 @@ class Client:
         point = gather_blocks(sample.support, model | {OFFSETS: offsets})
         average = residual = sample.support.gather(HEAD, full_residual)
         step_size = FIT_STEP_SHARE * options.get_local_steps(1, get_scalar(model, CURVATURE))[HEAD]
+        shrinkage = options.compute_shrinkage(problem.batches_per_epoch)
         for batch_index in range(options.head_fit_steps):
             own_point = add_residuals(point, {HEAD: residual})
             gradient = sample.compute_train_gradient(own_point, batch_index)[HEAD]
-            direction = clip_in_place(gradient, options.max_direction_norm) + options.shrinkage * residual
+            trusted_gradient = sample.compute_trusted_gradient(own_point, batch_index)[HEAD]
+            gradient += options.hypergradient_coefficient * trusted_gradient
+            direction = clip_in_place(gradient, options.max_direction_norm) + shrinkage * residual
             residual = np.subtract(residual, step_size * direction, dtype=np.float32)
             average = update_average(average, residual, compute_polynomial_decay(batch_index))
         return model[HEAD] + sample.support.scatter(HEAD, average, full_residual)

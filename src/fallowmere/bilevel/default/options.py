@@ -19,8 +19,11 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
             Without the training loss, the fraud model diverges unless `local_decay_rounds` is very large.
         trusted_half_life: The hypergradient's coefficient is halved at a bank that has contributed to this
             many rounds, so that the encoder does not memorize the bank's trusted rows.
-        trusted_embedding_share: The share of the trusted gradient that reaches the embedding.
+        trusted_embedding_share: The share of the trusted gradient that reaches the embedding at first. It
+            shrinks by the cube of that factor, since the embedding would memorize the trusted frauds.
         encoder_step, weighting_step, offsets_step: The size of a local step on that block.
+        offsets_retention: What a bank keeps of its private source offsets from one contribution to the next.
+            At 1 they fit the bank's few trusted frauds, and put most weight on one source.
         inner_step: The size of a local step on the head and the auxiliary vector, if the curvature allows it.
         local_decay_rounds: Local steps on the shared blocks, and so their drift, are halved after this
             many rounds of banks without a cached direction. A very large value keeps them constant.
@@ -32,8 +35,10 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
         direction_momentum: The share of that correction that the upload carries: STORM's momentum.
         absence_decay: What a bank keeps, for each round that it misses, of its cached direction and of its
             private head. 1 lets stale state in.
-        shrinkage: The ridge penalty that pulls a private head toward the prior.
-        head_fit_steps: Steps on a private head before the bank scores rows.
+        shrinkage: The ridge penalty that pulls a private head toward the prior, after division by 1 plus the
+            number of batches that the bank's distinct examples fill.
+        head_fit_steps: Steps on a private head before the bank scores rows. They follow the training loss
+            plus `hypergradient_coefficient` times the trusted loss.
         spectral_step: The spectral norm of the server's step on each encoder matrix.
         spectral_damping: Singular values below this share of the running mean are not amplified.
         initial_momentum, server_momentum: The decay of the moving average that the spectral step follows
@@ -43,11 +48,13 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
         half_importance_batches: The training loss of a bank whose distinct examples fill this many batches
             has half the weight of that of a very large bank.
         weighting_scale: Multiplies the mean local change of the weight model.
-        weight_decay: Once examples have been reused often, the outer blocks shrink each round by this share
-            divided by the square root of the number of batches that the distinct examples fill.
+        weight_decay: The share by which the dense outer blocks shrink each round.
+        input_penalty: The ridge penalty on the encoder's first matrix; stronger for inputs of little use.
+        embedding_penalty: The L1 penalty on the embedding, which holds a category at 0 unless several frauds
+            support it. Like the last two, it applies in full only to few examples that are reused often.
         step_decay_rounds: The server's outer steps shrink as 1 / sqrt(1 + round / step_decay_rounds).
-        annealing_start: Once both the rounds and the epochs exceed this number, the outer steps shrink
-            quadratically, which limits how far a long run can overfit a small consortium.
+        annealing_start: Once the epochs exceed this number and the rounds half of it, the outer steps
+            shrink quadratically, which limits how far a long run can overfit a small consortium.
         divergence_ratio: A held-out loss of this many times its moving average causes a rollback.
     """
 
@@ -59,6 +66,7 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     encoder_step: StepSize = 0.4
     weighting_step: StepSize = 10.0
     offsets_step: StepSize = 10.0
+    offsets_retention: Share = 0.7
     inner_step: StepSize = 0.6
     local_decay_rounds: Positive = 25.0
     max_step_multiple: Annotated[float, msgspec.Meta(ge=1, le=100)] = 4.0
@@ -68,7 +76,7 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     correction: Share = 0.95
     direction_momentum: Share = 0.5
     absence_decay: Share = 0.7
-    shrinkage: StepSize = 0.02
+    shrinkage: StepSize = 0.2
     head_fit_steps: Count = 100
 
     spectral_step: StepSize = 0.28
@@ -76,12 +84,14 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     initial_momentum: Decay = 0.6
     server_momentum: Decay = 0.9
     embedding_step: StepSize = 1500.0
-    max_embedding_change: Positive = 0.1
+    max_embedding_change: Positive = 0.2
     half_importance_batches: Positive = 100.0
     weighting_scale: StepSize = 5.0
-    weight_decay: StepSize = 3.0
+    weight_decay: Share = 0.14
+    input_penalty: StepSize = 1.5e-3
+    embedding_penalty: StepSize = 1.3e-4
     step_decay_rounds: Positive = 100.0
-    annealing_start: Positive = 40.0
+    annealing_start: Positive = 30.0
     divergence_ratio: Annotated[float, msgspec.Meta(gt=1, le=1e9)] = 2.0
 
     def get_local_steps(self, step_scale: float, curvature: float) -> dict[str, float]:
@@ -95,6 +105,10 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
             AUXILIARY: inner_step,
         }
         return {name: step_scale * step for name, step in steps.items()}
+
+    def compute_shrinkage(self, batches_per_epoch: float) -> float:
+        """Return the ridge penalty on a private head: a fixed prior, which more examples outweigh."""
+        return self.shrinkage / (1 + batches_per_epoch)
 
     def compute_local_decay(self, uncorrected_rounds: float) -> float:
         """Return the factor on the local steps on the shared blocks."""

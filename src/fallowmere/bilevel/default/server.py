@@ -3,17 +3,20 @@
 With m the cohort's mean direction, K the local steps, t the round, and u the rounds so far in which the
 banks had no cached direction:
 
-    momentum   <- b * momentum + (1 - b) * m
+    momentum   <- b * momentum + (1 - b) * (m + input_penalty * q(14) * s^2 * compute_input_penalty(layer 1))
     encoder    <- r * encoder - a * spectral_step * equalize_spectra(momentum)
-    embedding  <- r * embedding - a * clip(embedding_step / (1 + epochs / 5) * m, max_embedding_change)
-    weighting  <- r * weighting - a * project(weighting_scale * max(d, 0.3) * K * weighting_step * m)
+    embedding  <- soft_threshold(embedding - a * clip(e * m, limit), a * e * embedding_penalty * q(5) * s^2)
+    weighting  <- r * weighting - a * project(weighting_scale * sqrt(d) * K * weighting_step * m)
     head, v    <- themselves - max(d * h, min(h, 1 / curvature)) * m,  h = K * inner step  (global head only)
-    a           = 1 / sqrt(1 + t / step_decay_rounds) / max(1, min(t, epochs) / annealing_start)^2
+    a           = 1 / sqrt(1 + t / step_decay_rounds) / max(1, min(2 t, epochs) / annealing_start)^2
     b           = (30 * initial_momentum + u * server_momentum) / (30 + u)
     d           = 1 / (1 + (u / local_decay_rounds)^2), the factor on the banks' local steps
-    r           = 1 - a * weight_decay / sqrt(distinct batches) * epochs^2 / (epochs^2 + 18^2)
+    e           = embedding_step / (1 + epochs / 5)
+    s           = 1 / (1 + distinct batches / 700)
+    q(k)        = epochs^2 / (epochs^2 + k^2), which rises to 1 as the examples are reused
+    r           = 1 - a * weight_decay * q(14) * s
 
-After a rollback or a warm start, the step scale multiplies every step and the decay.
+After a rollback or a warm start, the step scale multiplies every step, the decay and the shrinkage.
 """
 
 import math
@@ -32,6 +35,7 @@ from fallowmere.bilevel.arrays import (
 )
 from fallowmere.bilevel.default.monitor import Statistics, initialize_monitor, update_monitor
 from fallowmere.bilevel.default.options import FallowmereOptions
+from fallowmere.bilevel.default.penalties import compute_input_penalty, shrink_in_place
 from fallowmere.bilevel.default.spectral import equalize_spectra
 from fallowmere.bilevel.default.state import (
     AVERAGE,
@@ -74,11 +78,10 @@ _ZERO_SCALARS = (
     DISTINCT_BATCHES,
     UNCORRECTED_ROUNDS,
 )
-HALF_DECAY_EPOCHS = 18  # Weight decay has half its strength once examples have been used this often.
-HALF_EMBEDDING_EPOCHS = 5  # The embedding's step is halved by then, before it memorizes rare categories.
+HALF_DECAY_EPOCHS = 14  # Weight decay and the input penalty have half their strength after these epochs.
+HALF_EMBEDDING_EPOCHS = 5  # By then the embedding's step is halved, and its penalty has half its strength.
 HALF_MOMENTUM_ROUNDS = 30  # The momentum is halfway between its initial and its final value by then.
-MAX_WEIGHT_DECAY = 0.15
-MIN_WEIGHTING_SHARE = 0.3  # The server's step on the weight model follows the local steps down to this share.
+HALF_SCARCITY_BATCHES = 700  # Weight decay is halved if the distinct examples fill this many batches.
 MAX_WEIGHTING_CHANGE = 1.5  # The limit on the norm of the weight model's change in a round.
 ROLLBACK_STEP_SHARE, STEP_RECOVERY = 0.5, 1.03
 WARM_STEP_SCALE = 0.3  # Full steps on the first, unaveraged direction would undo much of a trained model.
@@ -94,6 +97,16 @@ def get_mean_decay(state: Arrays) -> float:
 def count_epochs(state: Arrays) -> float:
     """Return how often each distinct example has been used, on average."""
     return get_scalar(state, USED_BATCHES) / (1 + get_scalar(state, DISTINCT_BATCHES))
+
+
+def compute_reuse(state: Arrays, half_epochs: float) -> float:
+    """Return a factor that is 0 while the examples are new, and 1/2 after `half_epochs` epochs."""
+    return 1 - 1 / (1 + (count_epochs(state) / half_epochs) ** 2)
+
+
+def compute_scarcity(state: Arrays) -> float:
+    """Return a factor that falls from 1 toward 0 with the number of distinct examples."""
+    return 1 / (1 + get_scalar(state, DISTINCT_BATCHES) / HALF_SCARCITY_BATCHES)
 
 
 def compute_average(state: Arrays) -> Arrays:
@@ -167,18 +180,15 @@ class Server:
         schedule = self._compute_schedule(state)
         retention = 1 - schedule * step_scale * self._compute_weight_decay(state)
 
-        momentum = update_average(state[MOMENTUM], means[ENCODER], self._compute_momentum_decay(state))
+        direction = self._add_input_penalty(state, means[ENCODER])
+        momentum = update_average(state[MOMENTUM], direction, self._compute_momentum_decay(state))
         encoder_step, singular_scales = self._compute_encoder_step(state, momentum)
         weighting_step = project_onto_ball(
             np.float32(weighting_step_size) * means[WEIGHTING], MAX_WEIGHTING_CHANGE
         )
-        embedding = retention * state[EMBEDDING]
-        embedding -= self._compute_embedding_step(
-            state, sums[EMBEDDING], contributor_count, schedule * step_scale
-        )
         return {
             ENCODER: retention * state[ENCODER] - schedule * step_scale * encoder_step,
-            EMBEDDING: embedding,
+            EMBEDDING: self._move_embedding(state, sums[EMBEDDING], contributor_count, schedule * step_scale),
             WEIGHTING: retention * state[WEIGHTING] - schedule * weighting_step,
             **self._move_inner_blocks(state, means, inner_step_size),
             **name_group(DIRECTION, means),
@@ -191,15 +201,16 @@ class Server:
     def _compute_step_sizes(self, state: Arrays) -> tuple[float, float]:
         """Return the server's step sizes for the weight model and for the inner blocks.
 
-        The sum of a round's local step sizes gives the mean of the banks' local results. That sum goes to 0,
-        so each has a floor: for the inner blocks, the step that is stable without any local steps.
+        The sum of a round's local step sizes gives the mean of the banks' local results. That sum goes to 0.
+        The weight model's step follows it more slowly: it would stall otherwise, and would fit the trusted
+        rows if constant. The inner blocks keep the step that is stable without any local steps.
         """
         curvature = get_scalar(state, CURVATURE)
         local_sizes = self.options.get_local_steps(get_scalar(state, STEP_SCALE), curvature)
         decay = self.options.compute_local_decay(get_scalar(state, UNCORRECTED_ROUNDS))
         weighting_sum, inner_sum = (self.local_steps * local_sizes[name] for name in (WEIGHTING, HEAD))
         return (
-            self.options.weighting_scale * weighting_sum * max(decay, MIN_WEIGHTING_SHARE),
+            self.options.weighting_scale * weighting_sum * math.sqrt(decay),
             inner_sum * max(decay, 1 / max(1.0, inner_sum * curvature)),
         )
 
@@ -219,14 +230,23 @@ class Server:
     def _compute_schedule(self, state: Arrays) -> float:
         """Return the factor on the outer steps. Its sum is finite once the data is exhausted."""
         round_count = get_scalar(state, ROUND)
-        exhaustion = max(1.0, min(round_count, count_epochs(state)) / self.options.annealing_start)
+        exhaustion = max(1.0, min(2 * round_count, count_epochs(state)) / self.options.annealing_start)
         return 1 / math.sqrt(1 + round_count / self.options.step_decay_rounds) / exhaustion**2
 
     def _compute_weight_decay(self, state: Arrays) -> float:
         """Return a decay that is strong if there are few examples, and sets in as they are reused."""
-        distinct_batches, epochs = 1 + get_scalar(state, DISTINCT_BATCHES), count_epochs(state)
-        reuse = epochs**2 / (epochs**2 + HALF_DECAY_EPOCHS**2)
-        return min(self.options.weight_decay / math.sqrt(distinct_batches) * reuse, MAX_WEIGHT_DECAY)
+        reuse = compute_reuse(state, HALF_DECAY_EPOCHS)
+        return self.options.weight_decay * reuse * compute_scarcity(state)
+
+    def _add_input_penalty(self, state: Arrays, direction: Vector) -> Vector:
+        """Return the encoder's `direction` with the gradient of the penalty on its first matrix added."""
+        reuse = compute_reuse(state, HALF_DECAY_EPOCHS)
+        strength = self.options.input_penalty * reuse * compute_scarcity(state) ** 2
+        result = direction.copy()
+        for shape in self._get_shapes(state)[:1]:
+            size = math.prod(shape)
+            result[:size] += strength * compute_input_penalty(state[ENCODER][:size].reshape(shape)).ravel()
+        return result
 
     def _compute_encoder_step(self, state: Arrays, momentum: Vector) -> tuple[Vector, Vector]:
         step, singular_scales = equalize_spectra(
@@ -238,14 +258,16 @@ class Server:
         )
         return self.options.spectral_step * step, singular_scales
 
-    def _compute_embedding_step(
-        self, state: Arrays, total: Vector, contributor_count: int, scale: float
-    ) -> Vector:
+    def _move_embedding(self, state: Arrays, total: Vector, contributor_count: int, scale: float) -> Vector:
         """Clipping lets a step be large enough for rare values and still stable for the frequent ones."""
-        data_scale = 1 / (1 + count_epochs(state) / HALF_EMBEDDING_EPOCHS)
-        step = total * np.float32(scale * data_scale * self.options.embedding_step / contributor_count)
+        step_size = scale * self.options.embedding_step / (1 + count_epochs(state) / HALF_EMBEDDING_EPOCHS)
         limit = scale * self.options.max_embedding_change
-        return np.clip(step, -limit, limit, out=step)
+        embedding = total * np.float32(-step_size / contributor_count)
+        np.clip(embedding, -limit, limit, out=embedding)
+        embedding += state[EMBEDDING]
+        reuse = compute_reuse(state, HALF_EMBEDDING_EPOCHS)
+        penalty = self.options.embedding_penalty * reuse * compute_scarcity(state) ** 2
+        return shrink_in_place(embedding, step_size * penalty)
 
     def _get_shapes(self, blocks: Arrays) -> Sequence[tuple[int, int]]:
         size = blocks[ENCODER].size
