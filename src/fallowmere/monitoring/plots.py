@@ -94,6 +94,8 @@ def _plot_contributions(axes: Axes, overview: Overview) -> None:
     rounds = [point.round for point in points]
     axes.step(rounds, [point.contribution_count for point in points], where="mid", color=_BLUE)
     axes.step(rounds, [point.quorum for point in points], "--", where="mid", color=_RED, label="quorum")
+    axes.update_datalim([(1, 0)], updatex=False)
+    axes.margins(y=0.25)
     axes.set(xlabel="round", ylabel="banks", ylim=(0, None))
 
 
