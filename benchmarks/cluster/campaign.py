@@ -25,7 +25,7 @@ FAULTS_PER_ROUND = 2
 # Rounds without new faults at the end, in which postponed faults can still begin.
 FINAL_ROUND_COUNT = 4
 # About six uploads a window, so that the budget paces the run and lost grants matter.
-BUDGET = api.BudgetSettings(limit_bytes=150_000, window_seconds=10)
+BUDGET = api.BudgetSettings(limit_bytes=70_000, window_seconds=10)
 TIMEOUT_SECONDS = 5
 
 # Each selector, with how many of its nodes fail together; None is all of them.
