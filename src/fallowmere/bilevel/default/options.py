@@ -87,11 +87,11 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     max_embedding_change: Positive = 0.2
     half_importance_batches: Positive = 100.0
     weighting_scale: StepSize = 5.0
-    weight_decay: Share = 0.14
-    input_penalty: StepSize = 1.5e-3
-    embedding_penalty: StepSize = 1.3e-4
+    weight_decay: Share = 0.03
+    input_penalty: StepSize = 1.8e-3
+    embedding_penalty: StepSize = 0.035
     step_decay_rounds: Positive = 100.0
-    annealing_start: Positive = 30.0
+    annealing_start: Positive = 25.0
     divergence_ratio: Annotated[float, msgspec.Meta(gt=1, le=1e9)] = 2.0
 
     def get_local_steps(self, step_scale: float, curvature: float) -> dict[str, float]:

@@ -5,14 +5,14 @@ banks had no cached direction:
 
     momentum   <- b * momentum + (1 - b) * (m + input_penalty * q(14) * s^2 * compute_input_penalty(layer 1))
     encoder    <- r * encoder - a * spectral_step * equalize_spectra(momentum)
-    embedding  <- soft_threshold(embedding - a * clip(e * m, limit), a * e * embedding_penalty * q(5) * s^2)
+    embedding  <- soft_threshold(embedding - a * clip(e * m, limit), a * e * embedding_penalty * q(5) * s / n)
     weighting  <- r * weighting - a * project(weighting_scale * sqrt(d) * K * weighting_step * m)
     head, v    <- themselves - max(d * h, min(h, 1 / curvature)) * m,  h = K * inner step  (global head only)
     a           = 1 / sqrt(1 + t / step_decay_rounds) / max(1, min(2 t, epochs) / annealing_start)^2
     b           = (30 * initial_momentum + u * server_momentum) / (30 + u)
     d           = 1 / (1 + (u / local_decay_rounds)^2), the factor on the banks' local steps
     e           = embedding_step / (1 + epochs / 5)
-    s           = 1 / (1 + distinct batches / 700)
+    s           = 1 / (1 + n / 700), where the distinct examples fill n batches
     q(k)        = epochs^2 / (epochs^2 + k^2), which rises to 1 as the examples are reused
     r           = 1 - a * weight_decay * q(14) * s
 
@@ -266,8 +266,8 @@ class Server:
         np.clip(embedding, -limit, limit, out=embedding)
         embedding += state[EMBEDDING]
         reuse = compute_reuse(state, HALF_EMBEDDING_EPOCHS)
-        penalty = self.options.embedding_penalty * reuse * compute_scarcity(state) ** 2
-        return shrink_in_place(embedding, step_size * penalty)
+        penalty = self.options.embedding_penalty * reuse * compute_scarcity(state)
+        return shrink_in_place(embedding, step_size * penalty / (1 + get_scalar(state, DISTINCT_BATCHES)))
 
     def _get_shapes(self, blocks: Arrays) -> Sequence[tuple[int, int]]:
         size = blocks[ENCODER].size
