@@ -25,6 +25,8 @@ VARIANTS: dict[str, dict] = {
     "No extra steps at large banks": {"options": {"max_step_multiple": 1.0}},
     "Equal weight for all banks": {"options": {"half_importance_batches": 1e-6}},
     "No weight decay": {"options": {"weight_decay": 0.0}},
+    "No input penalty": {"options": {"input_penalty": 0.0}},
+    "No embedding penalty": {"options": {"embedding_penalty": 0.0}},
     "No annealing": {"options": {"annealing_start": 1e9}},
     "No embedding": {"options": {"embedding_step": 0.0}},
     "5 local steps": {"local_steps": 5},
