@@ -24,7 +24,7 @@ VARIANTS: dict[str, dict] = {
     "Constant local step sizes": {"options": {"local_decay_rounds": 1e9}},
     "No extra steps at large banks": {"options": {"max_step_multiple": 1.0}},
     "Equal weight for all banks": {"options": {"half_importance_batches": 1e-6}},
-    "No weight decay": {"options": {"weight_decay": 0.0}},
+    "No weight decay": {"options": {"weight_decay": 0.0, "weighting_decay": 0.0}},
     "No input penalty": {"options": {"input_penalty": 0.0}},
     "No embedding penalty": {"options": {"embedding_penalty": 0.0}},
     "No annealing": {"options": {"annealing_start": 1e9}},

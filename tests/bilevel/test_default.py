@@ -10,6 +10,7 @@ from fallowmere.bilevel.arrays import create_scalar, get_group
 from fallowmere.bilevel.default import Fallowmere, FallowmereOptions
 from fallowmere.bilevel.default.client import compute_freshness
 from fallowmere.bilevel.default.monitor import Statistics, initialize_monitor, update_monitor
+from fallowmere.bilevel.default.penalties import compute_input_penalty, shrink_in_place
 from fallowmere.bilevel.default.spectral import equalize_spectra
 from fallowmere.bilevel.default.state import (
     AVERAGE,
@@ -21,7 +22,7 @@ from fallowmere.bilevel.default.state import (
     STEP_SCALE,
     UNCORRECTED_ROUNDS,
 )
-from fallowmere.bilevel.problem import ENCODER, HEAD, HeldOutScores
+from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, WEIGHTING, HeldOutScores
 from fallowmere.bilevel.registry import create_algorithm
 from fallowmere.errors import InputError
 from fallowmere.training.quality import compute_bank_quality
@@ -168,6 +169,46 @@ def test_outer_steps_are_annealed_only_when_the_data_is_exhausted(banks):
         return np.linalg.norm(federation.state[ENCODER] - before)
 
     assert measure_last_step(5) == pytest.approx(measure_last_step(1e9) / (2 * 20 / 2) ** 2, rel=0.3)
+
+
+@pytest.mark.parametrize(
+    ("option", "value", "block"),
+    [
+        ("weight_decay", 0.05, ENCODER),
+        ("weighting_decay", 0.05, WEIGHTING),
+        ("input_penalty", 1.0, ENCODER),
+        ("embedding_penalty", 1.0, EMBEDDING),
+    ],
+)
+def test_regularizer_acts_only_on_reused_examples(banks, option, value, block):
+    def compute_norm_ratio(batches_per_epoch):
+        problems = [replace(bank, batches_per_epoch=batches_per_epoch) for bank in banks]
+        regularized, plain = create_federation(problems, **{option: value}), create_federation(problems)
+        for federation in (regularized, plain):
+            federation.run_rounds(20)
+        return np.linalg.norm(regularized.state[block]) / np.linalg.norm(plain.state[block])
+
+    assert compute_norm_ratio(1) < 0.95
+    assert compute_norm_ratio(1e9) == pytest.approx(1, abs=0.005)
+
+
+def test_input_penalty_is_a_ridge_that_is_stronger_for_rows_of_small_norm():
+    matrix = np.array([[3, 4], [0, -5], [0.003, 0.004], [0, 0]], np.float32)
+    np.testing.assert_allclose(compute_input_penalty(matrix), matrix * [[1], [1], [11], [0]], rtol=1e-4)
+    assert not compute_input_penalty(np.zeros_like(matrix)).any()
+
+
+def test_shrinkage_stops_at_zero():
+    assert shrink_in_place(np.array([-3, -1, 0.5, 2], np.float32), 1).tolist() == [-2, 0, 0, 1]
+
+
+def test_private_head_of_a_small_bank_stays_closer_to_the_prior(banks):
+    problems = [replace(banks[0], batches_per_epoch=size) for size in (1, 1000)]
+    federation = create_federation(problems, "local", shrinkage=10.0)
+    small, large = (
+        np.linalg.norm(federation.personalize(index)[HEAD] - federation.state[HEAD]) for index in (0, 1)
+    )
+    assert small < large / 2
 
 
 def measure_statistics(loss, weight, logits=(), labels=()):

@@ -34,6 +34,7 @@ DEFAULT_OPTIONS = {
     "trusted_half_life": 1e9,
     "trusted_embedding_share": 1.0,
     "weight_decay": 0.0,
+    "weighting_decay": 0.0,
     "input_penalty": 0.0,
     "embedding_penalty": 0.0,
     "shrinkage": 0.0,

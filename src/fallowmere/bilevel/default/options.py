@@ -48,10 +48,11 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
         half_importance_batches: The training loss of a bank whose distinct examples fill this many batches
             has half the weight of that of a very large bank.
         weighting_scale: Multiplies the mean local change of the weight model.
-        weight_decay: The share by which the dense outer blocks shrink each round.
+        weight_decay, weighting_decay: The share by which the dense layers and the weight model shrink
+            each round. The weight model learns from the few trusted rows alone, and needs more.
         input_penalty: The ridge penalty on the encoder's first matrix; stronger for inputs of little use.
         embedding_penalty: The L1 penalty on the embedding, which holds a category at 0 unless several frauds
-            support it. Like the last two, it applies in full only to few examples that are reused often.
+            support it. These four apply in full only to few examples that are reused often.
         step_decay_rounds: The server's outer steps shrink as 1 / sqrt(1 + round / step_decay_rounds).
         annealing_start: Once the epochs exceed this number and the rounds half of it, the outer steps
             shrink quadratically, which limits how far a long run can overfit a small consortium.
@@ -88,6 +89,7 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     half_importance_batches: Positive = 100.0
     weighting_scale: StepSize = 5.0
     weight_decay: Share = 0.03
+    weighting_decay: Share = 0.15
     input_penalty: StepSize = 1.8e-3
     embedding_penalty: StepSize = 0.035
     step_decay_rounds: Positive = 100.0

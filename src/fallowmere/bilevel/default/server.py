@@ -4,9 +4,9 @@ With m the cohort's mean direction, K the local steps, t the round, and u the ro
 banks had no cached direction:
 
     momentum   <- b * momentum + (1 - b) * (m + input_penalty * q(14) * s^2 * compute_input_penalty(layer 1))
-    encoder    <- r * encoder - a * spectral_step * equalize_spectra(momentum)
-    embedding  <- soft_threshold(embedding - a * clip(e * m, limit), a * e * embedding_penalty * q(5) * s / n)
-    weighting  <- r * weighting - a * project(weighting_scale * sqrt(d) * K * weighting_step * m)
+    encoder    <- r(weight_decay) * encoder - a * spectral_step * equalize_spectra(momentum)
+    embedding  <- shrink_in_place(embedding - a * clip(e * m, limit), a * e * embedding_penalty * q(5) s / n)
+    weighting  <- r(weighting_decay) * weighting - a * project(weighting_scale * sqrt(d) K weighting_step m)
     head, v    <- themselves - max(d * h, min(h, 1 / curvature)) * m,  h = K * inner step  (global head only)
     a           = 1 / sqrt(1 + t / step_decay_rounds) / max(1, min(2 t, epochs) / annealing_start)^2
     b           = (30 * initial_momentum + u * server_momentum) / (30 + u)
@@ -14,7 +14,7 @@ banks had no cached direction:
     e           = embedding_step / (1 + epochs / 5)
     s           = 1 / (1 + n / 700), where the distinct examples fill n batches
     q(k)        = epochs^2 / (epochs^2 + k^2), which rises to 1 as the examples are reused
-    r           = 1 - a * weight_decay * q(14) * s
+    r(w)        = 1 - a * w * q(14) * s
 
 After a rollback or a warm start, the step scale multiplies every step, the decay and the shrinkage.
 """
@@ -178,7 +178,10 @@ class Server:
         means = {name: sums[name] / np.float32(contributor_count) for name in DENSE_BLOCKS[self.head]}
         weighting_step_size, inner_step_size = self._compute_step_sizes(state)
         schedule = self._compute_schedule(state)
-        retention = 1 - schedule * step_scale * self._compute_weight_decay(state)
+        reuse = compute_reuse(state, HALF_DECAY_EPOCHS)
+        decay_scale = schedule * step_scale * reuse * compute_scarcity(state)
+        encoder = (1 - decay_scale * self.options.weight_decay) * state[ENCODER]
+        weighting = (1 - decay_scale * self.options.weighting_decay) * state[WEIGHTING]
 
         direction = self._add_input_penalty(state, means[ENCODER])
         momentum = update_average(state[MOMENTUM], direction, self._compute_momentum_decay(state))
@@ -187,9 +190,9 @@ class Server:
             np.float32(weighting_step_size) * means[WEIGHTING], MAX_WEIGHTING_CHANGE
         )
         return {
-            ENCODER: retention * state[ENCODER] - schedule * step_scale * encoder_step,
+            ENCODER: encoder - schedule * step_scale * encoder_step,
             EMBEDDING: self._move_embedding(state, sums[EMBEDDING], contributor_count, schedule * step_scale),
-            WEIGHTING: retention * state[WEIGHTING] - schedule * weighting_step,
+            WEIGHTING: weighting - schedule * weighting_step,
             **self._move_inner_blocks(state, means, inner_step_size),
             **name_group(DIRECTION, means),
             **name_group(AVERAGE, compute_average(state)),
@@ -232,11 +235,6 @@ class Server:
         round_count = get_scalar(state, ROUND)
         exhaustion = max(1.0, min(2 * round_count, count_epochs(state)) / self.options.annealing_start)
         return 1 / math.sqrt(1 + round_count / self.options.step_decay_rounds) / exhaustion**2
-
-    def _compute_weight_decay(self, state: Arrays) -> float:
-        """Return a decay that is strong if there are few examples, and sets in as they are reused."""
-        reuse = compute_reuse(state, HALF_DECAY_EPOCHS)
-        return self.options.weight_decay * reuse * compute_scarcity(state)
 
     def _add_input_penalty(self, state: Arrays, direction: Vector) -> Vector:
         """Return the encoder's `direction` with the gradient of the penalty on its first matrix added."""
