@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fallowmere.bilevel.default import Fallowmere, FallowmereOptions
-from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, SCORED_BLOCKS
+from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, OFFSETS, SCORED_BLOCKS
 from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
@@ -118,6 +118,42 @@ def test_bank_without_trusted_rows_ranks_almost_as_well_as_the_true_model(model,
         )
     )
     assert best - learned < 0.3 * (best - unweighted)
+
+
+def test_source_offsets_grow_less_with_their_decay(model):
+    decaying, constant = train(model, "global"), train(model, "global", offsets_retention=1.0)
+    decaying_norm, constant_norm = (
+        np.linalg.norm(run.private_states[0][OFFSETS]) for run in (decaying, constant)
+    )
+    assert decaying_norm < constant_norm / 2
+
+
+def add_irrelevant_columns(rng, rows, column_count):
+    """Return `rows` with `column_count` more numeric columns, and a category that rarely repeats."""
+    values = np.hstack([rows.numeric[:, :2], rng.standard_normal((len(rows), column_count), np.float32)])
+    categorical = rng.integers(10_000, size=(len(rows), 1), dtype=np.uint32)
+    return replace(rows, numeric=np.hstack([values, np.zeros_like(values)]), categorical=categorical)
+
+
+def test_small_consortium_with_irrelevant_columns_keeps_its_quality_in_a_long_run():
+    rng, model = np.random.default_rng(0), create_fraud_model("small", create_schema(numeric_count=30))
+
+    def create_table(row_count):
+        return MemoryTable(add_irrelevant_columns(rng, draw_rows(rng, row_count), 28))
+
+    problems = [model.create_problem(MemoryBank(*map(create_table, (40_000, 1000, 100)))) for _ in range(3)]
+    rows = create_table(50_000).rows
+
+    def measure_precision(**options):
+        algorithm = Fallowmere("global", 20, FallowmereOptions(**options), model.encoder_shapes)
+        federation = Federation(algorithm, problems, model.initialize(np.random.default_rng(1)))
+        federation.run_rounds(80)
+        scores = model.score(federation.personalize(0), rows)
+        return compute_bank_quality(rows.label > 0, scores).average_precision
+
+    best = compute_bank_quality(rows.label > 0, rows.numeric[:, 0]).average_precision
+    assert measure_precision() > 0.9 * best
+    assert measure_precision(input_penalty=0.0, embedding_penalty=0.0) < 0.8 * best
 
 
 @pytest.mark.parametrize("intercept", [-7.5, -5.0])
