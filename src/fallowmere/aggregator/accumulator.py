@@ -25,7 +25,7 @@ _REASONS = {
 
 # With more payloads in one pass over the sum, arithmetic binds and not memory (journal/fan-in.md).
 _BATCH_SIZE = 8
-# With more threads, the event loop's TLS binds and not the additions.
+# This many threads add payloads faster than one event loop receives them.
 _MAX_THREAD_COUNT = 4
 
 _PayloadKey = tuple[str, str]
@@ -45,7 +45,8 @@ class Accumulator:
         self._lock = threading.Lock()
         self._included: set[_PayloadKey] = set()
         self._pending: dict[_PayloadKey, ParsedPayload] = {}
-        self._executor = ThreadPoolExecutor(min(count_cores(), _MAX_THREAD_COUNT), "adder")
+        # Half of the cores stay free for the event loop and the network.
+        self._executor = ThreadPoolExecutor(min(max(count_cores() // 2, 1), _MAX_THREAD_COUNT), "adder")
         self._offsets: dict[_PayloadKey, int] = {}
         self._spool = tempfile.TemporaryFile(dir=spool_directory)  # noqa: SIM115 (closed by `close`)
 
