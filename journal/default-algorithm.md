@@ -145,6 +145,8 @@ against 141, 121 and 104.
 Setting the rows of rare categories to zero after training changes neither our model (154.5 both) nor the pooled one (171.4 against 172.0) much. That suggested the L1 penalty, which would have been a
 fit to this generator. I did not try to keep the best model by held-out loss, nor to shrink the first round's histograms.
 
+`overfitting.md` has the later work on long runs, which replaced the weight decay and the annealing described here.
+
 ## Divergence
 
 A cohort's held-out loss is noisy, because a bank holds out about two frauds. The test compares it with its moving average, which also acts as a prior, so that one badly scored fraud

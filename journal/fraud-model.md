@@ -63,5 +63,18 @@ the profiler, and a 40-round search run from 20 to 14 s. The matrix products sta
 
 Training gives frauds 8% of the loss at every bank, so a bank must add its own base rate. Noisy labels overstate that rate, and 2,000 trusted rows
 hold two frauds at the rarest banks, so the shift is a posterior mode: trusted rows as the likelihood, the noisy rate as the prior. The prior's
-bias remains: with noisy labels the scores sum to 4-13% more than the frauds, and with clean labels to within 1%. A consortium-wide ratio of
-trusted to noisy rates would remove it, and is not built.
+bias remains: with noisy labels the scores sum to 4-13% more than the frauds, and with clean labels to within 1%.
+
+I tried four remedies on one trained model (600 typical banks, seed 100), and adopted none:
+
+| Calibration | Scores over frauds, under 0.003 | Over 0.3 | All | Log loss x 1,000 |
+| --- | --- | --- | --- | --- |
+| As built | 1.65 | 1.00 | 1.08 | 19.54 |
+| A prior deviation of 1 instead of 0.7 | 1.51 | 1.00 | 1.04 | 19.56 |
+| The prior moved by the consortium's ratio of trusted to noisy rates | 1.41 | 0.99 | 1.00 | 19.54 |
+| A slope for each bank, with a prior deviation of 0.15 | 1.52 | 1.09 | 1.08 | 19.51 |
+| A fixed slope of 1.1 | 1.36 | 1.13 | 1.08 | 19.46 |
+| For comparison, each bank's shift fitted to its test rows | 1.53 | 0.98 | 1.00 | 19.35 |
+
+The ratio removes the bias of the total, but a bank's total is off by 31% from its few trusted and test frauds anyway, and each bank would have to reveal how wrong its labels are. The fixed slope
+fits this generator: it raised the log loss on another. Most of the excess in the lowest scores is in the shape of the model's logits, which no shift corrects.

@@ -24,3 +24,17 @@ The encoder's gradient still depends on the private head, as it must.
 **After an absence.** Starting every round from a zero residual was as good as keeping it (0.179 against 0.178), and keeping 95% for each missed
 round was worse (0.172 against about 0.180), because the features have moved. The residual decays like the cached direction, by 30% a missed round, so
 the round's 20 steps refit it. Before scoring, every bank fits its head to the final encoder, including a bank that was never selected.
+
+**Shrinkage by size.** Banks without a trusted fraud did worse with a private head than with the global one. They are small, and the final fit shrank every head equally, although the rounds scale a
+bank's loss by its size. The penalty is now 0.2 / (1 + the batches that the bank's examples fill) in both. The final fit also follows the trusted rows, since no hypergradient depends on it.
+
+| Final fit of one encoder, 600 banks, seed 100, round 80 | Typical | Its banks with under 32 frauds | Conflicting |
+| --- | --- | --- | --- |
+| Constant shrinkage of 0.02 | 0.176 | 0.102 | 0.138 |
+| Constant shrinkage of 0.1 | 0.177 | 0.108 | 0.136 |
+| 0.003 and 300 steps | 0.162 | 0.084 | 0.130 |
+| 0.02, plus the trusted loss | 0.177 | 0.105 | 0.141 |
+| By size, 200 steps | 0.177 | 0.108 | 0.139 |
+| By size, plus half the trusted loss | 0.180 | 0.110 | 0.142 |
+
+Weights of 0.3 and 1 on the trusted loss gave the same, so the fit reuses the hypergradient's 0.8.

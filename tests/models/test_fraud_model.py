@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 import pytest
+from threadpoolctl import threadpool_limits
 
 from fallowmere.bilevel.default import Fallowmere, FallowmereOptions
 from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, OFFSETS, SCORED_BLOCKS
@@ -67,6 +68,13 @@ def create_bank(rng, intercept=-6.0, trusted_count=2000):
     tables = [draw_rows(rng, 20_000, intercept, is_noisy=True)]
     tables += [draw_rows(rng, count, intercept) for count in (trusted_count, trusted_count // 10)]
     return MemoryBank(*map(MemoryTable, tables))
+
+
+@pytest.fixture(scope="module", autouse=True)
+def limit_blas_threads():
+    """On busy cores, several BLAS threads make these small products many times slower."""
+    with threadpool_limits(1):
+        yield
 
 
 @pytest.fixture(scope="module")
