@@ -75,3 +75,5 @@ The absent region is an information limit: central training loses the same. Stal
 
 The ratio of hours got worse while the hours did not. Without churn the three seeds now need 0.062, 0.062 and 0.034 hours, against 0.062, 0.091 and 0.062. With an absent region
 they need 0.062, 0.086 and 0.062, against 0.062, 0.120 and 0.062. One upload is 0.028 hours, so any delay now exceeds the goal of 1.3 times.
+
+Smaller uploads later halved the hours and did not improve that ratio; see `upload-size.md`.

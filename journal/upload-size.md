@@ -120,3 +120,22 @@ Their options had been tuned for a cohort of 30, and that mattered, so the two s
 | SimFBO | 48 | 600, 1,200, 2,400, 4,800 | 110, 110, 102, 90 | 104, 110, 117, 121 |
 
 The others keep their options; a smaller server step did not help FedAdam or the trusted rows alone. The switch of fine-tuning now also runs at 900 and 1,500 uploads.
+
+## Result on the reported seeds
+
+| | Before | Standard setup | Economical setup |
+| --- | --- | --- | --- |
+| Hours on a cluster, typical seed 0 | 0.037 | 0.016 | 0.013 |
+| Hours in the simulator, three regimes (before: without overhead) | 0.034 to 0.062 | 0.015 to 0.031 | 0.013 to 0.027 |
+| Gap closed at the end: typical, conflicting, corrupted, clean | 96%, 86%, 96%, 102% | 95%, 85%, 95%, 101% | 90%, 75%, 92%, 94% |
+| Speed-up over the best baseline, median of 12 | 1.6 | 1.7 | 1.5 |
+| Speed-up over the bilevel methods, lowest of 12 | 2.7 | 4.8 | 1.7 |
+| Hours with 30% dropout over those without | 1.0, 1.5, 1.0 | 1.8, 1.4, 2.0 | 1.0, 3.2, 1.0 |
+
+The default changed in the same period (`36dd590`). With the old default and the new codec, typical and conflicting close 96% and 87%, so the codec costs no quality.
+
+The hours fell by more than half, and both ratios that prompted this work are still missed. I had thought that they came from coarse steps, and that smaller uploads would
+refine them. But the step is one upload of the busiest bank, whatever its size, and a useful model takes about 600 uploads, which is one pass. Dropout pushes that just past the pass, which doubles
+the hours. Before, the large histograms hid part of that step. Fine-tuning needs several passes to its level, with uploads of half the size.
+
+The floor of the standard setup is one upload and its overhead, 10.7 kB or 0.015 hours; typical seeds 0 and 2 need 0.017 and 0.015. Half of that is the dense layers, and a quarter the protocol.
