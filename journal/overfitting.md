@@ -17,7 +17,7 @@ category effects, 2 to 20 sources, and five noise processes. Five of its sets we
 | B, D | Third | 12, 16 | 10 of 50 and 12 of 16 columns; strong categories |
 | C, E | Third | 10, 100 | Linear in 12 of 25 columns; clusters in 9 of 24 |
 | T4, T8, T30, M (five sets) | Ours, seeds 100 to 114 | 4, 8, 30, 20 | Every column, in conjunctions |
-| S4, S12 | Ours | 4, 12 | The same, with under 1,000 frauds in all |
+| S4, S12 | Ours | 4, 12 | The same, with 1,000 and 700 frauds in all |
 
 ## The cause
 
@@ -58,6 +58,31 @@ penalty. `793fb75` lowered it to 0.03. That also weakened the decay of the weigh
 | 0.03 for the dense layers, 0.15 for the weight model (adopted) | 211 | 71, 111 | 140 | 202 |
 
 A decay of 0.14 for both gives that set 252, so the default leaves a sixth there.
+
+## Result
+
+The eight untouched sets, at commit `36dd590`. I had run them once before, at `793fb75`, with nearly the same mean; the last change was not based on them. Fine-tuning is `fedadam-finetune` with a switch at round 40, at the best of
+6 step settings and 6 stopping points on each set's test rows. Pooled is the reference's Adam on clean labels, at the best of 3 embedding rates and 7 stopping points; it has no penalty, so it is no upper bound.
+
+| Banks, numeric columns, truth | Before: round 30 / 150 / 480 | After | Private heads at round 150: before / after | Fine-tuning | Pooled |
+| --- | --- | --- | --- | --- | --- |
+| 5, 40, clusters | 39 / 31 / 30 | 43 / 43 / 42 | 33 / 48 | 20 | 49 |
+| 6, 20, products | 117 / 163 / 156 | 124 / 164 / 154 | 159 / 160 | 129 | 159 |
+| 8, 8, rules | 171 / 181 / 182 | 174 / 177 / 177 | 139 / 159 | 151 | 161 |
+| 15, 80, products | 117 / 91 / 91 | 153 / 169 / 172 | 108 / 178 | 86 | 165 |
+| 24, 20, network | 89 / 83 / 81 | 90 / 89 / 89 | 72 / 93 | 65 | 78 |
+| 40, 14, linear | 348 / 334 / 335 | 343 / 351 / 351 | 317 / 355 | 324 | 333 |
+| 60, 35, rules | 195 / 190 / 175 | 212 / 218 / 217 | 163 / 211 | 152 | 169 |
+| 200, 12, network | 113 / 104 / 105 | 106 / 114 / 114 | 98 / 109 | 104 | 116 |
+| Geometric mean at the last round | 119 | 141 | 114 / 142 | | |
+
+From its best round to round 480, one set now loses 6%, and the others at most 2%; before, up to 23%. U1, the set that showed the fault, goes 150, 174 and 173 at rounds 30, 150 and 480.
+
+What got worse, or stayed bad:
+
+- On our generator's small consortia, where every column matters, a global head is about 3% lower than before: 148 against 153 at round 100 with 30 banks on the reported seeds. At `793fb75` the demo's data gave 160 against 169. Private heads gain there.
+- Tiny consortia still lose from more rounds. S4, with 1,000 frauds, falls from 145 at round 15 to 83 at round 150 and 72 at 480, where it fell only to 116 at round 150 before: its first layer is shrunk too far. T4 falls from 54 to 47,
+  and A from 158 to 144. Three banks with 720 frauds and 28 irrelevant columns, my first draft of a test, fall from 348 at round 10 to 293 at round 100; the test has 3,200 frauds.
 
 ## The source offsets
 
