@@ -1,8 +1,11 @@
 # The main job
 
 The goal is a useful model from 600 banks in at most 2 hours, under the real 40 MB an hour, and 3x faster than the tag
-`baseline`. Every part had been timed, but not the whole job. All runs here have the `full` model, typical data with seed 0,
-a cohort of 30, and 600 bank processes on one virtual machine of 32 vCPUs that ran nothing else. Its host had other tenants.
+`baseline`. Every part had been timed, but not the whole job. The first part of this entry has banks of 5,000 to 200,000
+rows, and [the second](#banks-of-real-size) has the real 2M to 80M, where the result is very different.
+
+The runs of the first part have the `full` model, typical data with seed 0, a cohort of 30, and 600 bank processes on one virtual
+machine of 32 vCPUs that ran nothing else. Its host had other tenants.
 
 ## Method
 `benchmarks.cluster.hours` ran on the tag and on the candidate alternately, three times each, and scored every second round.
@@ -98,4 +101,125 @@ measurement accounts for up to two more rounds. The three runs share one seed an
 ## What is left
 The bytes now stand for 7.2 s, so faster rounds can gain at most a factor of two. The largest costs are start-up (5.3 s), the
 cohort's updates on shared cores (0.13 s a round), and storing the 45 MB state on a majority (0.12 s a round). On real links
-the download of the view exceeds the last two (fan-out.md). The rounds needed with 2M to 80M rows a bank are not measured.
+the download of the view exceeds the last two (fan-out.md).
+
+# Banks of real size
+
+We had extrapolated that large banks would add 30 s of indexing and need the same 18 rounds. Both halves were wrong.
+
+## Method
+600 banks of 2M to 80M rows hold 6.2 billion rows, or about 130 GB of Parquet. Sixteen machines of 8 vCPUs generate them in about three
+minutes. The cluster runs and "each bank alone" read the full tables.
+
+The simulator and the pooled reference need all banks on one machine, so they read *extracts*: the first 40,000 frauds and 160,000
+legitimate rows of each bank, which are a uniform sample. The simulator's caches state the class counts of the full table, so banks get
+their real weights. A run of 1,000 rounds draws 32,000 to 40,000 frauds from a typical bank, so the extracts repeat rows somewhat more than
+the tables would. I rejected fewer banks, which changes how often each is selected, and shorter tables, which changes their weights.
+
+Tuning figures below are AP x 1,000 on seed 100 in the simulator, on every fifth bank, one run each. Three training seeds of one
+setting differ by up to 4, so only larger differences, or the same one in related variants, mean anything.
+
+## The references
+The recipes for small banks would have been far too weak: they stop a bank alone after 320 steps, and pooled training after 40,000.
+
+| Alone, by quartile of a bank's fraud labels | From 4,000 | From 18,000 | From 56,000 | From 139,000 |
+| --- | --- | --- | --- | --- |
+| Small banks' 320 steps, rate 3e-3, no embedding | 72 | 118 | 130 | 144 |
+| The same at its best, up to 5,120 steps | **96** | **167** | 183 | 194 |
+| Embedding rate 1e-3 / 3e-3, up to 5,120 steps | 89 / 86 | 153 / 149 | 198 / 195 | 203 / 202 |
+| Rate 2e-3, embedding 3e-4, longer average, up to 20,480 steps | 87 | 159 | **201** | **215** |
+| The same with an embedding rate of 1e-3 | 87 | 157 | 197 | 213 |
+
+No recipe suits all sizes, so each quartile gets its best recipe and stopping point on the test rows: 170 in all. Choosing for each
+bank would fit its 30 test frauds. The benchmark runs the two bold recipes, both with the longer average. The top quartile was still gaining at the last step, 5 for twice the steps.
+
+| Pooled clean labels: dense rate, embedding rate | 40,000 steps | 160,000 | 320,000 |
+| --- | --- | --- | --- |
+| 2e-3, 3e-4 (the recipe for small banks) | 184 | 194 | 196 |
+| 5e-4, 5e-4 | 172 | 193 | 198 |
+| 1e-3 with 3e-4, **1e-3** or 3e-3 | 181 to 185 | 194 to 196 | 198 to 199 |
+| 4e-3, 1e-3 | 183 | 180 | 169 |
+
+So the gap is 170 to 199, and useful means 193. With small banks it was 65 to 171. A large bank learns its own region's patterns and its
+own weights for the shared ones, which one pooled model can only infer from the features. On seed 0 the gap is only 246 to 260, so
+"80% of the gap" leaves a margin of 3, which is as large as the noise between runs.
+
+## Why a global head fell short
+The default of 7162e1c reached 130 in round 20, 168 in round 80, 179 in round 320 and 183 in round 1,000: 45% of the gap. Private heads
+passed 193 at about round 60 and reached 206.
+
+| Guess | Test | Result against the default |
+| --- | --- | --- |
+| Too few examples in a round | 40 or 80 local steps | 147 against 149 in round 40 |
+| Bank weights saturate | Half weight at 10, 30 or 1,000 batches instead of 100 | 164 to 166 against 168 in round 80 |
+| The server's step is poorly conditioned | Nesterov, SOAP, Shampoo's factors, normalizing by neuron, other ratios of the layers | 157 to 168 against 168 |
+| The embedding learns too slowly | Steps of 3,000 and 6,000; momentum; Adagrad by row | 164 to 168 against 168; Adagrad 172 to 180 against 179 in round 320 |
+| The weight model is too weak | Centered features, the logit as an input, Adam; fixed weights from the sources' true noise | At best 168 against 168; 163 to 165 with the true noise |
+| Compression | None; 8-bit downloads | 149 against 149 in round 40; 182 against 183 in round 1,000 |
+| Steps decay too early, or too late | A fifth of the decay's time or ten times it; 1/t; a final linear decay | 175 to 180 against 179 in round 320 |
+| Weights grow without decay | A constant decay of 0.003, 0.01 or 0.03 | 180, 173 and 159 against 179 |
+| The optimizer cannot get there | The same optimizer on the true labels | 184 in round 160, 195 in round 480, 198 in round 640 |
+
+I spent the first 100 runs on 80 to 120 rounds, in which nothing mattered. The cause shows only after round 400:
+
+| Change | Round 160 | 480 | 800 | 1,000 |
+| --- | --- | --- | --- | --- |
+| None | 176 | 180 | 182 | 183 |
+| No trusted gradient in the embedding | 173 | 185 | 190 | 191 |
+| Hypergradient coefficient 0.3 instead of 0.8 | 172 | 182 | 189 | 189 |
+| A third of the embedding's step | 174 | 183 | 190 | 190 |
+| The weight model's step shrinks to 0.05 instead of 0.3 | 175 | 184 | 186 | |
+| Hypergradient coefficient 2 | 168 | 161 (round 400) | | |
+| 10d1f01, below | 174 | 184 | 191 | 192 |
+
+**The embedding memorized the trusted rows.** Its step shrank with the epochs of the noisy rows, which stay near 0 at a large bank.
+But the trusted rows are as few as ever, about 20 frauds, and each contribution reads them again with a coefficient whose sum diverges.
+With small banks the noisy rows ran out too, which hid this.
+
+Removing that gradient changed small banks by -0.8 to +0.6 in the mean of seeds 100 to 104 (30 and 600 banks, rounds 15 to 160). Since 10d1f01
+it fades with the fourth power of the trusted factor instead, which keeps its early use (overfitting.md). That version reaches 193 in round 1,200.
+
+The rest is sampling noise: down-weighting bad sources leaves fewer effective rows. More frauds in a batch, or more banks, reduce it.
+
+| Setting | Round 80 | 160 | 320 | 480 | Cost for small banks |
+| --- | --- | --- | --- | --- | --- |
+| 10d1f01 | 164 | 174 | 180 | 184 | |
+| With a cohort of 120 | 174 | 182 | 186 | 191 | Four times the uploads |
+| And `local_decay_rounds` 60 | 171 | 184 | 189 | 191 | Up to 2.6 |
+| The same with a cohort of 240 | 175 | 186 | 192 | | |
+| 7162e1c with batches of 96 frauds and 96 legitimate rows | 168 | 176 | 182 | 184 (round 500) | 6 to 13 for 30 banks, with 64 and 128 |
+
+None of these became a default, since each costs small banks something. I chose the third row for the report before running seed 0 with it.
+
+## Indexing belongs before the first poll
+`simulate` indexes all banks before it starts them, but a separately started client built its cache inside its first assignment. Each
+round then waited for new banks to index, and the largest missed their round. One run of each, with private heads:
+
+| A client indexes | Round 1 committed, s | Round 20 | Round 40 | Banks merged by round 20 | Median round, s |
+| --- | --- | --- | --- | --- | --- |
+| In its first assignment | 11 | 152 | 234 | 311 | 6.6 |
+| Before its first poll (42b12b0) | 15 | 41 | 59 | 564 | 1.0 |
+
+Rounds now start once a quorum has indexed, so they overlap with the indexing of the large banks, the last of which joins after about 60 s.
+
+## Result on seed 0
+docs/performance.md has the current figures. Alone is 246.3 and pooled 259.6, so useful means 256.9. These are all the runs that were scored:
+
+| Commit | Setting | Rounds run | Useful in round | Seconds | Best / last AP |
+| --- | --- | --- | --- | --- | --- |
+| 10d1f01 | Global head | 1,000 | Not reached | | 252 / 252 |
+| 793fb75 | Global head, cohort of 120, `local_decay_rounds` 60 | 500 | 175, against global-head baselines only | 175 | 259 / 253 |
+| 793fb75 | Private heads, three runs | 90 | 80, 90, not reached | 84, 88 | 258, 258, 255 at the end |
+| fbdf64a | Private heads, three runs | 160 | 110, 140, 90 | 109, 123, 97 | 258, 259, 261 at the end |
+
+Ninety rounds were too few, which is why the private heads ran again. The commits differ in decays that are close to 0 at this size, and
+in the aggregator's threads. The curve is flat at the bar, so a difference of 2 between runs moves the round by tens.
+
+## What is left
+- With the cohort of 120, AP peaks in round 250 and is below the bar again from round 400. A bank has then contributed 80 times, so I
+  suspect the trusted rows again, this time in the dense layers or the weight model. Seed 100 showed no such fall up to round 480. I did not tune on seed 0.
+- FedAdam with private heads is the strongest single-level method at this size, and its options were tuned for a global head and small banks.
+  I first ran it for 160 rounds (253), which made the cohort of 120 look useful. Run longer, it has 254 in round 240 and 260 in round 320, on less than
+  half of that run's bytes. Our private heads pass the bar in rounds 80 to 140, so their lead over it is about 2 to 3 times in rounds.
+- The baselines were not retuned for large banks. On seed 100, 80 local steps or a third of the server's step gained nothing for FedAdam after round 60.
+- The tag `baseline` was not run at this size.

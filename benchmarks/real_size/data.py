@@ -31,7 +31,7 @@ from fallowmere.files import write_atomically
 
 MODEL_NAME = "full"
 NOISY, CLEAN = "noisy", "clean"
-# By label. In 160 rounds, the default algorithm draws about half as many at the bank with the most steps.
+# By label. The default algorithm draws about as many from a typical bank in 1,000 rounds.
 EXTRACT_ROW_COUNTS = {1: 40_000, 0: 160_000}
 CLASS_COUNTS_FILE_NAME = "class_counts.json"
 

@@ -18,9 +18,7 @@ from benchmarks.cluster.hours import print_hours
 from benchmarks.learning.comparison import (
     FINETUNING_ROUNDS,
     SINGLE_LEVEL,
-    Method,
     list_baseline_runs,
-    list_runs,
 )
 from benchmarks.learning.references import Consortium, Recipe
 from benchmarks.learning.reporting import map_in_processes, print_table
@@ -39,6 +37,7 @@ from fallowmere.training.settings import TrainingSettings
 POOLED_CLEAN = Recipe({ENCODER: 1e-3, EMBEDDING: 1e-3, HEAD: 1e-3}, (160_000, 240_000, 320_000), 0.998)
 # A global head takes hundreds of rounds at this size, so the best baseline gets as many.
 LATE_PRETRAINING_ROUNDS = (960, 480, 240)
+PRIVATE_HEAD_ROUNDS = (*list_evaluated_rounds(160), 240, 320)
 
 
 def measure_pooled_clean(extract: Extract) -> list[Quality]:
@@ -65,8 +64,8 @@ def list_single_level_runs(extract: Extract) -> list[Run]:
         )
         for switch in LATE_PRETRAINING_ROUNDS
     ]
-    private_runs = list_runs(extract, Method("fedadam", is_economical=False), MODEL_NAME, head="local")
-    return [*late_runs, *private_runs, *list_baseline_runs(extract, SINGLE_LEVEL, MODEL_NAME)]
+    private_run = Run(extract, replace(settings, algorithm="fedadam", head="local"), PRIVATE_HEAD_ROUNDS)
+    return [*late_runs, private_run, *list_baseline_runs(extract, SINGLE_LEVEL, MODEL_NAME)]
 
 
 def measure_criteria(extract: Extract) -> UsefulnessCriteria:
