@@ -146,6 +146,17 @@ Most of the gain over the 2.1 s above is the network's: the old polls gave 1.12 
 sums (0.37 s against 0.35), contrary to my estimate, and added a tier to the view's way down. Seven of the twelve delays before the last change
 were in branches in round 5. I attribute them to zeroing a sum on pages that the heap had never touched; none recurred after that moved to a thread.
 
+**The adding threads on small machines.** Four threads on a leaf of 4 vCPUs leave no core for the event loop and the network's tunnel. Another set of machines,
+1,000 dense uploads, in this order and not alternately:
+
+| threads | served, p50 / p99 | last upload to seal, p50 | loop delays (longest) |
+| --- | --- | --- | --- |
+| 4 (793fb75) | 0.87 / 1.17, 0.75 / 1.12, 0.75 / 0.97 | 0.01 to 0.02 | 9, 9, 10 (76 ms) |
+| 2 (fbdf64a) | 0.77 / 0.97, 0.74 / 0.98, 0.80 / 1.04 | 0.03 to 0.09 | 3, 4, 3 (66 ms) |
+| 1 | 0.82 / 1.06 | 0.10 | 1 (54 ms) |
+
+An aggregator now gives its additions half of its cores, and at most four. The sums' 0.35 s on the wire are the largest part of what is left.
+
 ## Tried or considered, and dropped
 
 - **Faster TLS in asyncio.** Receiving and adding 21.6 MB took 40 and 44 ms. Reading whole records straight from the
