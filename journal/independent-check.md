@@ -17,8 +17,8 @@ aggregators at once, and duplicate, race, replay, delay, cut off and flood their
 Faults run in three concurrent sequences, for coordinators, aggregators and banks. The first pass of coordinator
 faults hits the leader. The next one starts once all replicas serve and a round has committed, which is the documented
 fault model for disks. The run uses the small model with private heads and 2 local steps, a cohort of 6, a quorum
-of 4, a 3 s timeout, a staleness limit of 1, and 200 kB in 20 s, so that aborts happen and the budget binds.
-Every second round is a checkpoint.
+of 4, a 3 s timeout, a staleness limit of 1, and 200 kB in 45 s, so that aborts happen and the budget binds.
+The window was 20 s up to `9ae4a28`, when uploads were larger. Every second round is a checkpoint.
 
 | promise, with the guarantees in `docs/` | check |
 | --- | --- |
@@ -49,6 +49,12 @@ On 2 to 4 cores of a 32-vCPU shared machine. The budget and the restarts keep th
 | `7b98d36` | `--seed 2 --seconds 240` | 310 | 19, 30, 32 | 117 | 16 | 10 | 1,006 | 0 |
 | `9ae4a28` | `--seed 1 --seconds 240` | 305 | 25, 31, 31 | 115 | 18 | 7 | 992 | 0 |
 | `9ae4a28` | `--seed 3 --seconds 240 --head global` | 315 | 22, 33, 32 | 117 | 15 | 2 | 956 | 0 |
+| `fbdf64a`, 90 kB in 20 s | `--seed 11 --seconds 240` | 317 | 19, 32, 32 | 108 | 14 | 7 | 871 | 0 |
+| `fbdf64a`, 90 kB in 20 s | `--seed 12 --seconds 240 --head global` | 320 | 20, 33, 31 | 99 | 17 | 10 | 809 | 0 |
+| `fbdf64a`, 90 kB in 20 s | `--seed 13 --seconds 240` | 310 | 22, 32, 32 | 108 | 16 | 7 | 827 | 0 |
+| `fbdf64a`, 200 kB in 45 s | `--seed 15 --seconds 240 --head global` | 300 | 22, 32, 32 | 122 | 18 | 6 | 960 | 0 |
+| `fbdf64a`, 200 kB in 45 s | `--seed 16 --seconds 240` | 319 | 21, 32, 32 | 134 | 17 | 7 | 1,021 | 0 |
+| `fbdf64a`, 200 kB in 45 s | `--seed 1 --seconds 240` | 330 | 15, 34, 32 | 151 | 15 | 6 | 1,063 | 0 |
 
 `1433fbd` added the checks of private states and checkpoints, and the fault that cuts a coordinator off from the
 aggregators only. The first four runs lack them, and a seed's order of faults differs from then on.
@@ -141,3 +147,46 @@ waits only for the damaged one, so it allows at least what the model allows. To 
 | yes | new | 45 | 1,809 | held |
 
 The new injector still finds the bug. The wipes are further apart on the fixed code because a replica takes longer to serve.
+
+## Review from `7162e1c` to `fbdf64a`
+
+Reading the changes to the aggregator, transport, client, codec and training found nothing that breaks a promise. All six
+runs on `fbdf64a` found their 16 planted violations, and none provoked `stale`.
+
+### A smaller budget had weakened the check
+
+When uploads shrank, `2ee18f9` cut the budget from 200 to 90 kB. It still paced the rounds, but the ledger keeps a fixed
+18 kB for control requests, and that unused margin hides an excess. A copy of the product with a multiplied budget
+(`--seed 14 --seconds 60`, one run each) showed this:
+
+| budget | a real client's fullest window / budget | multiplied by 1.25 | multiplied by 1.5 |
+| --- | --- | --- | --- |
+| 90 kB in 20 s | 0.71 to 0.75 | **missed** | reported for 6 of 6 clients |
+| 200 kB in 45 s, the same rate | 0.87 to 0.88, as on `9ae4a28` | reported for 6 of 6 clients | not run |
+
+The check now uses the second. Its limit on admitted bytes stays weaker, since payloads are only part of what is charged: it
+missed the factor 1.25 with both budgets. The scripted banks sent up to 543,373 bytes in a window, and had at most 103,928 admitted.
+The same commit lowered the fullest window of `benchmarks.cluster.campaign` from 0.64-0.75 of its budget to 0.61-0.67.
+
+| other edit of a fault test | as strict? |
+| --- | --- |
+| `ed0212a`, the repeated payload | Yes. The first payload still replaces every other one, the count stays right, and the assertions are the same. |
+| `e3b1c5f`, 20 rounds for 8 | Yes. The limit and the assertions are the same, and the planted bug sends 163 kB against 70 kB. |
+| `7a9a179`, 40 rounds for 16 | It has the same assertions and 7 leader kills for 3, and each bank sends 3.5 to 4.7 budgets. It shares the campaign's budget, so its fullest window is only 0.64 of the limit. |
+
+### Additions on several threads
+
+The small model never takes this path. Two local clusters of 12 banks ran on 5 cores with `--model full --algorithm noop
+--retain-payloads`, and aggregators and the leader were killed or paused, mostly in the phases `upload`, `transfer` and `uploaded`.
+A wrapper counted the calls to the thread pool. The schedules and scripts are not in the repository.
+
+| schedule | rounds | kills, pauses of servers | dropouts, duplicates | segment batches added by the pool of 2 threads | `fallowmere audit` |
+| --- | --- | --- | --- | --- | --- |
+| fixed | 17 | 9, 8 | 4, 40 | 38, of 2 to 5 payloads | All promises held; 17 rounds recomputed |
+| random | 40 | 27, 46 | 32, 90 | 64, of 2 to 5 payloads | All promises held; 40 rounds recomputed |
+
+An `Accumulator` with 4 threads also took concurrent stores, duplicates and requests for random subsets, with dense, sparse and
+histogram segments. All 500 sums were bit for bit those of the payloads added one at a time.
+
+If the pool fails within a batch, as when no thread can be started, the sum keeps a part of that batch and adds it again
+later. Its payload count is then too high as well, so `check_counts` refuses it: that costs time, and gives no wrong state.

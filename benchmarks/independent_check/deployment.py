@@ -21,7 +21,8 @@ AGGREGATORS = ["root", "leaf-1", "leaf-2"]
 REAL_BANK_COUNT = 6
 SCRIPTED_BANK_COUNT = 3
 ROUNDS = {"count": 1_000_000, "cohort_size": 6, "quorum": 4, "timeout_seconds": 3.0, "staleness_limit": 1}
-BUDGET = {"limit_bytes": 90_000, "window_seconds": 20.0}
+# Far above the ledger's fixed reserve, which would hide an excess (journal/independent-check.md).
+BUDGET = {"limit_bytes": 200_000, "window_seconds": 45.0}
 RETENTION = {"checkpoint_interval": 2}
 _COMMAND = [sys.executable, "-m", "fallowmere"]
 
