@@ -33,7 +33,7 @@ class IntegerSum:
     """A sum of payloads that is the same, bit for bit, in every order and grouping. Not thread-safe.
 
     Each payload is rounded to integers by itself, and integer addition is associative. A method that
-    raises leaves the sum unchanged.
+    raises `PayloadError` or `OverflowError` leaves the sum unchanged.
     """
 
     def __init__(self, layout: UploadLayout) -> None:
