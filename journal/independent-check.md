@@ -167,6 +167,8 @@ When uploads shrank, `2ee18f9` cut the budget from 200 to 90 kB. It still paced 
 The check now uses the second. Its limit on admitted bytes stays weaker, since payloads are only part of what is charged: it
 missed the factor 1.25 with both budgets. The scripted banks sent up to 543,373 bytes in a window, and had at most 103,928 admitted.
 The same commit lowered the fullest window of `benchmarks.cluster.campaign` from 0.64-0.75 of its budget to 0.61-0.67.
+It now has 150 kB in 21 s. That gives 0.60-0.70 there, where the faults slow most rounds more than the budget does, and 0.73-0.83 in
+`benchmarks.cluster.traffic`, against 0.59-0.73 before the smaller uploads.
 
 | other edit of a fault test | as strict? |
 | --- | --- |

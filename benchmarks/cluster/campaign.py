@@ -24,8 +24,8 @@ BANK_COUNT = 16
 FAULTS_PER_ROUND = 2
 # Rounds without new faults at the end, in which postponed faults can still begin.
 FINAL_ROUND_COUNT = 4
-# About six uploads a window, so that the budget paces the run and lost grants matter.
-BUDGET = api.BudgetSettings(limit_bytes=70_000, window_seconds=10)
+# Under one upload a second, so that the budget limits a run of fast rounds and lost grants matter.
+BUDGET = api.BudgetSettings(limit_bytes=150_000, window_seconds=21)
 TIMEOUT_SECONDS = 5
 
 # Each selector, with how many of its nodes fail together; None is all of them.
