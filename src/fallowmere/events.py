@@ -38,7 +38,8 @@ def log_event(event: str, **fields: object) -> None:
     """Record `event` with the wall time, the monotonic time and `fields`."""
     if _logger.isEnabledFor(logging.INFO):
         record = {"event": event, "time": time.time(), "monotonic": time.monotonic(), **fields}
-        _logger.info(msgspec.json.encode(record).decode())
+        # `extra` lets a handler select events without decoding them.
+        _logger.info(msgspec.json.encode(record).decode(), extra={"event": event})
 
 
 def list_event_files(directory: Path) -> list[Path]:

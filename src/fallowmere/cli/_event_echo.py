@@ -53,8 +53,7 @@ class _EchoHandler(logging.StreamHandler[TextIO]):
         return " ".join([event["event"], *fields])
 
     def emit(self, record: logging.LogRecord) -> None:
-        is_echoed = msgspec.json.decode(record.getMessage())["event"] in ECHOED_EVENTS
-        if is_echoed and (line := self.format(record)) != self._previous_line:
+        if vars(record)["event"] in ECHOED_EVENTS and (line := self.format(record)) != self._previous_line:
             self._previous_line = line
             super().emit(record)
 
