@@ -8,6 +8,7 @@ two-sided heavy-tailed columns.
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
 from statistics import NormalDist
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -100,11 +101,14 @@ def count_records(records: Records, schema: Schema) -> NDArray[np.float32]:
     return (np.concatenate(parts) / max(len(records), 1)).astype(np.float32)
 
 
+def split_counts(histograms: NDArray[np.floating]) -> list[NDArray[Any]]:
+    """Return the numeric, the segment and the source part of a result of `count_records`."""
+    return np.split(histograms, [-2 * HASH_BUCKET_COUNT, -HASH_BUCKET_COUNT])
+
+
 def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     """Fit the scaling to the sum of any number of results of `count_records`."""
-    moments, segment_shares, source_shares = np.split(
-        histograms.astype(np.float64), [-2 * HASH_BUCKET_COUNT, -HASH_BUCKET_COUNT]
-    )
+    moments, segment_shares, source_shares = split_counts(histograms.astype(np.float64))
     columns = [_fit_column(column.T) for column in moments.reshape(-1, BIN_COUNT, MOMENT_COUNT)]
     center, width, mean, deviation = np.array(columns, np.float32).reshape(-1, 4).T.copy()
     return Scaling(

@@ -9,7 +9,7 @@ import numpy as np
 
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
-from fallowmere.data.scaling import BIN_COUNT, HASH_BUCKET_COUNT, MOMENT_COUNT
+from fallowmere.data.scaling import BIN_COUNT, HASH_BUCKET_COUNT, MOMENT_COUNT, split_counts
 from fallowmere.data.schema import Schema
 
 _NAMES = _NUMERIC, _SEGMENT, _SOURCE = "numeric_histograms", "segment_histogram", "source_histogram"
@@ -37,8 +37,7 @@ def create_histogram_segments(schema: Schema) -> tuple[Segment, ...]:
 
 def split_histograms(histograms: Vector) -> Arrays:
     """Return the upload for the result of `compute_histograms`."""
-    parts = np.split(histograms, [-2 * HASH_BUCKET_COUNT, -HASH_BUCKET_COUNT])
-    return dict(zip(_NAMES, parts, strict=True))
+    return dict(zip(_NAMES, split_counts(histograms), strict=True))
 
 
 def join_histograms(sums: Arrays) -> Vector:
