@@ -24,10 +24,10 @@ def iterate_events(run_path: Path, role: Role, event_name: str) -> Iterator[dict
                 yield event | {"node": state_directory.name}
 
 
-def read_commit_times(run_path: Path) -> dict[int, float]:
-    """Return when each round was committed, on the monotonic clock, if its leader lived to log it."""
+def read_commit_times(run_path: Path, clock: str = "monotonic") -> dict[int, float]:
+    """Return when each round was committed, by the event field `clock`, if its leader lived to log it."""
     events = iterate_events(run_path, Role.COORDINATOR, "round_committed")
-    return dict(sorted((event["round"], event["monotonic"]) for event in events))
+    return dict(sorted((event["round"], event[clock]) for event in events))
 
 
 def compute_round_seconds(commit_times: dict[int, float]) -> dict[int, float]:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import click
 
-from benchmarks.cluster.evidence import iterate_events
+from benchmarks.cluster.evidence import iterate_events, read_commit_times
 from benchmarks.cluster.workspace import open_output, output_option
 from benchmarks.learning.comparison import Method, load_criteria
 from benchmarks.learning.reporting import map_in_processes, print_table
@@ -59,8 +59,7 @@ def evaluate_checkpoints(
 ) -> Iterator[ClusterCheckpoint]:
     """Score the state of every `interval`th round, which the coordinators have retained."""
     directory = RunDirectory(run_path)
-    commits = iterate_events(run_path, Role.COORDINATOR, "round_committed")
-    commit_times = {event["round"]: event["time"] for event in commits}
+    commit_times = read_commit_times(run_path, clock="time")
     charges = list(iterate_events(run_path, Role.CLIENT, "bytes_sent"))
     records = CommitHistory(directory).read_new_records()[interval::interval]
     state_paths = [
