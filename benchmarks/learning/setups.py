@@ -30,34 +30,34 @@ STANDARD = Setup(COHORT_SIZE, TrainingSettings().small_upload_bits)
 """The product's defaults."""
 
 _FINE_TUNING_OPTIONS = {
-    "encoder_step": 0.55,
-    "embedding_step": 0.27,
-    "head_step": 0.31,
-    "average_decay": 0.971,
-    "half_weight_batches": 49.0,
-    "server_step": 0.028,
-    "server_embedding_step": 0.09,
-    "first_decay": 0.59,
-    "second_decay": 0.987,
-    "epsilon": 1.2e-05,
-    "finetuning_step": 0.0098,
-    "finetuning_embedding_step": 0.031,
+    "encoder_step": 0.54,
+    "embedding_step": 0.1,
+    "head_step": 0.29,
+    "average_decay": 0.988,
+    "half_weight_batches": 23.0,
+    "server_step": 0.023,
+    "server_embedding_step": 0.04,
+    "first_decay": 0.55,
+    "second_decay": 0.9921,
+    "epsilon": 3.2e-05,
+    "finetuning_step": 0.011,
+    "finetuning_embedding_step": 0.011,
 }
 _SIMFBO_OPTIONS = {
-    "encoder_step": 0.35,
+    "encoder_step": 0.52,
     "embedding_step": 0.14,
-    "head_step": 0.063,
-    "average_decay": 0.983,
-    "weighting_step": 11.0,
-    "offsets_step": 3.9,
-    "auxiliary_step": 0.13,
-    "auxiliary_radius": 17.0,
-    "server_scale": 4.8,
-    "server_embedding_scale": 12.0,
-    "server_inner_scale": 0.58,
+    "head_step": 0.13,
+    "average_decay": 0.9924,
+    "weighting_step": 3.9,
+    "offsets_step": 11.0,
+    "auxiliary_step": 0.12,
+    "auxiliary_radius": 10.0,
+    "server_scale": 4.9,
+    "server_embedding_scale": 4.9,
+    "server_inner_scale": 0.28,
 }
 ECONOMICAL = {
-    "default": Setup(15, 2),
+    "default": Setup(10, 2),
     "fedbioacc": Setup(15, 1),
     "fedbio": Setup(10, 1),
     "simfbo": Setup(10, 1, _SIMFBO_OPTIONS),
@@ -67,4 +67,4 @@ ECONOMICAL = {
     "fedadam": Setup(15, 1),
     "fedavg": Setup(10, 1),
 }
-"""Each method's best setup for its bytes, with a global head on the tuning seed."""
+"""Each method's best setup for its bytes, with a global head on the tuning seeds."""

@@ -27,17 +27,17 @@ class SimFBOOptions(BilevelOptions, frozen=True, kw_only=True):
         server_inner_scale: The same for the head and the auxiliary vector.
     """
 
-    encoder_step: StepSize = 1.3
-    embedding_step: StepSize = 0.28
-    head_step: StepSize = 0.065
-    average_decay: Decay = 0.89
-    weighting_step: StepSize = 14.0
-    offsets_step: StepSize = 2.2
-    auxiliary_step: StepSize = 0.15
-    auxiliary_radius: Positive = 6.3
-    server_scale: Positive = 3.0
-    server_embedding_scale: Positive = 11.0
-    server_inner_scale: Positive = 0.82
+    encoder_step: StepSize = 0.76
+    embedding_step: StepSize = 0.14
+    head_step: StepSize = 0.075
+    average_decay: Decay = 0.93
+    weighting_step: StepSize = 18.0
+    offsets_step: StepSize = 4.8
+    auxiliary_step: StepSize = 0.069
+    auxiliary_radius: Positive = 14.0
+    server_scale: Positive = 4.0
+    server_embedding_scale: Positive = 18.0
+    server_inner_scale: Positive = 0.49
 
     def get_server_scale(self, name: str) -> float:
         """Return the scale of block `name`."""

@@ -81,18 +81,18 @@ class FineTuningOptions(FedAdamOptions, frozen=True, kw_only=True):
     """
 
     encoder_step: StepSize = 1.1
-    embedding_step: StepSize = 0.25
-    head_step: StepSize = 0.58
-    average_decay: Decay = 0.96
-    half_weight_batches: StepSize = 30.0
-    server_step: Positive = 0.046
-    server_embedding_step: Positive = 0.068
-    first_decay: Decay = 0.64
-    second_decay: Decay = 0.986
-    epsilon: Positive = 1.3e-5
+    embedding_step: StepSize = 0.26
+    head_step: StepSize = 0.59
+    average_decay: Decay = 0.955
+    half_weight_batches: StepSize = 18.0
+    server_step: Positive = 0.037
+    server_embedding_step: Positive = 0.07
+    first_decay: Decay = 0.67
+    second_decay: Decay = 0.961
+    epsilon: Positive = 3.7e-5
     pretraining_rounds: Count = 100
-    finetuning_step: StepSize = 0.041
-    finetuning_embedding_step: StepSize = 0.035
+    finetuning_step: StepSize = 0.027
+    finetuning_embedding_step: StepSize = 0.047
 
 
 OptionsT = TypeVar("OptionsT", bound=FedAvgOptions)
