@@ -7,8 +7,9 @@ import pytest
 
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.baselines.private_heads import PRIVATE_HEAD_DEFAULTS
+from fallowmere.bilevel.default.server import FULL_COHORT_SIZE
 from fallowmere.bilevel.default.state import DISTINCT_BATCHES
-from fallowmere.bilevel.problem import AUXILIARY, HEAD, OFFSETS, SCORED_BLOCKS, Support
+from fallowmere.bilevel.problem import AUXILIARY, HEAD, OFFSETS, POSITIVE_RATIO, SCORED_BLOCKS, Support
 from fallowmere.bilevel.registry import ALGORITHMS, complete_options, create_algorithm, parse_options
 from fallowmere.data.bank import BankData, compute_histograms
 from fallowmere.data.generator import GeneratorSettings, generate_data
@@ -98,19 +99,20 @@ def test_new_instance_continues_bit_for_bit_from_explicit_state(create_federatio
 
 
 def test_server_update_depends_on_mean_upload_and_not_on_cohort_size(create_federation, name):
+    def merge_copies(state, upload, count):
+        sums = {key: count * value for key, value in upload.items()}
+        return federation.algorithm.get_model(federation.algorithm.update_server(state, sums, count)[0])
+
     federation = create_federation()
     if name == "default":
-        # Its regularization follows the number of examples, so make one more bank's negligible.
+        # Its regularization follows the number of examples, so make one more cohort's negligible.
         federation.state = federation.state | {DISTINCT_BATCHES: create_scalar(1e9)}
     for _ in range(ROUND_COUNT):
         state = federation.state
         [upload] = federation.run_round([0])
-        doubled, _ = federation.algorithm.update_server(
-            state, {key: 2 * value for key, value in upload.items()}, 2
-        )
+        smaller, larger = (merge_copies(state, upload, count * FULL_COHORT_SIZE) for count in (1, 2))
         for key in SCORED_BLOCKS:
-            expected = federation.algorithm.get_model(federation.state)[key]
-            np.testing.assert_allclose(federation.algorithm.get_model(doubled)[key], expected, atol=1e-5)
+            np.testing.assert_allclose(larger[key], smaller[key], atol=1e-5)
 
 
 def test_private_blocks_are_never_uploaded(create_federation, head):
@@ -126,7 +128,7 @@ def test_bank_that_never_contributed_gets_a_model(create_federation, consortium,
     for _ in range(2 * ROUND_COUNT):
         federation.run_round([0])
     member, outsider = federation.personalize(0), federation.personalize(1)
-    assert {key: vector.size for key, vector in outsider.items()} == {
+    assert {key: vector.size for key, vector in outsider.items() if key != POSITIVE_RATIO} == {
         key: consortium[0].block_sizes[key] for key in SCORED_BLOCKS
     }
     assert_finite_vectors(outsider)

@@ -9,8 +9,14 @@ import pytest
 from fallowmere.bilevel.arrays import create_scalar, get_group
 from fallowmere.bilevel.default import Fallowmere, FallowmereOptions
 from fallowmere.bilevel.default.client import compute_freshness
-from fallowmere.bilevel.default.monitor import Statistics, initialize_monitor, update_monitor
+from fallowmere.bilevel.default.monitor import (
+    Statistics,
+    estimate_positive_ratio,
+    initialize_monitor,
+    update_monitor,
+)
 from fallowmere.bilevel.default.penalties import compute_input_penalty, shrink_in_place
+from fallowmere.bilevel.default.server import FULL_COHORT_SIZE
 from fallowmere.bilevel.default.spectral import equalize_spectra
 from fallowmere.bilevel.default.state import (
     AVERAGE,
@@ -29,6 +35,7 @@ from fallowmere.training.quality import compute_bank_quality
 from tests.support.federation import Federation
 from tests.support.quadratic import (
     DEFAULT_OPTIONS,
+    OUTER_SIZES,
     QuadraticBank,
     compute_hypergradient,
     create_banks,
@@ -60,7 +67,8 @@ def test_correction_removes_most_of_the_drift(banks):
     assert compute_hypergradient_norm(corrected) < compute_hypergradient_norm(uncorrected) / 10
 
 
-def test_decay_of_the_local_steps_removes_the_drift_of_stateless_banks(banks):
+def test_decay_of_the_local_steps_removes_the_drift_of_stateless_banks():
+    banks = create_banks(np.random.default_rng(0), FULL_COHORT_SIZE)
     decaying, constant = create_federation(banks), create_federation(banks, local_decay_rounds=1e9)
     for federation in (decaying, constant):
         for _ in range(300):
@@ -69,13 +77,31 @@ def test_decay_of_the_local_steps_removes_the_drift_of_stateless_banks(banks):
     assert compute_hypergradient_norm(decaying) < compute_hypergradient_norm(constant) / 10
 
 
-def test_rounds_count_as_uncorrected_by_the_share_of_stale_caches(banks):
-    federation = create_federation(banks)
+def test_rounds_count_as_uncorrected_by_the_share_of_stale_caches():
+    federation = create_federation(create_banks(np.random.default_rng(0), 32))
     federation.run_rounds(5)
     assert federation.state[UNCORRECTED_ROUNDS] == 1
     federation.private_states[0] = {}
     federation.run_round()
-    assert federation.state[UNCORRECTED_ROUNDS] == 1.25
+    assert federation.state[UNCORRECTED_ROUNDS] == 1 + 1 / 32
+
+
+def test_steps_of_a_small_sample_of_banks_shrink_with_the_root_of_its_size(banks):
+    def measure_step(contributor_count, has_cache):
+        federation = create_federation(banks[:1], divergence_ratio=1e9)
+        federation.run_rounds(2)
+        state = federation.state
+        if not has_cache:
+            federation.discard_private_states()
+        [upload] = federation.run_round()
+        sums = {name: contributor_count * vector for name, vector in upload.items()}
+        next_state, _ = federation.algorithm.update_server(state, sums, contributor_count)
+        return np.concatenate([next_state[name] - state[name] for name in (*OUTER_SIZES, HEAD)])
+
+    for has_cache, expected_share in ((False, np.sqrt(1 / 3)), (True, 1)):
+        full_step = measure_step(FULL_COHORT_SIZE, has_cache)
+        small_step = measure_step(FULL_COHORT_SIZE // 3, has_cache)
+        np.testing.assert_allclose(small_step, expected_share * full_step, rtol=0.02)
 
 
 def test_large_bank_takes_more_steps_only_while_its_examples_are_new(banks):
@@ -177,7 +203,7 @@ def test_outer_steps_are_annealed_only_when_the_data_is_exhausted(banks):
         ("weight_decay", 0.05, ENCODER),
         ("weighting_decay", 0.05, WEIGHTING),
         ("input_penalty", 1.0, ENCODER),
-        ("embedding_penalty", 1.0, EMBEDDING),
+        ("embedding_penalty", 2.0, EMBEDDING),
     ],
 )
 def test_regularizer_acts_only_on_reused_examples(banks, option, value, block):
@@ -242,6 +268,19 @@ def test_lasting_rise_of_the_loss_stops_causing_rollbacks():
         verdicts.append(has_diverged)
     assert verdicts[0]
     assert not verdicts[-1]
+
+
+@pytest.mark.parametrize(
+    ("positive_counts", "expected"),
+    [([(0, 0)], 1), ([(0, 2)], 0.5), ([(20, 40)] * 30, 0.5), ([(30, 20)] * 30, 1.5)],
+    ids=["no trusted rows", "little evidence", "false positives", "missed frauds"],
+)
+def test_positive_ratio_compares_the_trusted_with_the_noisy_fraud_rate(positive_counts, expected):
+    scores = [HeldOutScores(0, 0, np.zeros(0), np.zeros(0, bool), counts) for counts in positive_counts]
+    segments = [Statistics.measure(item, 1, 0, 0, 0).to_segments() for item in scores]
+    totals = Statistics.from_segments({name: sum(item[name] for item in segments) for name in segments[0]})
+    state, _, _ = update_monitor(initialize_monitor(), totals, 2)
+    assert estimate_positive_ratio(state) == pytest.approx(expected, rel=0.03)
 
 
 def test_spectral_step_keeps_singular_vectors_and_equalizes_values():

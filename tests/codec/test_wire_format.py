@@ -87,4 +87,4 @@ def test_results_do_not_depend_on_the_instruction_set(is_generic, tmp_path):
     output = subprocess.check_output(
         [sys.executable, "-c", DIGEST_SCRIPT], env=os.environ | overrides, text=True
     )
-    assert output.strip() == "38600f22e4b3db8d"
+    assert output.strip() == "2b2e0ead4ca5ae30"

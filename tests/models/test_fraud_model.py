@@ -174,6 +174,13 @@ def test_calibrated_scores_sum_to_the_number_of_frauds(model, federation, interc
     assert scores.mean() == pytest.approx(rows.label.mean(), rel=0.25)
 
 
+def test_bank_without_trusted_rows_is_calibrated_by_those_of_the_others(model, federation):
+    problem, rows = federation.problems[3], draw_rows(np.random.default_rng(2), 100_000)
+    scores = model.score(problem.calibrate(federation.personalize(3)), rows)
+    assert problem.bank.train.rows.label.mean() > 2 * rows.label.mean()
+    assert scores.mean() == pytest.approx(rows.label.mean(), rel=0.25)
+
+
 def test_calibration_without_trusted_rows_undoes_the_class_balancing(model):
     bank = create_bank(np.random.default_rng(0), trusted_count=0)
     parameters = model.initialize(np.random.default_rng(0))

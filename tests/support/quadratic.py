@@ -31,6 +31,7 @@ INNER_SIZE = 10
 # with outer steps on the scale of this problem. The drift correction keeps its default.
 DEFAULT_OPTIONS = {
     "train_coefficient": 0.0,
+    "indirect_share": 1.0,
     "trusted_half_life": 1e9,
     "trusted_embedding_share": 1.0,
     "weight_decay": 0.0,

@@ -14,7 +14,7 @@ from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, SCORED_BLOCKS, 
 from fallowmere.bilevel.registry import ALGORITHMS
 from fallowmere.codec.container import unpack_container
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.payload import encode_payload
+from fallowmere.codec.payload import encode_payload, list_bucket_edges
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
 from fallowmere.training.blobs import StateHeader
@@ -184,13 +184,22 @@ def test_numerical_error_at_a_bank_is_an_abstention(create_simulator):
     assert simulator.run_round(simulator.bank_ids[:2])["abstention_count"] == 2
 
 
+def assert_limits_follow_honest_norms(next_layout, honest):
+    for segment, next_segment in zip(honest.layout.segments, next_layout.segments, strict=True):
+        largest_norm = max(list_bucket_edges(honest.get_norm_histograms()[segment.name]))
+        assert next_segment.norm_limit <= max(largest_norm, 0.9 * segment.norm_limit), segment.name
+
+
 def test_huge_updates_in_every_round_inflate_neither_limits_nor_parameters(create_simulator):
-    """One bank of 25 sends noise at the norm limit in every segment, from the scaling round on."""
+    """One bank of 25 sends noise at the norm limit in every segment, from the scaling round on.
+
+    The noise also disturbs the model, which raises the honest norms for about 30 rounds.
+    """
     norms = []
     for scale in (0, 1e9):
         simulator = create_simulator(local_steps=5)
         snapshot, rng = simulator.server.initialize(), np.random.default_rng(0)
-        for round_index in range(16):
+        for round_index in range(40):
             honest = sum_updates(simulator, snapshot, simulator.bank_ids)
             total = IntegerSum(snapshot.layout)
             for _ in range(3):
@@ -201,6 +210,8 @@ def test_huge_updates_in_every_round_inflate_neither_limits_nor_parameters(creat
             }
             total.add_payload(encode_payload(snapshot.layout, noise, round_index))
             snapshot = simulator.server.merge(snapshot.state, total, total.payload_count)
+            if round_index > 0:
+                assert_limits_follow_honest_norms(snapshot.layout, honest)
         simulator.snapshot = snapshot
         parameters = simulator.get_model().parameters
         limits = [segment.norm_limit for segment in snapshot.layout.segments]

@@ -34,6 +34,8 @@ HEAD_PRIOR = "head_prior"
 INITIAL_HEAD = "initial_head"
 # Present among the initial parameters if they come from an earlier run. Its value has no meaning.
 WARM_START = "warm_start"
+# Optional among the parameters to calibrate: the consortium's true frauds for each noisy fraud label.
+POSITIVE_RATIO = "positive_ratio"
 
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)
@@ -134,6 +136,8 @@ class HeldOutScores:
     weight: float  # How much evidence the rows give, from 0 (no rows) to 1.
     logits: Vector  # Empty unless the task is binary classification.
     labels: NDArray[np.bool_]
+    # The frauds among all trusted rows, held out or not, and as many as the noisy fraud rate would give.
+    positive_counts: tuple[float, float] = (0, 0)
 
 
 class BilevelProblem(Protocol):

@@ -8,7 +8,7 @@ import msgspec
 
 from fallowmere.errors import FallowmereError
 
-PAYLOAD_FORMAT_VERSION = 5
+PAYLOAD_FORMAT_VERSION = 6
 PAYLOAD_HEADER_SIZE = 16
 BLOCK_SIZE = 1024
 UNCOMPRESSED_BITS = 32

@@ -10,7 +10,7 @@ from typing import Protocol
 
 import numpy as np
 
-from fallowmere.bilevel.problem import HEAD, Arrays, HeldOutScores, Sample, Vector
+from fallowmere.bilevel.problem import HEAD, POSITIVE_RATIO, Arrays, HeldOutScores, Sample, Vector
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows, concatenate_rows
 
@@ -20,7 +20,7 @@ TRUSTED_BATCH = (8, 56)
 HALF_MASS_COUNT = 20  # A loss over this many distinct frauds counts half as much as one over very many.
 MAX_HELD_OUT_ROWS = 1024
 MAX_CALIBRATION_ROWS = 16384
-BASE_RATE_DEVIATION = 0.7  # Prior standard deviation of the true log-odds around those of the noisy labels.
+BASE_RATE_DEVIATION = 0.7  # Prior standard deviation of a bank's true log-odds.
 
 
 @dataclass(frozen=True)
@@ -101,23 +101,31 @@ class StratifiedProblem:
         labels = rows.label > 0
         mass = compute_mass(int(min(labels.sum(), (~labels).sum())))
         losses = np.logaddexp(0, np.where(labels, -logits, logits))
-        return HeldOutScores(float(compute_coefficients(rows.label, mass) @ losses), mass, logits, labels)
+        loss = float(compute_coefficients(rows.label, mass) @ losses)
+        return HeldOutScores(loss, mass, logits, labels, self._count_trusted_positives())
 
     def calibrate(self, parameters: Arrays) -> Arrays:
         """Shift the head's shared bias to its posterior mode on the trusted rows.
 
-        The prior is centered on the shift that undoes the class balancing at the noisy fraud rate,
-        which decides at a bank with few trusted rows.
+        The prior, which decides at a bank with few trusted frauds, is centered on the shift that undoes the
+        class balancing at the noisy fraud rate. POSITIVE_RATIO removes that rate's average bias.
         """
         train = self.bank.train
         noisy_odds = (train.positive_count + 1) / (train.negative_count + 1)
-        prior_shift = math.log(noisy_odds * (1 - POSITIVE_SHARE) / POSITIVE_SHARE)
+        ratio = float(parameters[POSITIVE_RATIO][0]) if POSITIVE_RATIO in parameters else 1
+        prior_shift = math.log(ratio * noisy_odds * (1 - POSITIVE_SHARE) / POSITIVE_SHARE)
         rows = concatenate_rows(
             [table.read(MAX_CALIBRATION_ROWS) for table in (self.bank.trusted, self.bank.held_out)]
         )
         logits = self.classifier.compute_logits(parameters, rows)
         shift = fit_shift(logits, float(rows.label.sum()), prior_shift)
         return {**parameters, HEAD: self.classifier.shift_logits(parameters[HEAD], shift)}
+
+    def _count_trusted_positives(self) -> tuple[float, float]:
+        train, tables = self.bank.train, (self.bank.trusted, self.bank.held_out)
+        noisy_rate = train.positive_count / max(train.positive_count + train.negative_count, 1)
+        row_count = sum(table.positive_count + table.negative_count for table in tables)
+        return sum(table.positive_count for table in tables), noisy_rate * row_count
 
 
 def fit_shift(logits: Vector, positive_count: float, prior_shift: float) -> float:

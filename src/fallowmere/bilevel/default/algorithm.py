@@ -6,7 +6,7 @@ import numpy as np
 
 from fallowmere.bilevel.arrays import get_group, name_group, select_blocks
 from fallowmere.bilevel.default.client import Client
-from fallowmere.bilevel.default.monitor import SEGMENT_SIZES
+from fallowmere.bilevel.default.monitor import SEGMENT_SIZES, estimate_positive_ratio
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.default.server import Server, compute_average
 from fallowmere.bilevel.default.state import (
@@ -23,6 +23,7 @@ from fallowmere.bilevel.problem import (
     EMBEDDING,
     HEAD,
     OFFSETS,
+    POSITIVE_RATIO,
     SCORED_BLOCKS,
     Arrays,
     BilevelProblem,
@@ -75,14 +76,18 @@ class Fallowmere:
         return self._server.update(state, sums, contributor_count)
 
     def get_model(self, state: Arrays) -> Arrays:
-        """Return the moving average of the scored blocks and of the weight model."""
-        return compute_average(state) | select_blocks(state, (OFFSETS, ROUND, FIRST_VALID_ROUND, CURVATURE))
+        """Return the moving average of the scored blocks and of the weight model, and POSITIVE_RATIO."""
+        return {
+            **compute_average(state),
+            **select_blocks(state, (OFFSETS, ROUND, FIRST_VALID_ROUND, CURVATURE)),
+            POSITIVE_RATIO: estimate_positive_ratio(state),
+        }
 
     def personalize(
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
     ) -> Arrays:
-        """Return the scored blocks, with a private head fitted to the model's encoder."""
-        parameters = select_blocks(model, SCORED_BLOCKS)
+        """Return the scored blocks and POSITIVE_RATIO. A private head is fitted to the encoder."""
+        parameters = select_blocks(model, (*SCORED_BLOCKS, POSITIVE_RATIO))
         if self._client.head == "local":
             parameters[HEAD] = self._client.fit_head(model, private_state, problem, rng)
         return parameters

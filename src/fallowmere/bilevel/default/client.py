@@ -136,7 +136,8 @@ class LocalRound:
         """The embedding's coefficient on the trusted rows has a finite sum over a bank's contributions."""
         outer = self.trusted_factor * self.options.hypergradient_coefficient
         embedding_share = self.trusted_factor**3 * self.options.trusted_embedding_share
-        return Mixture(outer, outer, self.train_weight * self.options.train_coefficient, embedding_share)
+        train = self.train_weight * self.options.train_coefficient
+        return Mixture(outer, outer * self.options.indirect_share, train, embedding_share)
 
     def _take_step(self, point: Arrays, residuals: Arrays, directions: Arrays) -> None:
         for name, correction in self.corrections.items():

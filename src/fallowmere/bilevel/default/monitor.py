@@ -1,4 +1,4 @@
-"""The statistics that a bank uploads, and the live quality estimate and divergence test built on them."""
+"""The statistics that a bank uploads, and the live quality, divergence test and label bias built on them."""
 
 from dataclasses import dataclass
 
@@ -6,21 +6,25 @@ import numpy as np
 
 from fallowmere.bilevel.algorithm import STATISTICS
 from fallowmere.bilevel.arrays import create_scalar
-from fallowmere.bilevel.default.state import get_scalar
+from fallowmere.bilevel.default.state import get_mean_decay, get_scalar
 from fallowmere.bilevel.optimizers import update_average
 from fallowmere.bilevel.problem import Arrays, HeldOutScores, Vector
 
 _LOGIT_EDGES = np.linspace(-7, 4.5, 47)
 _BIN_COUNT = len(_LOGIT_EDGES) + 1
 _IMPORTANCE, _LOSS, _HISTOGRAMS = "importance", "held_out_loss", "held_out_histograms"
+_POSITIVE_COUNTS = "positive_counts"
 # The codec limits the norm of each segment. With a segment of its own, one bank's loss cannot take up the
 # allowance of the other statistics and force a rollback.
-SEGMENT_SIZES = {STATISTICS: 4, _IMPORTANCE: 1, _LOSS: 2, _HISTOGRAMS: 2 * _BIN_COUNT}
+SEGMENT_SIZES = {STATISTICS: 6, _IMPORTANCE: 1, _LOSS: 2, _HISTOGRAMS: 2 * _BIN_COUNT}
 
 _DECAY = 0.8
 # The moving average counts as much as held-out rows of this weight, so that a cohort with a single badly
 # scored fraud causes no rollback.
 _PRIOR_WEIGHT = 0.5
+# A bank's `positive_counts` are divided by their sum plus this number, so that large banks count equally.
+_HALF_WEIGHT_COUNT = 40
+_PRIOR_POSITIVES = 2 / _HALF_WEIGHT_COUNT  # Two frauds' worth of evidence that the noisy rate is right.
 
 
 @dataclass(frozen=True)
@@ -33,6 +37,7 @@ class Statistics:
         novelty: The share of the round's examples that the bank has not used before.
         curvature: The bank's estimate of the largest eigenvalue of H_yy g.
         freshness: The weight of the bank's cached direction, from 0 (stale) to 1. For a cohort, the mean.
+        positive_counts: Those of `HeldOutScores`, scaled to a sum below 1.
         histograms: The share of the held-out rows in each logit bin: legitimate rows, then frauds.
     """
 
@@ -42,6 +47,7 @@ class Statistics:
     novelty: float
     curvature: float
     freshness: float
+    positive_counts: Vector
     histograms: Vector
 
     @classmethod
@@ -58,6 +64,7 @@ class Statistics:
             novelty,
             curvature,
             freshness,
+            np.array(scores.positive_counts, np.float32) / (sum(scores.positive_counts) + _HALF_WEIGHT_COUNT),
             histograms.astype(np.float32),
         )
 
@@ -65,10 +72,13 @@ class Statistics:
     def from_segments(cls, segments: Arrays) -> "Statistics":
         """Invert `to_segments`. Entries that an honest bank never makes negative are raised to 0."""
         loss, loss_weight = segments[_LOSS].tolist()
-        novelty, curvature, fresh, stale = np.maximum(segments[STATISTICS], 0).tolist()
+        novelty, curvature, fresh, stale, *counts = np.maximum(segments[STATISTICS], 0).tolist()
         freshness = fresh / max(fresh + stale, 1e-9)
         importance, histograms = get_scalar(segments, _IMPORTANCE), np.maximum(segments[_HISTOGRAMS], 0)
-        return cls(loss, max(loss_weight, 0), importance, novelty, curvature, freshness, histograms)
+        positive_counts = np.array(counts, np.float32)
+        return cls(
+            loss, max(loss_weight, 0), importance, novelty, curvature, freshness, positive_counts, histograms
+        )
 
     def to_segments(self) -> Arrays:
         """Return the upload segments.
@@ -78,7 +88,8 @@ class Statistics:
         """
         return {
             STATISTICS: np.array(
-                [self.novelty, self.curvature, self.freshness, 1 - self.freshness], np.float32
+                [self.novelty, self.curvature, self.freshness, 1 - self.freshness, *self.positive_counts],
+                np.float32,
             ),
             _IMPORTANCE: create_scalar(self.importance),
             _LOSS: np.array([self.loss, self.loss_weight], np.float32),
@@ -88,7 +99,7 @@ class Statistics:
 
 def initialize_monitor() -> Arrays:
     """Return the monitor's part of the server state."""
-    return {_HISTOGRAMS: np.zeros(2 * _BIN_COUNT, np.float32)}
+    return {_HISTOGRAMS: np.zeros(2 * _BIN_COUNT, np.float32), _POSITIVE_COUNTS: np.zeros(2, np.float32)}
 
 
 def update_monitor(
@@ -96,7 +107,8 @@ def update_monitor(
 ) -> tuple[Arrays, dict[str, float], bool]:
     """Return the monitor's new entries, its metrics, and whether the point of this round has diverged."""
     histograms = update_average(state[_HISTOGRAMS], totals.histograms, _DECAY)
-    changes, metrics = {_HISTOGRAMS: histograms}, {}
+    positive_counts = update_average(state[_POSITIVE_COUNTS], totals.positive_counts, get_mean_decay(state))
+    changes, metrics = {_HISTOGRAMS: histograms, _POSITIVE_COUNTS: positive_counts}, {}
     if histograms[_BIN_COUNT:].any():
         metrics["held_out_average_precision"] = compute_average_precision(*np.split(histograms, 2))
     if totals.loss_weight == 0:
@@ -107,6 +119,12 @@ def update_monitor(
     tolerance = (divergence_ratio - 1) * abs(reference)
     changes[_LOSS] = create_scalar(reference + (1 - _DECAY) * min(rise, tolerance))
     return changes, metrics, rise > tolerance
+
+
+def estimate_positive_ratio(state: Arrays) -> Vector:
+    """Return the consortium's true frauds for each noisy fraud label, or 1 without evidence."""
+    trusted, expected = (state[_POSITIVE_COUNTS] + _PRIOR_POSITIVES).tolist()
+    return create_scalar(trusted / expected)
 
 
 def compute_average_precision(negatives: Vector, positives: Vector) -> float:

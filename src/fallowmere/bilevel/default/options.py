@@ -17,6 +17,8 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
         train_coefficient, hypergradient_coefficient: The encoder follows this mixture of the gradient of
             the weighted training loss and the hypergradient. The example weights follow only the latter.
             Without the training loss, the fraud model diverges unless `local_decay_rounds` is very large.
+        indirect_share: The share of the hypergradient's Hessian term that the encoder follows. At 1 the
+            hypergradient is exact, and a small consortium overfits sooner.
         trusted_half_life: The hypergradient's coefficient is halved at a bank that has contributed to this
             many rounds, so that the encoder does not memorize the bank's trusted rows.
         trusted_embedding_share: The share of the trusted gradient that reaches the embedding at first. It
@@ -60,39 +62,40 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     """
 
     train_coefficient: StepSize = 1.0
-    hypergradient_coefficient: StepSize = 0.8
+    hypergradient_coefficient: StepSize = 0.6
+    indirect_share: Share = 0.25
     trusted_half_life: Positive = 10.0
-    trusted_embedding_share: Share = 0.3
+    trusted_embedding_share: Share = 0.25
 
-    encoder_step: StepSize = 0.4
-    weighting_step: StepSize = 10.0
-    offsets_step: StepSize = 10.0
+    encoder_step: StepSize = 0.7
+    weighting_step: StepSize = 5.0
+    offsets_step: StepSize = 6.0
     offsets_retention: Share = 0.7
-    inner_step: StepSize = 0.6
+    inner_step: StepSize = 0.5
     local_decay_rounds: Positive = 25.0
     max_step_multiple: Annotated[float, msgspec.Meta(ge=1, le=100)] = 4.0
     max_direction_norm: Positive = 1.0
     auxiliary_radius: Positive = 10.0
 
     correction: Share = 0.95
-    direction_momentum: Share = 0.5
+    direction_momentum: Share = 0.4
     absence_decay: Share = 0.7
     shrinkage: StepSize = 0.2
     head_fit_steps: Count = 100
 
-    spectral_step: StepSize = 0.28
-    spectral_damping: Positive = 0.08
-    initial_momentum: Decay = 0.6
+    spectral_step: StepSize = 0.31
+    spectral_damping: Positive = 0.1
+    initial_momentum: Decay = 0.5
     server_momentum: Decay = 0.9
-    embedding_step: StepSize = 1500.0
-    max_embedding_change: Positive = 0.2
-    half_importance_batches: Positive = 100.0
-    weighting_scale: StepSize = 5.0
-    weight_decay: Share = 0.03
+    embedding_step: StepSize = 1900.0
+    max_embedding_change: Positive = 0.28
+    half_importance_batches: Positive = 80.0
+    weighting_scale: StepSize = 3.5
+    weight_decay: Share = 0.05
     weighting_decay: Share = 0.15
-    input_penalty: StepSize = 1.8e-3
-    embedding_penalty: StepSize = 0.035
-    step_decay_rounds: Positive = 100.0
+    input_penalty: StepSize = 1.2e-3
+    embedding_penalty: StepSize = 0.025
+    step_decay_rounds: Positive = 45.0
     annealing_start: Positive = 25.0
     divergence_ratio: Annotated[float, msgspec.Meta(gt=1, le=1e9)] = 2.0
 

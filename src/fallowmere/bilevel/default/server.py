@@ -1,20 +1,21 @@
 """The server's round: one step on each shared block along the cohort's mean direction, or a rollback.
 
-With m the cohort's mean direction, K the local steps, t the round, and u the rounds so far in which the
-banks had no cached direction:
+With m the cohort's mean direction, K the local steps, t the round, and u the sum of c * (1 - f) over
+the rounds so far:
 
-    momentum   <- b * momentum + (1 - b) * (m + input_penalty * q(14) * s^2 * compute_input_penalty(layer 1))
+    momentum   <- b * momentum + (1 - b) * (m + input_penalty * q(11) * s^2 * compute_input_penalty(layer 1))
     encoder    <- r(weight_decay) * encoder - a * spectral_step * equalize_spectra(momentum)
-    embedding  <- shrink_in_place(embedding - a * clip(e * m, limit), a * e * embedding_penalty * q(5) s / n)
+    embedding  <- shrink(embedding - a * clip(e * m, limit), a * e * embedding_penalty * q(6) sqrt(s) / n)
     weighting  <- r(weighting_decay) * weighting - a * project(weighting_scale * sqrt(d) K weighting_step m)
-    head, v    <- themselves - max(d * h, min(h, 1 / curvature)) * m,  h = K * inner step  (global head only)
-    a           = 1 / sqrt(1 + t / step_decay_rounds) / max(1, min(2 t, epochs) / annealing_start)^2
-    b           = (30 * initial_momentum + u * server_momentum) / (30 + u)
+    head, v    <- themselves - c * max(d * h, min(h, 1 / curvature)) * m,  h = K * inner step  (if global)
+    a           = c / sqrt(1 + t / step_decay_rounds) / max(1, min(2 t, epochs) / annealing_start)^2
+    b           = (60 * initial_momentum + u * server_momentum) / (60 + u)
+    c           = sqrt(f + (1 - f) * min(1, banks / 30)), where a share f of them has a valid cache
     d           = 1 / (1 + (u / local_decay_rounds)^2), the factor on the banks' local steps
-    e           = embedding_step / (1 + epochs / 5)
+    e           = embedding_step / (1 + epochs / 6)
     s           = 1 / (1 + n / 700), where the distinct examples fill n batches
     q(k)        = epochs^2 / (epochs^2 + k^2), which rises to 1 as the examples are reused
-    r(w)        = 1 - a * w * q(14) * s
+    r(w)        = 1 - a * w * q(11) * s
 
 After a rollback or a warm start, the step scale multiplies every step, the decay and the shrinkage.
 """
@@ -51,6 +52,7 @@ from fallowmere.bilevel.default.state import (
     STEP_SCALE,
     UNCORRECTED_ROUNDS,
     USED_BATCHES,
+    get_mean_decay,
     get_scalar,
 )
 from fallowmere.bilevel.optimizers import compute_polynomial_decay, project_onto_ball, update_average
@@ -78,20 +80,15 @@ _ZERO_SCALARS = (
     DISTINCT_BATCHES,
     UNCORRECTED_ROUNDS,
 )
-HALF_DECAY_EPOCHS = 14  # Weight decay and the input penalty have half their strength after these epochs.
-HALF_EMBEDDING_EPOCHS = 5  # By then the embedding's step is halved, and its penalty has half its strength.
-HALF_MOMENTUM_ROUNDS = 30  # The momentum is halfway between its initial and its final value by then.
+HALF_DECAY_EPOCHS = 11  # Weight decay and the input penalty have half their strength after these epochs.
+HALF_EMBEDDING_EPOCHS = 6  # By then the embedding's step is halved, and its penalty has half its strength.
+HALF_MOMENTUM_ROUNDS = 60  # The momentum is halfway between its initial and its final value by then.
 HALF_SCARCITY_BATCHES = 700  # Weight decay is halved if the distinct examples fill this many batches.
-MAX_WEIGHTING_CHANGE = 1.5  # The limit on the norm of the weight model's change in a round.
+MAX_WEIGHTING_CHANGE = 0.9  # The limit on the norm of the weight model's change in a round.
+FULL_COHORT_SIZE = 30  # Fewer contributors give a noisier direction, and smaller steps.
 ROLLBACK_STEP_SHARE, STEP_RECOVERY = 0.5, 1.03
 WARM_STEP_SCALE = 0.3  # Full steps on the first, unaveraged direction would undo much of a trained model.
 CURVATURE_MARGIN = 2.0  # One power iteration underestimates, and some banks are above the mean.
-
-
-def get_mean_decay(state: Arrays) -> float:
-    """Return the decay with which a moving average becomes the plain mean over all rounds."""
-    round_count = get_scalar(state, ROUND)
-    return round_count / (round_count + 1)
 
 
 def count_epochs(state: Arrays) -> float:
@@ -107,6 +104,14 @@ def compute_reuse(state: Arrays, half_epochs: float) -> float:
 def compute_scarcity(state: Arrays) -> float:
     """Return a factor that falls from 1 toward 0 with the number of distinct examples."""
     return 1 / (1 + get_scalar(state, DISTINCT_BATCHES) / HALF_SCARCITY_BATCHES)
+
+
+def compute_cohort_scale(contributor_count: int, freshness: float) -> float:
+    """Return the factor on a round's steps that keeps their noise from the sampling of banks constant.
+
+    Banks with a cached direction take part often. They are most of the consortium rather than a sample.
+    """
+    return math.sqrt(freshness + (1 - freshness) * min(contributor_count / FULL_COHORT_SIZE, 1))
 
 
 def compute_average(state: Arrays) -> Arrays:
@@ -146,13 +151,14 @@ class Server:
         totals = Statistics.from_segments(sums)
         monitor, metrics, has_diverged = update_monitor(state, totals, self.options.divergence_ratio)
         state = state | monitor | self._count_examples(state, totals, contributor_count)
+        cohort_scale = compute_cohort_scale(contributor_count, totals.freshness)
         if has_diverged:
             changes = self._roll_back(state)
         else:
-            changes = self._take_step(state, sums, contributor_count)
+            changes = self._take_step(state, sums, contributor_count, cohort_scale)
             curvature = CURVATURE_MARGIN * totals.curvature / contributor_count
             changes[CURVATURE] = create_scalar((get_scalar(state, CURVATURE) + curvature) / 2)
-        changes[UNCORRECTED_ROUNDS] = state[UNCORRECTED_ROUNDS] + (1 - totals.freshness)
+        changes[UNCORRECTED_ROUNDS] = state[UNCORRECTED_ROUNDS] + cohort_scale * (1 - totals.freshness)
         state = state | changes | {ROUND: state[ROUND] + 1}
         return state, metrics | {"diverged": float(has_diverged), STEP_SCALE: get_scalar(state, STEP_SCALE)}
 
@@ -173,11 +179,11 @@ class Server:
             STEP_SCALE: ROLLBACK_STEP_SHARE * state[STEP_SCALE],
         }
 
-    def _take_step(self, state: Arrays, sums: Arrays, contributor_count: int) -> Arrays:
+    def _take_step(self, state: Arrays, sums: Arrays, contributor_count: int, cohort_scale: float) -> Arrays:
         step_scale = get_scalar(state, STEP_SCALE)
         means = {name: sums[name] / np.float32(contributor_count) for name in DENSE_BLOCKS[self.head]}
         weighting_step_size, inner_step_size = self._compute_step_sizes(state)
-        schedule = self._compute_schedule(state)
+        schedule = cohort_scale * self._compute_schedule(state)
         reuse = compute_reuse(state, HALF_DECAY_EPOCHS)
         decay_scale = schedule * step_scale * reuse * compute_scarcity(state)
         encoder = (1 - decay_scale * self.options.weight_decay) * state[ENCODER]
@@ -193,7 +199,7 @@ class Server:
             ENCODER: encoder - schedule * step_scale * encoder_step,
             EMBEDDING: self._move_embedding(state, sums[EMBEDDING], contributor_count, schedule * step_scale),
             WEIGHTING: weighting - schedule * weighting_step,
-            **self._move_inner_blocks(state, means, inner_step_size),
+            **self._move_inner_blocks(state, means, cohort_scale * inner_step_size),
             **name_group(DIRECTION, means),
             **name_group(AVERAGE, compute_average(state)),
             MOMENTUM: momentum,
@@ -264,7 +270,7 @@ class Server:
         np.clip(embedding, -limit, limit, out=embedding)
         embedding += state[EMBEDDING]
         reuse = compute_reuse(state, HALF_EMBEDDING_EPOCHS)
-        penalty = self.options.embedding_penalty * reuse * compute_scarcity(state)
+        penalty = self.options.embedding_penalty * reuse * math.sqrt(compute_scarcity(state))
         return shrink_in_place(embedding, step_size * penalty / (1 + get_scalar(state, DISTINCT_BATCHES)))
 
     def _get_shapes(self, blocks: Arrays) -> Sequence[tuple[int, int]]:

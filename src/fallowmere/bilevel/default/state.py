@@ -23,10 +23,16 @@ MEAN_IMPORTANCE = "mean_importance"  # The running mean of the banks' importance
 CURVATURE = "curvature"  # An estimate of the largest eigenvalue of H_yy g.
 USED_BATCHES = "used_batches"  # The local steps of all contributions so far.
 DISTINCT_BATCHES = "distinct_batches"  # The batches that all distinct examples used so far would fill.
-UNCORRECTED_ROUNDS = "uncorrected_rounds"  # The rounds, each counted by the cohort's share of stale caches.
+UNCORRECTED_ROUNDS = "uncorrected_rounds"  # The rounds, weighted by stale caches and by the cohort scale.
 CONTRIBUTION_COUNT = "contribution_count"  # At a bank.
 
 
 def get_scalar(arrays: Arrays, key: str) -> float:
     """Return the scalar `key` of `arrays`, or 0 if there is none, as in an empty private state."""
     return float(arrays[key][0]) if key in arrays else 0.0
+
+
+def get_mean_decay(state: Arrays) -> float:
+    """Return the decay with which a moving average becomes the plain mean over all rounds."""
+    round_count = get_scalar(state, ROUND)
+    return round_count / (round_count + 1)
