@@ -65,7 +65,7 @@ Training gives frauds 8% of the loss at every bank, so a bank must add its own b
 hold two frauds at the rarest banks, so the shift is a posterior mode: trusted rows as the likelihood, the noisy rate as the prior. The prior's
 bias remains: with noisy labels the scores sum to 4-13% more than the frauds, and with clean labels to within 1%.
 
-I tried four remedies on one trained model (600 typical banks, seed 100), and adopted none:
+I tried four remedies on one trained model (600 typical banks, seed 100), and at first adopted none:
 
 | Calibration | Scores over frauds, under 0.003 | Over 0.3 | All | Log loss x 1,000 |
 | --- | --- | --- | --- | --- |
@@ -78,3 +78,16 @@ I tried four remedies on one trained model (600 typical banks, seed 100), and ad
 
 The ratio removes the bias of the total, but a bank's total is off by 31% from its few trusted and test frauds anyway, and each bank would have to reveal how wrong its labels are. The fixed slope
 fits this generator: it raised the log loss on another. Most of the excess in the lowest scores is in the shape of the model's logits, which no shift corrects.
+
+The ratio was adopted later, since an aggregator sees the weight model's gradient, which reveals more about a bank's labels than two counts do. On 14 trained models from three generators, with a prior deviation of 0.4, it took the
+total from 0.97 to 1.13 times the frauds to 0.95 to 1.07, and lowered the log loss of 13. The deviation stays 0.7, because real banks may differ more, and because the baselines have no ratio.
+
+The excess in the lowest scores is not a cost of federation or of noise: central training on the true labels has 1.4 to 1.5, or 1.3 to 1.4 with an intercept for each bank. Banks with rare frauds need a steeper slope than those that
+supply most of the frauds. These remedies were not adopted:
+
+| Typical, seed 100: scores over frauds | Under 0.003 | Over 0.3 | Why not |
+| --- | --- | --- | --- |
+| The ratio alone | 1.35 | 1.08 | |
+| A slope for each bank from its weighted noisy rows | 1.20 | 1.15 | Those rows were trained on. On a set of 12 banks with private heads, the highest scores went from 1.30 to 1.53. |
+| The same without the weights | 1.74 | 0.72 | False positives flatten the slope |
+| One curve for the consortium from the trusted rows, with a slope that depends on the fraud rate | 0.93 | 1.11 | It needs an exchange on the averaged model and a non-linear export, for 0.2% of the log loss. It raised the loss of all three models with private heads. |

@@ -1,6 +1,6 @@
 """Hours to a useful model, on a cluster of real processes with a global head.
 
-python -m benchmarks.cluster.hours [--model full] [--budget-window 3600]
+python -m benchmarks.cluster.hours [--model full] [--budget-window 3600] [--churn dropout]
 
 The references and the baselines are measured first, unless `benchmarks.learning` has stored them.
 """
@@ -16,6 +16,7 @@ import click
 
 from benchmarks.cluster.evidence import iterate_events, read_commit_times
 from benchmarks.cluster.workspace import open_output, output_option
+from benchmarks.learning.churn import ABSENCE_ROUNDS, DROPOUT_RATE, LONG_ABSENCE_SHARE, list_absent_region
 from benchmarks.learning.comparison import Method, load_criteria
 from benchmarks.learning.reporting import map_in_processes, print_table
 from benchmarks.learning.runs import select_evaluated_banks
@@ -24,6 +25,7 @@ from benchmarks.learning.usefulness import UsefulnessCriteria, compute_hours
 from benchmarks.performance.report import FIRST_TIMED_ROUND, print_stages
 from fallowmere import api
 from fallowmere.cli._console import ConsoleListener
+from fallowmere.cluster.faults.schedule import Dropout, Kill
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.settings import SHORT_WINDOW_SECONDS
@@ -118,6 +120,20 @@ def print_hours(run_path: Path, started_at: float, dataset: Dataset, criteria: U
     print(f"\nHours to a useful model: {hours[useful[0]]:.4f} (round {useful[0].round})")
 
 
+def create_churn_schedule(churn: str, dataset: Dataset) -> api.FaultSchedule:
+    """Return the faults of a scenario of `benchmarks.learning.churn`. A dropout sends half of its upload."""
+    long_rate = DROPOUT_RATE * LONG_ABSENCE_SHARE
+    faults = {
+        "none": (),
+        "dropout": (
+            Dropout(probability=long_rate, duration_rounds=ABSENCE_ROUNDS),
+            Dropout(probability=(DROPOUT_RATE - long_rate) / (1 - long_rate)),
+        ),
+        "region": (Kill(target=tuple(list_absent_region(dataset)), duration_rounds=ABSENCE_ROUNDS),),
+    }
+    return api.FaultSchedule(seed=dataset.seed, faults=faults[churn])
+
+
 @click.command(context_settings={"show_default": True})
 @click.option("--banks", "bank_count", type=click.IntRange(min=2), default=REFERENCE_BANK_COUNT)
 @click.option("--regime", type=click.Choice(list(REGIMES)), default="typical")
@@ -132,6 +148,11 @@ def print_hours(run_path: Path, started_at: float, dataset: Dataset, criteria: U
 )
 @click.option("--interval", type=click.IntRange(min=2), default=5, help="Rounds between checkpoints.")
 @click.option("--budget-window", "window_seconds", default=SHORT_WINDOW_SECONDS, help="3600 is the real one.")
+@click.option(
+    "--churn",
+    type=click.Choice(["none", "dropout", "region"]),
+    help="Any value sends all traffic through the fault injector, so compare with `none`.",
+)
 @output_option
 def main(
     bank_count: int,
@@ -142,6 +163,7 @@ def main(
     round_count: int,
     interval: int,
     window_seconds: float,
+    churn: str | None,
     output_directory: Path | None,
 ) -> None:
     """Print quality and hours at each checkpoint; exit with code 1 if none is useful."""
@@ -155,9 +177,12 @@ def main(
         budget=api.BudgetSettings(window_seconds=window_seconds),
         retention=api.RetentionSettings(checkpoint_interval=interval),
     )
+    faults = create_churn_schedule(churn, dataset) if churn else None
     with open_output(output_directory) as directory:
         started_at = time.time()
-        api.simulate(dataset.directory, directory / "run", settings, listener=ConsoleListener())
+        api.simulate(
+            dataset.directory, directory / "run", settings, faults=faults, listener=ConsoleListener()
+        )
         print(f"\n{count_cores()} cores")
         print_hours(directory / "run", started_at, dataset, criteria)
 

@@ -31,6 +31,7 @@ from fallowmere.training.quality import Quality
 from fallowmere.training.simulator import Simulator
 from fallowmere.training.views import View
 
+DROPOUT_RATE = 0.3
 ABSENCE_ROUNDS = 50
 LONG_ABSENCE_SHARE = 1 / 3  # Of the banks that drop out; the others are available again at once.
 
@@ -53,11 +54,11 @@ class Scenario(msgspec.Struct, frozen=True):
 
 SCENARIOS = {
     "No churn": Scenario(),
-    "30% dropout, late rejoins": Scenario(0.3),
+    "30% dropout, late rejoins": Scenario(DROPOUT_RATE),
     "One region absent": Scenario(is_region_absent=True),
-    "Both": Scenario(0.3, is_region_absent=True),
-    "Dropout, stale momentum let in": Scenario(0.3, stale_part="momentum"),
-    "Dropout, stale contributions let in": Scenario(0.3, stale_part="everything"),
+    "Both": Scenario(DROPOUT_RATE, is_region_absent=True),
+    "Dropout, stale momentum let in": Scenario(DROPOUT_RATE, stale_part="momentum"),
+    "Dropout, stale contributions let in": Scenario(DROPOUT_RATE, stale_part="everything"),
 }
 
 

@@ -1,4 +1,4 @@
-"""The hyperparameters of the default algorithm. journal/default-algorithm.md has the effect of each."""
+"""The hyperparameters of the default algorithm. journal/joint-search.md has their tuning."""
 
 from typing import Annotated
 
