@@ -104,13 +104,14 @@ def test_server_update_depends_on_mean_upload_and_not_on_cohort_size(create_fede
         return federation.algorithm.get_model(federation.algorithm.update_server(state, sums, count)[0])
 
     federation = create_federation()
+    cohort_size = FULL_COHORT_SIZE if name == "default" else 1
     if name == "default":
         # Its regularization follows the number of examples, so make one more cohort's negligible.
         federation.state = federation.state | {DISTINCT_BATCHES: create_scalar(1e9)}
     for _ in range(ROUND_COUNT):
         state = federation.state
         [upload] = federation.run_round([0])
-        smaller, larger = (merge_copies(state, upload, count * FULL_COHORT_SIZE) for count in (1, 2))
+        smaller, larger = (merge_copies(state, upload, count * cohort_size) for count in (1, 2))
         for key in SCORED_BLOCKS:
             np.testing.assert_allclose(larger[key], smaller[key], atol=1e-5)
 

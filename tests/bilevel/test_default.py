@@ -104,6 +104,22 @@ def test_steps_of_a_small_sample_of_banks_shrink_with_the_root_of_its_size(banks
         np.testing.assert_allclose(small_step, expected_share * full_step, rtol=0.02)
 
 
+def test_indirect_share_scales_the_hessian_term_of_the_encoder_but_not_of_the_weights(banks):
+    federation = create_federation(banks)
+    federation.run_rounds(3)
+    view = federation.algorithm.get_view(federation.state)
+    none, quarter, whole = (
+        Fallowmere(
+            "global", 1, FallowmereOptions(**DEFAULT_OPTIONS | {"indirect_share": share})
+        ).update_client(view, {}, banks[0], None)[0]
+        for share in (0, 0.25, 1)
+    )
+    hessian_term = whole[ENCODER] - none[ENCODER]
+    assert np.linalg.norm(hessian_term) > 0.1
+    np.testing.assert_allclose(quarter[ENCODER] - none[ENCODER], hessian_term / 4, atol=1e-5)
+    np.testing.assert_array_equal(none[WEIGHTING], whole[WEIGHTING])
+
+
 def test_large_bank_takes_more_steps_only_while_its_examples_are_new(banks):
     def list_step_counts(large_size, round_count):
         sizes = [large_size, *[1] * 7]
@@ -272,8 +288,20 @@ def test_lasting_rise_of_the_loss_stops_causing_rollbacks():
 
 @pytest.mark.parametrize(
     ("positive_counts", "expected"),
-    [([(0, 0)], 1), ([(0, 2)], 0.5), ([(20, 40)] * 30, 0.5), ([(30, 20)] * 30, 1.5)],
-    ids=["no trusted rows", "little evidence", "false positives", "missed frauds"],
+    [
+        ([(0, 0)], 1),
+        ([(0, 2)], 0.5),
+        ([(20, 40)] * 30, 0.5),
+        ([(30, 20)] * 30, 1.5),
+        ([(10, 20)] * 29 + [(900, 0)], 0.51),
+    ],
+    ids=[
+        "no trusted rows",
+        "little evidence",
+        "false positives",
+        "missed frauds",
+        "one bank with added frauds",
+    ],
 )
 def test_positive_ratio_compares_the_trusted_with_the_noisy_fraud_rate(positive_counts, expected):
     scores = [HeldOutScores(0, 0, np.zeros(0), np.zeros(0, bool), counts) for counts in positive_counts]

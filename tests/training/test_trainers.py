@@ -10,7 +10,7 @@ import pytest
 from safetensors.numpy import save_file
 
 from fallowmere.bilevel.default.state import SINGULAR_SCALES
-from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, SCORED_BLOCKS, WEIGHTING
+from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, POSITIVE_RATIO, SCORED_BLOCKS, WEIGHTING
 from fallowmere.bilevel.registry import ALGORITHMS
 from fallowmere.codec.container import unpack_container
 from fallowmere.codec.integer_sum import IntegerSum
@@ -184,10 +184,10 @@ def test_numerical_error_at_a_bank_is_an_abstention(create_simulator):
     assert simulator.run_round(simulator.bank_ids[:2])["abstention_count"] == 2
 
 
-def assert_limits_follow_honest_norms(next_layout, honest):
+def assert_limits_follow_honest_norms(next_layout, honest, decay):
     for segment, next_segment in zip(honest.layout.segments, next_layout.segments, strict=True):
         largest_norm = max(list_bucket_edges(honest.get_norm_histograms()[segment.name]))
-        assert next_segment.norm_limit <= max(largest_norm, 0.9 * segment.norm_limit), segment.name
+        assert next_segment.norm_limit <= max(largest_norm, decay * segment.norm_limit), segment.name
 
 
 def test_huge_updates_in_every_round_inflate_neither_limits_nor_parameters(create_simulator):
@@ -199,6 +199,7 @@ def test_huge_updates_in_every_round_inflate_neither_limits_nor_parameters(creat
     for scale in (0, 1e9):
         simulator = create_simulator(local_steps=5)
         snapshot, rng = simulator.server.initialize(), np.random.default_rng(0)
+        parameter_norms = []
         for round_index in range(40):
             honest = sum_updates(simulator, snapshot, simulator.bank_ids)
             total = IntegerSum(snapshot.layout)
@@ -211,12 +212,29 @@ def test_huge_updates_in_every_round_inflate_neither_limits_nor_parameters(creat
             total.add_payload(encode_payload(snapshot.layout, noise, round_index))
             snapshot = simulator.server.merge(snapshot.state, total, total.payload_count)
             if round_index > 0:
-                assert_limits_follow_honest_norms(snapshot.layout, honest)
-        simulator.snapshot = snapshot
-        parameters = simulator.get_model().parameters
+                assert_limits_follow_honest_norms(snapshot.layout, honest, 0.9 if round_index > 1 else 0)
+            simulator.snapshot = snapshot
+            parameters = simulator.get_model().parameters
+            parameter_norms += [np.linalg.norm(parameters[name]) for name in SCORED_BLOCKS]
         limits = [segment.norm_limit for segment in snapshot.layout.segments]
-        norms.append(np.array(limits + [np.linalg.norm(parameters[name]) for name in SCORED_BLOCKS]))
+        norms.append(np.array(limits + parameter_norms))
     assert np.all(norms[1] <= 8 * norms[0])
+
+
+@pytest.mark.parametrize("false_counts", [(-1e9, 0), (1e9, 0), (0, -1e9), (0, 1e9)])
+def test_false_fraud_counts_barely_change_the_calibration(create_simulator, false_counts):
+    simulator = create_simulator(local_steps=1)
+    for _ in range(3):
+        simulator.run_round(simulator.bank_ids)
+    honest_ratio = simulator.get_model().parameters[POSITIVE_RATIO]
+    for round_index in range(6):
+        snapshot = simulator.snapshot
+        total = sum_updates(simulator, snapshot, 3 * simulator.bank_ids)
+        upload = {segment.name: np.zeros(segment.size, np.float32) for segment in snapshot.layout.segments}
+        upload["positive_counts"][:] = false_counts
+        total.add_payload(encode_payload(snapshot.layout, upload, round_index))
+        simulator.snapshot = simulator.server.merge(snapshot.state, total, total.payload_count)
+    assert simulator.get_model().parameters[POSITIVE_RATIO] == pytest.approx(honest_ratio, rel=0.2)
 
 
 def test_false_histograms_barely_change_the_scaling(create_simulator):

@@ -15,8 +15,8 @@ _BIN_COUNT = len(_LOGIT_EDGES) + 1
 _IMPORTANCE, _LOSS, _HISTOGRAMS = "importance", "held_out_loss", "held_out_histograms"
 _POSITIVE_COUNTS = "positive_counts"
 # The codec limits the norm of each segment. With a segment of its own, one bank's loss cannot take up the
-# allowance of the other statistics and force a rollback.
-SEGMENT_SIZES = {STATISTICS: 6, _IMPORTANCE: 1, _LOSS: 2, _HISTOGRAMS: 2 * _BIN_COUNT}
+# allowance of the other statistics and force a rollback, nor can its counts miscalibrate the other banks.
+SEGMENT_SIZES = {STATISTICS: 4, _IMPORTANCE: 1, _LOSS: 2, _HISTOGRAMS: 2 * _BIN_COUNT, _POSITIVE_COUNTS: 2}
 
 _DECAY = 0.8
 # The moving average counts as much as held-out rows of this weight, so that a cohort with a single badly
@@ -25,6 +25,12 @@ _PRIOR_WEIGHT = 0.5
 # A bank's `positive_counts` are divided by their sum plus this number, so that large banks count equally.
 _HALF_WEIGHT_COUNT = 40
 _PRIOR_POSITIVES = 2 / _HALF_WEIGHT_COUNT  # Two frauds' worth of evidence that the noisy rate is right.
+
+
+def _scale_positive_counts(trusted: float, expected: float) -> Vector:
+    """Return counts with a sum below 1. The cap on `trusted` is for validation rows with added frauds."""
+    counts = np.array([min(trusted, 3 * (expected + 1)), expected], np.float32)
+    return counts / np.float32(counts.sum() + _HALF_WEIGHT_COUNT)
 
 
 @dataclass(frozen=True)
@@ -64,7 +70,7 @@ class Statistics:
             novelty,
             curvature,
             freshness,
-            np.array(scores.positive_counts, np.float32) / (sum(scores.positive_counts) + _HALF_WEIGHT_COUNT),
+            _scale_positive_counts(*scores.positive_counts),
             histograms.astype(np.float32),
         )
 
@@ -72,10 +78,10 @@ class Statistics:
     def from_segments(cls, segments: Arrays) -> "Statistics":
         """Invert `to_segments`. Entries that an honest bank never makes negative are raised to 0."""
         loss, loss_weight = segments[_LOSS].tolist()
-        novelty, curvature, fresh, stale, *counts = np.maximum(segments[STATISTICS], 0).tolist()
+        novelty, curvature, fresh, stale = np.maximum(segments[STATISTICS], 0).tolist()
         freshness = fresh / max(fresh + stale, 1e-9)
         importance, histograms = get_scalar(segments, _IMPORTANCE), np.maximum(segments[_HISTOGRAMS], 0)
-        positive_counts = np.array(counts, np.float32)
+        positive_counts = np.maximum(segments[_POSITIVE_COUNTS], 0)
         return cls(
             loss, max(loss_weight, 0), importance, novelty, curvature, freshness, positive_counts, histograms
         )
@@ -88,10 +94,10 @@ class Statistics:
         """
         return {
             STATISTICS: np.array(
-                [self.novelty, self.curvature, self.freshness, 1 - self.freshness, *self.positive_counts],
-                np.float32,
+                [self.novelty, self.curvature, self.freshness, 1 - self.freshness], np.float32
             ),
             _IMPORTANCE: create_scalar(self.importance),
+            _POSITIVE_COUNTS: self.positive_counts,
             _LOSS: np.array([self.loss, self.loss_weight], np.float32),
             _HISTOGRAMS: self.histograms,
         }

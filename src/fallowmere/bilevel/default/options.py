@@ -28,7 +28,8 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
             At 1 they fit the bank's few trusted frauds, and put most weight on one source.
         inner_step: The size of a local step on the head and the auxiliary vector, if the curvature allows it.
         local_decay_rounds: Local steps on the shared blocks, and so their drift, are halved after this
-            many rounds of banks without a cached direction. A very large value keeps them constant.
+            many rounds of banks without a cached direction; a round of fewer than 30 banks counts less.
+            A very large value keeps them constant.
         max_step_multiple: A bank whose training loss has a weight above 1 splits each local step into that
             many smaller ones, up to this number, while its examples are new. 1 gives all banks equal work.
         max_direction_norm: A local direction is clipped to this norm, block by block.

@@ -10,7 +10,7 @@ the rounds so far:
     head, v    <- themselves - c * max(d * h, min(h, 1 / curvature)) * m,  h = K * inner step  (if global)
     a           = c / sqrt(1 + t / step_decay_rounds) / max(1, min(2 t, epochs) / annealing_start)^2
     b           = (60 * initial_momentum + u * server_momentum) / (60 + u)
-    c           = sqrt(f + (1 - f) * min(1, banks / 30)), where a share f of them has a valid cache
+    c           = sqrt(f + (1 - f) * min(1, banks / 30)), where f is the mean weight of their caches
     d           = 1 / (1 + (u / local_decay_rounds)^2), the factor on the banks' local steps
     e           = embedding_step / (1 + epochs / 6)
     s           = 1 / (1 + n / 700), where the distinct examples fill n batches
