@@ -223,3 +223,13 @@ in the aggregator's threads. The curve is flat at the bar, so a difference of 2 
   half of that run's bytes. Our private heads pass the bar in rounds 80 to 140, so their lead over it is about 2 to 3 times in rounds.
 - The baselines were not retuned for large banks. On seed 100, 80 local steps or a third of the server's step gained nothing for FedAdam after round 60.
 - The tag `baseline` was not run at this size.
+
+## With the options of the joint search
+Commit 0180c9c, on 18 bank machines and six servers. No data of this size was in that search (`joint-search.md`).
+
+| Setting | Useful in round | Seconds | AP in round 80 | Last AP |
+| --- | --- | --- | --- | --- |
+| Private heads, three runs of 140 rounds | 80, 80, 80 | 95, 95, 93 | 259, 260, 259 | 265, 269, 266 |
+| Global head, 600 rounds | Not reached | | | 252 |
+
+The global head reaches in 600 rounds what took 1,000, and is still short of 257.
