@@ -28,6 +28,10 @@ worst 2.98 s beyond a normal round. The proxy now closes a connection to a stopp
 gave -0.25 s and 0.87 s, but it had 7 trials instead of 21, less load and half the etcd election timeout, so not all of
 the gain is from this change. A negative figure means that the fault came late in a round.
 
+It also collapsed at 600 banks. Each look-up read every descriptor of every server, in up to 32 threads that starved the event loop. Servers timed out and
+redialled, which added look-ups. Three runs reached round 2 after 15 to 31 s, and a fourth had not committed round 1 after 8 minutes. Look-ups now run
+one at a time, and one listing of the descriptors answers all that were waiting.
+
 The proxy reads ahead of a blocked link. Otherwise it would count a bank's bytes when the link heals, in a later window.
 
 ## The campaign

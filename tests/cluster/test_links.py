@@ -2,7 +2,7 @@ import asyncio
 import os
 import socket
 import time
-from contextlib import asynccontextmanager, closing
+from contextlib import ExitStack, asynccontextmanager, closing
 
 from benchmarks.cluster.evidence import compute_peak_bytes
 from fallowmere.cluster.faults.links import LinkRule, LinkTable
@@ -62,6 +62,19 @@ def test_connection_is_attributed_to_the_process_or_to_its_parent():
         assert SocketOwners().find_owner(*addresses, {os.getpid(): "self"}) == "self"
         assert SocketOwners().find_owner(*addresses, {os.getppid(): "parent"}) == "parent"
         assert SocketOwners().find_owner(*addresses, {}) is None
+
+
+def test_one_listing_attributes_all_open_connections_and_later_ones_get_another():
+    with socket.create_server(("127.0.0.1", 0)) as server, ExitStack() as stack:
+        owners, address = SocketOwners(), server.getsockname()
+
+        def connect():
+            return stack.enter_context(socket.create_connection(address)).getsockname()
+
+        first, second = connect(), connect()
+        assert owners.find_owner(first, address, {os.getpid(): "earlier"}) == "earlier"
+        assert owners.find_owner(second, address, {}) == "earlier"
+        assert owners.find_owner(connect(), address, {os.getpid(): "later"}) == "later"
 
 
 def test_peak_is_taken_over_sliding_windows():

@@ -50,6 +50,7 @@ class ProxyNetwork:
         self._traffic_file = traffic_file
         self._names_by_port = {port: server.name for server in run.servers for port in list_ports(server)}
         self._owners = SocketOwners()
+        self._owners_lock = asyncio.Lock()
         self._connect_port = 0
 
     @asynccontextmanager
@@ -78,9 +79,9 @@ class ProxyNetwork:
             return
         children = (self._nodes[server.name].child for server in self._run.servers)
         names_by_pid = {child.pid: child.name for child in children if child}
-        owner = await asyncio.to_thread(
-            self._owners.find_owner, writer.get_extra_info("peername"), (ADVERTISED_HOST, port), names_by_pid
-        )
+        addresses = writer.get_extra_info("peername"), (ADVERTISED_HOST, port)
+        async with self._owners_lock:
+            owner = await asyncio.to_thread(self._owners.find_owner, *addresses, names_by_pid)
         source = EXTERNAL_SOURCE if owner is None else owner
         await self._relay_connection(source, port, (reader, writer), await self._connect(source, port))
 

@@ -14,16 +14,23 @@ Address = tuple[str, int]
 
 
 class SocketOwners:
-    """Maps connections to servers. A server's sockets include those of its child processes."""
+    """Maps connections to servers. A server's sockets include those of its child processes.
+
+    One listing of the servers' descriptors answers all look-ups that were waiting for it. Not thread-safe.
+    """
 
     def __init__(self) -> None:
         self._names_by_child_pid: dict[int, str] = {}
+        self._names_by_file: dict[Path, str] = {}
 
     def find_owner(self, local: Address, remote: Address, names_by_pid: Mapping[int, str]) -> str | None:
         """Return the server whose socket connects `local` to `remote`, or None if it was closed."""
         if not (inode := _find_inode(local, remote)):
             return None
-        if name := _find_holder(inode, {**self._names_by_child_pid, **names_by_pid}):
+        file = Path(f"socket:[{inode}]")
+        if file not in self._names_by_file:
+            self._names_by_file = _list_open_files({**self._names_by_child_pid, **names_by_pid})
+        if name := self._names_by_file.get(file):
             return name
         # Reading the whole process table is slow, so it is done only when an etcd member is new.
         self._names_by_child_pid = {
@@ -31,7 +38,7 @@ class SocketOwners:
             for process in psutil.process_iter(["ppid"])
             if process.info["ppid"] in names_by_pid
         }
-        return _find_holder(inode, self._names_by_child_pid)
+        return _list_open_files(self._names_by_child_pid).get(file)
 
 
 def _find_inode(local: Address, remote: Address) -> int:
@@ -45,13 +52,13 @@ def _format_address(address: Address) -> str:
     return f"{socket.ntohl(int.from_bytes(socket.inet_aton(host))):08X}:{port:04X}"
 
 
-def _find_holder(inode: int, names_by_pid: Mapping[int, str]) -> str | None:
-    target = Path(f"socket:[{inode}]")
+def _list_open_files(names_by_pid: Mapping[int, str]) -> dict[Path, str]:
+    """Return the name of the holder of each file or socket that the processes have open."""
+    names_by_file = {}
     for pid, name in names_by_pid.items():
         # Processes exit and descriptors close while they are listed.
         with suppress(OSError):
             for descriptor_path in Path(f"/proc/{pid}/fd").iterdir():
                 with suppress(OSError):
-                    if descriptor_path.readlink() == target:
-                        return name
-    return None
+                    names_by_file[descriptor_path.readlink()] = name
+    return names_by_file
