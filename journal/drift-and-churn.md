@@ -77,3 +77,14 @@ The ratio of hours got worse while the hours did not. Without churn the three se
 they need 0.062, 0.086 and 0.062, against 0.062, 0.120 and 0.062. One upload is 0.028 hours, so any delay now exceeds the goal of 1.3 times.
 
 Smaller uploads later halved the hours and did not improve that ratio; see `upload-size.md`.
+
+## With the options of the joint search
+
+Commit `f42d3f7`. Dropout now costs 1.1% and the absent region 2.6%. The same options with another upload layout (`0180c9c`) gave 0.4% and 2.0%, which shows the noise of a mean over three seeds.
+
+Stale momentum no longer does measurable harm: 1.1%, against 4.8% before. The upload now carries 0.4 of the correction instead of 0.5, and the weight model is slower; I did not isolate the cause. The product still drops it.
+
+The small model's ratio of hours cannot reach 1.3 reliably. The first pass is limited by data, a dropout that is charged a whole upload leaves 70% of the data in a pass, and hours rise by whole passes. I kept that charge rather
+than a kinder one. With the full model wall time sets the hours, so `benchmarks.cluster.hours --churn` measures the ratio there.
+
+Steps that shrink with the cohort have a cost. Four stateless quadratic banks reach a hypergradient norm of 0.87 after 300 rounds, against 0.047 before, so the test of that decay now has 30 banks. Four real banks have caches, and keep their full steps.

@@ -77,3 +77,18 @@ for each of its dimensions, and they 35 to 55, after their earlier searches. A p
 | Fine-tuning, economical | +1.2% | +1.9% | +2.1% | +3.8% |
 
 SimFBO gained more than the default did, because it had been overfitting late. The other baselines, and all with private heads, were not searched again.
+
+## On the reported seeds
+
+| | Before | After |
+| --- | --- | --- |
+| Gap closed: typical, conflicting, corrupted, clean | 95%, 85%, 95%, 101% | 99%, 96%, 100%, 105% |
+| The same in the economical setup | 90%, 75%, 92%, 94% | 95%, 93%, 98%, 105% |
+| SimFBO; fine-tuning, typical | 71%; 86% | 75%; 87% |
+| Data sets with twice the speed of the bilevel methods, own setups | 10 of 12 | 8 of 12 |
+| Median speed-up over the best baseline: standard; own setups | 1.7; 1.5 | 2.2; 1.1 |
+
+I ran those seeds twice, because a review then moved the fraud counts to their own upload segment. The first run had 98%, 94%, 99% and 106%, and 0.030 hours instead of 0.016 or 0.017 on typical seeds 0 and 2, where round 20 is
+level with fine-tuning. No option changed between the two.
+
+The gain is in the later rounds. The first pass is no faster, and with the full model the first 60 rounds are within 2% of before, so the better baselines lowered two of the ratios.
