@@ -90,6 +90,6 @@ supply most of the frauds. These remedies were not adopted:
 | The ratio alone | 1.35 | 1.08 | |
 | A slope for each bank from its weighted noisy rows | 1.20 | 1.15 | Those rows were trained on. On a set of 12 banks with private heads, the highest scores went from 1.30 to 1.53. |
 | The same without the weights | 1.74 | 0.72 | False positives flatten the slope |
-| One curve for the consortium from the trusted rows, with a slope that depends on the fraud rate | 0.93 | 1.11 | It needs an exchange on the averaged model and a non-linear export, for 0.2% of the log loss. It raised the loss of all three models with private heads. |
+| One curve for the consortium from the trusted rows, with a slope that depends on the fraud rate | 0.93 | 1.11 | It needs an exchange on the averaged model and a non-linear export, for 0.2% of the log loss. With private heads it was worse than the ratio alone on all three sets. |
 
 The two counts first shared the segment of the other statistics. A review showed that one dishonest bank of 16 could then move the ratio from 0.71 to 0.07 or 9.8. With their own norm limit it moves to 0.50 or 0.84.

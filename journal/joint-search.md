@@ -91,4 +91,4 @@ SimFBO gained more than the default did, because it had been overfitting late. T
 I ran those seeds twice, because a review then moved the fraud counts to their own upload segment. The first run had 98%, 94%, 99% and 106%, and 0.030 hours instead of 0.016 or 0.017 on typical seeds 0 and 2, where round 20 is
 level with fine-tuning. No option changed between the two.
 
-The gain is in the later rounds. The first pass is no faster, and with the full model the first 60 rounds are within 2% of before, so the better baselines lowered two of the ratios.
+The gain is in the later rounds. The first pass is no faster, and with the full model the first 60 rounds are within about 2% of before, so the better baselines lowered two of the ratios.
