@@ -192,3 +192,10 @@ histogram segments. All 500 sums were bit for bit those of the payloads added on
 
 If the pool fails within a batch, as when no thread can be started, the sum keeps a part of that batch and adds it again
 later. Its payload count is then too high as well, so `check_counts` refuses it: that costs time, and gives no wrong state.
+
+## After the joint search
+
+| commit | seeds | faults | rounds | result |
+| --- | --- | --- | --- | --- |
+| `0180c9c` | 51, 52 | 85, 95 | 123, 128 | No violation; every planted violation was found |
+| `c5d23b2` | 61 | 92 | 162 | The same. Three of 32 recoveries took 33 to 43 s, on a loaded machine; the others at most 10 s. |
