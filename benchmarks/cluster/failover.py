@@ -22,7 +22,8 @@ from fallowmere.transport.identity import Role
 FIRST_FAULT_ROUND = 6
 # The failed node stays away for two commits, so that it takes no part in the recovery that is timed.
 ABSENT_ROUND_COUNT = 2
-ROUNDS_PER_TRIAL = 7
+# Enough for a restarted replica to rejoin. Otherwise the next trial takes a second replica out of three.
+ROUNDS_PER_TRIAL = 35
 MAX_EXTRA_SECONDS = 5.0
 LEADER_PHASES = get_args(schedule.LeaderPhaseName)
 AGGREGATORS = ("leaf-1", "branch-1", "leaf-2")
