@@ -42,6 +42,11 @@ def create_scalar(value: float) -> Vector:
     return np.array([value], np.float32)
 
 
+def get_scalar(arrays: Arrays, key: str, default: float = 0.0) -> float:
+    """Return the scalar `key` of `arrays`, or `default` if there is none, as in an empty private state."""
+    return float(arrays[key][0]) if key in arrays else default
+
+
 def apply_head_prior(head: HeadMode, parameters: Arrays) -> Arrays:
     """Return initial `parameters` with the model's start for that `head`, unless a warm start set it."""
     key = HEAD_PRIOR if head == "local" else INITIAL_HEAD

@@ -10,6 +10,7 @@ from typing import Protocol
 
 import numpy as np
 
+from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import HEAD, POSITIVE_RATIO, Arrays, HeldOutScores, Sample, Vector
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows, concatenate_rows
@@ -112,7 +113,7 @@ class StratifiedProblem:
         """
         train = self.bank.train
         noisy_odds = (train.positive_count + 1) / (train.negative_count + 1)
-        ratio = float(parameters[POSITIVE_RATIO][0]) if POSITIVE_RATIO in parameters else 1
+        ratio = get_scalar(parameters, POSITIVE_RATIO, 1.0)
         prior_shift = math.log(ratio * noisy_odds * (1 - POSITIVE_SHARE) / POSITIVE_SHARE)
         rows = concatenate_rows(
             [table.read(MAX_CALIBRATION_ROWS) for table in (self.bank.trusted, self.bank.held_out)]

@@ -24,7 +24,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fallowmere.bilevel.arrays import create_scalar, gather_blocks, get_group, name_group
+from fallowmere.bilevel.arrays import create_scalar, gather_blocks, get_group, get_scalar, name_group
 from fallowmere.bilevel.default.monitor import Statistics
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.default.state import (
@@ -39,7 +39,6 @@ from fallowmere.bilevel.default.state import (
     ROUND,
     STEP_SCALE,
     UNCORRECTED_ROUNDS,
-    get_scalar,
 )
 from fallowmere.bilevel.optimizers import clip_in_place, compute_polynomial_decay, update_average
 from fallowmere.bilevel.problem import (

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from fallowmere.bilevel.algorithm import STATISTICS
-from fallowmere.bilevel.arrays import create_scalar
-from fallowmere.bilevel.default.state import get_mean_decay, get_scalar
+from fallowmere.bilevel.arrays import create_scalar, get_scalar
+from fallowmere.bilevel.default.state import get_mean_decay
 from fallowmere.bilevel.optimizers import update_average
 from fallowmere.bilevel.problem import Arrays, HeldOutScores, Vector
 

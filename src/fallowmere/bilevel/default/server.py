@@ -31,6 +31,7 @@ from fallowmere.bilevel.arrays import (
     create_scalar,
     create_zeros,
     get_group,
+    get_scalar,
     name_group,
     select_blocks,
 )
@@ -53,7 +54,6 @@ from fallowmere.bilevel.default.state import (
     UNCORRECTED_ROUNDS,
     USED_BATCHES,
     get_mean_decay,
-    get_scalar,
 )
 from fallowmere.bilevel.optimizers import compute_polynomial_decay, project_onto_ball, update_average
 from fallowmere.bilevel.problem import (

@@ -1,5 +1,6 @@
 """The keys of the server state, which a view and a private state share."""
 
+from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import AUXILIARY, ENCODER, HEAD, WEIGHTING, Arrays
 
 INNER_BLOCKS = (HEAD, AUXILIARY)
@@ -25,11 +26,6 @@ USED_BATCHES = "used_batches"  # The local steps of all contributions so far.
 DISTINCT_BATCHES = "distinct_batches"  # The batches that all distinct examples used so far would fill.
 UNCORRECTED_ROUNDS = "uncorrected_rounds"  # The rounds, weighted by stale caches and by the cohort scale.
 CONTRIBUTION_COUNT = "contribution_count"  # At a bank.
-
-
-def get_scalar(arrays: Arrays, key: str) -> float:
-    """Return the scalar `key` of `arrays`, or 0 if there is none, as in an empty private state."""
-    return float(arrays[key][0]) if key in arrays else 0.0
 
 
 def get_mean_decay(state: Arrays) -> float:
