@@ -38,7 +38,8 @@ class SocketOwners:
             for process in psutil.process_iter(["ppid"])
             if process.info["ppid"] in names_by_pid
         }
-        return _list_open_files(self._names_by_child_pid).get(file)
+        self._names_by_file |= _list_open_files(self._names_by_child_pid)
+        return self._names_by_file.get(file)
 
 
 def _find_inode(local: Address, remote: Address) -> int:
