@@ -79,3 +79,21 @@ The independent check confirmed that the changed harness is as strict: with the 
 **Lost time.** With a paused leaf, a bank timed out after 10 s and failed over. Two seconds later it
 returned to its first choice, which was still silent, so the next round took 13 s as well. The delay before returning now grows with
 what the failure cost. A killed leaf had never shown this, because a refused connection costs nothing.
+
+## Rounds are no measure of recovery
+Two tests assumed that a replica joins within some number of rounds. That held while a round of six banks took about a second. With
+smaller uploads it takes 0.1 s, and a join still takes 0.4 to 1.3 s (20 joins).
+
+| failure | what the event logs showed |
+| --- | --- |
+| the failover test stalled | The second kill came 0.4 s after the first replica had restarted. Two of three were out, and the gate waited, as it must. |
+| it stalled again, with 35 rounds between trials instead of 7 | That was the wrong fix. The *first* kill, in round 6, came 0.7 s after the first commit, and the third replica had not joined yet. |
+| a wiped replica did not fetch the state of round 5 | It had hosted etcd's leader, so its first request to rejoin timed out after 2 s. It served in round 15, when round 5 was no longer retained. |
+
+The system was right each time. We considered letting a joining replica count as trusted once it has seen a full recovery quorum, which
+would have ended the two stalls. It shortens a window of one second, and changes the rule on which durability rests, so we did not.
+
+A fault can now ask the leader to wait until all replicas serve (`wait_for_replicas`). Postponing the fault instead, as for wipes, would
+leave its round to chance, and it could miss the end of the run. Wipes are still postponed, because the campaign's overlapping faults
+end after a number of commits, which a waiting leader does not make. The failover trials are 7 rounds apart again. The wipe and the
+rollback now happen in known rounds, so the test requires four lost states to be fetched instead of one.

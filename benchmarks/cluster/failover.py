@@ -22,8 +22,7 @@ from fallowmere.transport.identity import Role
 FIRST_FAULT_ROUND = 6
 # The failed node stays away for two commits, so that it takes no part in the recovery that is timed.
 ABSENT_ROUND_COUNT = 2
-# Enough for a restarted replica to rejoin. Otherwise the next trial takes a second replica out of three.
-ROUNDS_PER_TRIAL = 35
+ROUNDS_PER_TRIAL = 7
 MAX_EXTRA_SECONDS = 5.0
 LEADER_PHASES = get_args(schedule.LeaderPhaseName)
 AGGREGATORS = ("leaf-1", "branch-1", "leaf-2")
@@ -54,6 +53,8 @@ def create_trials(action: str, targets: tuple[str, ...], trial_count: int) -> tu
             target=target,
             phase=phase,
             round=FIRST_FAULT_ROUND + index * ROUNDS_PER_TRIAL,
+            # A replica that has not joined yet would be the second failure among three.
+            wait_for_replicas=True,
             duration_rounds=ABSENT_ROUND_COUNT,
             # Longer than any timeout, so that the node's return cannot be what ends the outage.
             duration_seconds=600,

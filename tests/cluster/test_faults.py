@@ -15,21 +15,24 @@ from fallowmere.transport.identity import Role
 def test_each_fault_has_its_effect(data_directory, tmp_path):
     absence = {"duration_rounds": 2, "duration_seconds": 300}
     faults = (
-        schedule.Pause(target="leader", round=2, phase="commit", **absence),
+        schedule.Pause(target="leader", round=2, phase="commit", wait_for_replicas=True, **absence),
         schedule.Duplicate(round=4),
         schedule.Dropout(round=5, probability=None, **absence),
-        schedule.Wipe(target="coordinator-1", round=7),
+        schedule.Wipe(target="coordinator-1", round=7, wait_for_replicas=True),
         schedule.Partition(target="bank-0001", round=8, direction="outbound", **absence),
-        schedule.RollBack(target="coordinator-2", round=10, to_round=4),
-        schedule.Partition(target="leader", round=30, phase="store", **absence),
+        schedule.RollBack(target="coordinator-2", round=10, to_round=4, wait_for_replicas=True),
+        schedule.Partition(target="leader", round=13, phase="store", wait_for_replicas=True, **absence),
     )
-    settings = api.SimulationSettings(rounds=api.RoundSettings(count=33))
+    settings = api.SimulationSettings(rounds=api.RoundSettings(count=16))
     summary = api.simulate(data_directory, tmp_path, settings, faults=api.FaultSchedule(faults=faults))
     assert (summary.injected_faults, summary.crash_count) == (len(faults), 0)
     assert api.audit_run(tmp_path).verdict is api.Verdict.HELD
 
     history = CommitHistory(RunDirectory(tmp_path)).read_new_records()
     injected = {record.index: record for record in read_faults(tmp_path)}
+    assert all(
+        injected[index].round == fault.round for index, fault in enumerate(faults) if fault.wait_for_replicas
+    )
     committers = {
         event["round"]: event["node"]
         for event in iterate_events(tmp_path, Role.COORDINATOR, "round_committed")
@@ -53,7 +56,23 @@ def test_each_fault_has_its_effect(data_directory, tmp_path):
             for event in fetches
             if [event["node"]] == record.nodes and event["monotonic"] > record.time
         }
-        assert history[record.round - 2].state in fetched
+        assert {commit.state for commit in history[record.round - 5 : record.round - 1]} <= fetched
+
+
+def test_fault_waits_for_a_restarted_replica(data_directory, tmp_path):
+    faults = (
+        schedule.Kill(target="followers", count=1, round=2, wait_for_replicas=True, duration_seconds=3),
+        schedule.Kill(target="leader", round=3, wait_for_replicas=True),
+    )
+    settings = api.SimulationSettings(rounds=api.RoundSettings(count=4))
+    api.simulate(data_directory, tmp_path, settings, faults=api.FaultSchedule(faults=faults))
+    first, second = read_faults(tmp_path)
+    assert (first.round, second.round) == (2, 3)
+    assert any(
+        [event["node"]] == first.nodes and first.time < event["monotonic"] < second.time
+        for event in iterate_events(tmp_path, Role.COORDINATOR, "replica_phase")
+        if event["phase"] == "serving"
+    )
 
 
 def test_leader_that_reaches_no_aggregator_hands_over(data_directory, tmp_path):

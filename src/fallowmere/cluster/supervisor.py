@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -19,6 +20,7 @@ class NodeSupervisor:
 
     Attributes:
         child: The node's process, or None while it is down.
+        start_time: The monotonic time just before its latest process was started.
         crash_count: Exits that no injected fault caused.
     """
 
@@ -26,6 +28,7 @@ class NodeSupervisor:
         self.name = name
         self.state_directory = state_directory
         self.child: ChildProcess | None = None
+        self.start_time = 0.0
         self.crash_count = 0
         self._spawner = spawner
         self._crash_count_at_progress = 0
@@ -100,6 +103,7 @@ class NodeSupervisor:
             await self._is_startable.wait()
             async with self._spawn_lock:
                 if self._is_startable.is_set():
+                    self.start_time = time.monotonic()
                     self.child = await self._spawner.spawn_child(self.name, task)
                     if self._pause_count:
                         self.child.send_signal(signal.SIGSTOP)

@@ -17,6 +17,7 @@ import msgspec
 from fallowmere.cluster.faults.disks import copy_state, erase_state, restore_state
 from fallowmere.cluster.faults.hooks import PhaseReport
 from fallowmere.cluster.faults.links import LinkRule, LinkTable
+from fallowmere.cluster.faults.replicas import list_phases, wait_until_serving
 from fallowmere.cluster.faults.schedule import (
     BANK_PHASES,
     AnyFault,
@@ -34,7 +35,6 @@ from fallowmere.cluster.faults.targets import TargetResolver
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.supervisor import NodeSupervisor
 from fallowmere.concurrency import wait_for_event
-from fallowmere.events import read_events
 from fallowmere.replication.reports import Phase
 
 FAULTS_FILE_NAME = "faults.jsonl"
@@ -100,7 +100,8 @@ class FaultInjector:
         """Begin the faults that are due; return whether the reporting bank must repeat its upload."""
         if report.phase not in BANK_PHASES:
             self._resolver.leader = report.node
-            # In the task group, a failure to copy ends the run.
+            # In the task group, a failure of these steps ends the run.
+            await self._tasks.create_task(self._wait_for_replicas(report))
             await self._tasks.create_task(self._create_backups(report.round))
         due = {index: entry for index in list(self._pending) if (entry := self._take_due(index, report))}
         for index, (fault, targets) in due.items():
@@ -117,7 +118,7 @@ class FaultInjector:
 
     def _take_due(self, index: int, report: PhaseReport) -> tuple[AnyFault, list[str]] | None:
         fault = self._pending[index]
-        if fault.phase != report.phase or not fault.round <= report.round <= (fault.last_round or math.inf):
+        if fault.phase != report.phase or not fault.covers_round(report.round):
             return None
         matches = self._resolver.find_nodes(fault.target)
         is_for_reporter = report.phase in BANK_PHASES and not matches.isdisjoint(self._resolver.banks)
@@ -140,10 +141,7 @@ class FaultInjector:
 
     def _have_replicas_recovered(self) -> bool:
         for name, damage_time in list(self._damage_times.items()):
-            if not any(
-                event["monotonic"] > damage_time and event.get("phase") == Phase.SERVING
-                for event in read_events(self._nodes[name].state_directory)
-            ):
+            if Phase.SERVING not in list_phases(self._nodes[name], damage_time):
                 return False
             del self._damage_times[name]
         return True
@@ -154,6 +152,12 @@ class FaultInjector:
         is_new = self._drawn_rounds.get(key, 0) < report.round
         self._drawn_rounds[key] = report.round
         return is_new and random.Random(f"{self._seed}/{key}/{report.round}").random() < probability
+
+    async def _wait_for_replicas(self, report: PhaseReport) -> None:
+        if report.phase == "open" and any(
+            fault.wait_for_replicas and fault.covers_round(report.round) for fault in self._pending.values()
+        ):
+            await wait_until_serving([self._nodes[name] for name in sorted(self._resolver.coordinators)])
 
     async def _create_backups(self, round_number: int) -> None:
         for index, fault in list(self._pending.items()):

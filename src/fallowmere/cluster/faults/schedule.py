@@ -30,6 +30,7 @@ class Fault(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_f
             with banks affects only the bank that reached it.
         probability: Repeats the fault with this probability whenever `phase` is reached.
         last_round: It does not begin after this round.
+        wait_for_replicas: The leader does not open the round in which it is due until all replicas serve.
         delay_seconds: It begins this much later, and no node waits for it.
         duration_seconds: It ends after this time.
         duration_rounds: It ends after this many commits, if that is earlier.
@@ -41,6 +42,7 @@ class Fault(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_f
     phase: PhaseName = "open"
     probability: Probability | None = None
     last_round: PositiveInt | None = None
+    wait_for_replicas: bool = False
     delay_seconds: NonNegativeFloat = 0.0
     duration_seconds: PositiveSeconds | None = None
     duration_rounds: PositiveInt | None = None
@@ -49,6 +51,10 @@ class Fault(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_f
     def action(self) -> str:
         """The value of the `action` key."""
         return str(self.__struct_config__.tag)
+
+    def covers_round(self, round_number: int) -> bool:
+        """Return whether the fault may begin in `round_number`."""
+        return self.round <= round_number <= (self.last_round or round_number)
 
 
 class Kill(Fault, frozen=True, kw_only=True, tag="kill"):
