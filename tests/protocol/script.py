@@ -15,6 +15,7 @@ from tests.support.records import create_initial_record
 LAYOUT = UploadLayout((Segment("update", 25_000, 32, 1.0),), rotation_seed=0)
 POLICY = Policy(
     job="job",
+    bank_count=26,
     round_count=100,
     cohort_size=3,
     quorum=2,

@@ -7,7 +7,7 @@ from fallowmere.errors import InputError
 from fallowmere.protocol.leaf import Leaf
 from fallowmere.protocol.messages import PendingUpload
 from fallowmere.protocol.refusals import RefusalError
-from fallowmere.protocol.selection import CATCH_UP_INTERVAL, SLOW_MISSED_COUNT
+from fallowmere.protocol.selection import ARRIVAL_GAP_SECONDS, CATCH_UP_INTERVAL, SLOW_MISSED_COUNT
 from tests.protocol.script import LAYOUT, Script
 
 
@@ -88,6 +88,44 @@ def test_every_bank_is_selected_in_turn():
     cohorts = [script.run_round() for _ in range(20)]
     for index in range(18):
         assert set("".join(cohorts[index : index + 3])) == set("abcdefg")
+
+
+def finish_first_round(upload_seconds):
+    """Banks a to c contribute, and one upload takes `upload_seconds` of the budget."""
+    script = start_round(budget_bytes=100 * LAYOUT.payload_size, window_seconds=100 * upload_seconds)
+    assert script.run_round() == "abc"
+    return script
+
+
+def test_bank_is_not_selected_again_while_others_are_connecting():
+    script = finish_first_round(upload_seconds=60)
+    for bank in "def":
+        script.advance(0.1 if bank == "d" else 0.8 * ARRIVAL_GAP_SECONDS)
+        assert script.get_assigned_banks() == ""
+        script.poll(bank)
+    assert script.run_round() == "def"
+
+
+def test_bank_is_selected_again_once_no_more_connect():
+    script = finish_first_round(upload_seconds=60)
+    script.poll("d")
+    script.advance(ARRIVAL_GAP_SECONDS + 0.1)
+    assigned = script.get_assigned_banks()
+    assert len(assigned) == 3 and "d" in assigned
+
+
+def test_round_does_not_wait_for_more_banks_where_wall_time_exceeds_budget_time():
+    script = finish_first_round(upload_seconds=0.1)
+    script.poll("d")
+    script.advance(0.1)
+    assert len(script.get_assigned_banks()) == 3
+
+
+def test_new_leader_does_not_take_known_banks_for_arrivals():
+    script = finish_first_round(upload_seconds=60)
+    script.elect_leader()
+    script.advance(0.1)
+    assert script.get_assigned_banks() == "abc"
 
 
 def test_bank_with_a_finished_payload_is_selected_first():
@@ -184,7 +222,7 @@ def test_restarted_aggregator_unseals_the_round():
 
 
 def test_budget_paces_rounds_across_aggregators_and_leaders():
-    script = start_round("ab", budget_bytes=int(2.5 * LAYOUT.payload_size))
+    script = start_round("ab", bank_count=2, budget_bytes=int(2.5 * LAYOUT.payload_size))
     assert script.run_round() == "ab"
     script.poll("ab", "right")
     assert script.run_round() == "ab"

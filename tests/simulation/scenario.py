@@ -51,6 +51,7 @@ def draw_mixed_scenario(rng):
     quorum = rng.randint(1, honest_count)
     policy = Policy(
         job="job",
+        bank_count=honest_count + greedy_count,
         round_count=rng.randint(3, 10),
         cohort_size=rng.randint(quorum, honest_count + greedy_count),
         quorum=quorum,
@@ -90,6 +91,7 @@ def _draw_calm_scenario(rng):
     quorum = rng.randint(2, bank_count)
     policy = Policy(
         job="job",
+        bank_count=bank_count,
         round_count=8,
         cohort_size=rng.randint(quorum, bank_count),
         quorum=quorum,

@@ -23,7 +23,13 @@ from fallowmere.protocol.membership import LIVENESS_TIMEOUT_SECONDS, Membership
 from fallowmere.protocol.messages import Directive, Grant, Report, Statement, SumRequest
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.protocol.selection import is_catch_up_round, is_slow, rank_candidates, select_candidates
+from fallowmere.protocol.selection import (
+    ArrivalTracker,
+    is_catch_up_round,
+    is_slow,
+    rank_candidates,
+    select_candidates,
+)
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tally import RoundTracker, Tally
 from fallowmere.protocol.tree import Parents, build_sum_requests, find_live_ancestor, walk_requests
@@ -118,6 +124,7 @@ class Leader:
         self._rng = rng
         self._ledger = Ledger(policy, entries)
         self._ledger_offset = self._ledger.time - now
+        self._arrivals = ArrivalTracker(self._ledger, policy.bank_count)
         self._membership = Membership()
         self._elected_at = now
         self._directive_number = 0
@@ -322,12 +329,15 @@ class Leader:
         if vacancy_count <= 0 or self._awaits_takeover_reports(tally.live, now):
             return ()
         idle = tally.find_idle_banks()
+        self._arrivals.observe_banks(idle, now + self._ledger_offset)
         eligible = [entry.candidate for bank, entry in idle.items() if self._can_afford_upload(bank, now)]
         if len(tally.held) + len(tally.working) + len(eligible) < self._policy.quorum:
             # No bank spends its budget on a round that cannot reach the quorum yet. This paces the rounds.
             return ()
         ranked = rank_candidates(eligible, self.round, self._ledger, self._rng)
         selected = select_candidates(ranked, self.round, vacancy_count, self._policy.quorum - expected_count)
+        if self._arrivals.should_defer(selected, now + self._ledger_offset):
+            return ()
         if is_catch_up_round(self.round):
             for candidate in filter(is_slow, selected):
                 self._slow_bank_deadlines[candidate.bank] = now + SLOW_BANK_ALLOWANCE * candidate.work_seconds

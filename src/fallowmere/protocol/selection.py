@@ -1,5 +1,6 @@
 """Which banks are asked to contribute."""
 
+import math
 import random
 from collections.abc import Iterable, Sequence
 
@@ -10,6 +11,39 @@ from fallowmere.protocol.messages import Candidate
 SLOW_MISSED_COUNT = 2
 # Every round divisible by this selects slow banks first and waits for them, so that none is starved.
 CATCH_UP_INTERVAL = 8
+# More banks are expected for this long after one has connected for the first time.
+ARRIVAL_GAP_SECONDS = 1.0
+
+
+class ArrivalTracker:
+    """Keeps the first banks of a run from uploading twice while the others are still connecting."""
+
+    def __init__(self, ledger: Ledger, bank_count: int) -> None:
+        self._bank_count = bank_count
+        self._ledger = ledger
+        self._seen_banks: set[str] = set()
+        self._deadline = -math.inf
+
+    def observe_banks(self, banks: Iterable[str], time: float) -> None:
+        """Note that `banks` wait for a grant at ledger time `time`."""
+        new_banks = set(banks) - self._seen_banks
+        self._seen_banks |= new_banks
+        if len(self._seen_banks) >= self._bank_count:
+            self._deadline = -math.inf
+        elif not all(map(self._ledger.get_latest_grant, new_banks)):
+            self._deadline = time + ARRIVAL_GAP_SECONDS
+
+    def should_defer(self, selected: Iterable[Candidate], time: float) -> bool:
+        """Return whether a bank that has yet to connect should take the turn of one of `selected`.
+
+        Waiting is free only while the selected bank's bytes stand for more time than the run has taken.
+        """
+        return time < self._deadline and any(
+            self._ledger.get_latest_grant(candidate.bank)
+            and not candidate.has_payload
+            and self._ledger.get_usage_seconds(candidate.bank, time) > time
+            for candidate in selected
+        )
 
 
 def is_slow(candidate: Candidate) -> bool:

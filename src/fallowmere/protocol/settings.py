@@ -85,6 +85,7 @@ class Policy(Struct, frozen=True, kw_only=True):
     """
 
     job: str
+    bank_count: int
     round_count: int
     cohort_size: int
     quorum: int
@@ -122,6 +123,7 @@ def resolve_policy(
     cohort_size, quorum = resolve_cohort(rounds, bank_count)
     return Policy(
         job=job,
+        bank_count=bank_count,
         round_count=rounds.count,
         cohort_size=cohort_size,
         quorum=quorum,
