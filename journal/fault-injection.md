@@ -97,3 +97,7 @@ A fault can now ask the leader to wait until all replicas serve (`wait_for_repli
 leave its round to chance, and it could miss the end of the run. Wipes are still postponed, because the campaign's overlapping faults
 end after a number of commits, which a waiting leader does not make. The failover trials are 7 rounds apart again. The wipe and the
 rollback now happen in known rounds, so the test requires four lost states to be fetched instead of one.
+
+An independent check accepted both tests: old and new detect the same five planted bugs, and the changed tests passed 40 times on 2 and 8 cores.
+By delaying one join by 15 s, it found three more test files with the same assumption. One showed a fault in the launcher, which
+stopped a joining replica once it had the last record, before it had the retained blobs. The launcher now waits until it serves.

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fallowmere.cluster.faults import replicas
+from fallowmere.cluster import replicas
 from fallowmere.errors import FallowmereError
 from fallowmere.events import EVENT_FILE_NAME
 

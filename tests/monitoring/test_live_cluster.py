@@ -44,6 +44,7 @@ async def deployment(tmp_path_factory):
             deployment.copy_bundle(bank)
             deployment.start_process("client", bank, "--data", bank_directory)
         await deployment.wait_until(lambda: len(deployment.list_commits()) > 5)
+        await deployment.wait_until(deployment.are_replicas_serving)
         yield deployment
 
 

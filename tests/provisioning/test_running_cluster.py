@@ -128,6 +128,7 @@ async def check_revocation(deployment):
     await deployment.wait_until(count_refusals)
     first_round_without_bank = len(deployment.list_commits()) + 2
 
+    await deployment.wait_until(deployment.are_replicas_serving)
     await deployment.stop_process(find_leader(deployment), signal.SIGKILL)
     await deployment.stop_process("leaf", signal.SIGKILL)
     refusal_count = count_refusals()

@@ -106,6 +106,13 @@ class Deployment(ExitStack):
         """Return the events of the kind `event` that the process `name` has logged."""
         return [entry for entry in read_events(self.get_state_directory(name)) if entry["event"] == event]
 
+    def are_replicas_serving(self):
+        """Return whether the latest phase of every coordinator is `serving`."""
+        return all(
+            [event["phase"] for event in self.list_events(server.name, "replica_phase")][-1:] == ["serving"]
+            for server in self.coordinators
+        )
+
     async def wait_until(self, condition):
         """Wait until `condition()` is true; fail as soon as a process has failed."""
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):

@@ -16,6 +16,7 @@ from fallowmere.cluster.faults.schedule import FaultSchedule
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.processes import ProcessSpawner, start_fork_server
 from fallowmere.cluster.progress import ProgressListener
+from fallowmere.cluster.replicas import wait_until_serving
 from fallowmere.cluster.run_directory import Manifest, RunDirectory
 from fallowmere.cluster.supervisor import NodeSupervisor
 from fallowmere.cluster.tasks import NodeTask, PrepareTask
@@ -142,7 +143,7 @@ class Launcher:
             self._listener.report_message("Scoring the banks' test tables")
             await asyncio.wait([runs[bank] for bank in self._run.banks])
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._wait_for_replicas(), CATCH_UP_TIMEOUT_SECONDS)
+                await asyncio.wait_for(self._wait_for_replicas(nodes), CATCH_UP_TIMEOUT_SECONDS)
             for task in runs.values():
                 task.cancel()
 
@@ -184,7 +185,9 @@ class Launcher:
                     "`fallowmere status RUN_DIR` shows whether it lacks contributions or budget"
                 )
 
-    async def _wait_for_replicas(self) -> None:
+    async def _wait_for_replicas(self, nodes: Mapping[str, NodeSupervisor]) -> None:
+        # A joining replica has the last record before it has the retained blobs.
+        await wait_until_serving([nodes[coordinator.name] for coordinator in self._run.coordinators])
         for coordinator in self._run.coordinators:
             while self._history.get_recorded_round(coordinator.name) < self._history.committed_rounds:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -17,7 +17,6 @@ import msgspec
 from fallowmere.cluster.faults.disks import copy_state, erase_state, restore_state
 from fallowmere.cluster.faults.hooks import PhaseReport
 from fallowmere.cluster.faults.links import LinkRule, LinkTable
-from fallowmere.cluster.faults.replicas import list_phases, wait_until_serving
 from fallowmere.cluster.faults.schedule import (
     BANK_PHASES,
     AnyFault,
@@ -33,6 +32,7 @@ from fallowmere.cluster.faults.schedule import (
 )
 from fallowmere.cluster.faults.targets import TargetResolver
 from fallowmere.cluster.history import CommitHistory
+from fallowmere.cluster.replicas import list_phases, wait_until_serving
 from fallowmere.cluster.supervisor import NodeSupervisor
 from fallowmere.concurrency import wait_for_event
 from fallowmere.replication.reports import Phase
