@@ -129,7 +129,12 @@ def create_churn_schedule(churn: str, dataset: Dataset) -> api.FaultSchedule:
             Dropout(probability=long_rate, duration_rounds=ABSENCE_ROUNDS),
             Dropout(probability=(DROPOUT_RATE - long_rate) / (1 - long_rate)),
         ),
-        "region": (Kill(target=tuple(list_absent_region(dataset)), duration_rounds=ABSENCE_ROUNDS),),
+        # Without a delay, the leader would wait for the last of these banks to be started and killed.
+        "region": (
+            Kill(
+                target=tuple(list_absent_region(dataset)), delay_seconds=1e-3, duration_rounds=ABSENCE_ROUNDS
+            ),
+        ),
     }
     return api.FaultSchedule(seed=dataset.seed, faults=faults[churn])
 

@@ -1,5 +1,7 @@
 """Scenarios of the leader and two aggregators. Unless stated: cohort 3, quorum 2, timeout 10 s."""
 
+import string
+
 import pytest
 from msgspec.structs import replace
 
@@ -126,6 +128,26 @@ def test_new_leader_does_not_take_known_banks_for_arrivals():
     script.elect_leader()
     script.advance(0.1)
     assert script.get_assigned_banks() == "abc"
+
+
+def list_selection_counts(script, delivered_shares):
+    """Run one round for each of `delivered_shares`; the other selected banks drop out and return."""
+    counts = []
+    for share in delivered_shares:
+        script.advance()
+        banks = script.get_assigned_banks()
+        counts.append(len(banks))
+        script.upload(banks[: round(share * len(banks))])
+        script.advance(0.5)
+        script.commit()
+    return counts
+
+
+@pytest.mark.parametrize(("share", "expected_count"), [(1, 12), (0.75, 16), (0.25, 20)])
+def test_selection_makes_up_for_dropout_within_a_limit_and_only_while_it_lasts(share, expected_count):
+    script = start_round(string.ascii_lowercase, cohort_size=12)
+    counts = list_selection_counts(script, [share] * 15 + [1] * 15)
+    assert (counts[0], counts[14], max(counts), counts[-1]) == (12, expected_count, expected_count, 12)
 
 
 def test_bank_with_a_finished_payload_is_selected_first():

@@ -55,7 +55,10 @@ _DEFAULTS = api.SimulationSettings()
     "--seed", "training__seed", type=click.IntRange(min=0), help=f"[default: {_DEFAULTS.training.seed}]"
 )
 @click.option(
-    "--cohort-size", "rounds__cohort_size", type=POSITIVE_INTEGER, help="Banks selected for each round."
+    "--cohort-size",
+    "rounds__cohort_size",
+    type=POSITIVE_INTEGER,
+    help="Banks that should contribute to each round.",
 )
 @click.option(
     "--warm-start",

@@ -25,6 +25,7 @@ from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.selection import (
     ArrivalTracker,
+    DeliveryRate,
     is_catch_up_round,
     is_slow,
     rank_candidates,
@@ -125,6 +126,7 @@ class Leader:
         self._ledger = Ledger(policy, entries)
         self._ledger_offset = self._ledger.time - now
         self._arrivals = ArrivalTracker(self._ledger, policy.bank_count)
+        self._delivery_rate = DeliveryRate()
         self._membership = Membership()
         self._elected_at = now
         self._directive_number = 0
@@ -204,6 +206,7 @@ class Leader:
         """Publish the committed `record` and open the next round."""
         assert self.phase is Phase.MERGING
         assert record.round == self.round
+        self._delivery_rate.observe_round(len(self._selected_banks), len(record.contributions))
         self._open_round(record)
 
     def get_directive(self, aggregator: str, now: float) -> Directive:
@@ -264,6 +267,7 @@ class Leader:
             )
         self._timer = None
         self._tracker = RoundTracker(self._policy, self.round)
+        self._selected_banks: set[str] = set()
         self._sealed_incarnations: dict[str, str] = {}
         self._slow_bank_deadlines: dict[str, float] = {}
         # Grants up to this sequence number stay valid, but nothing waits for them any more.
@@ -325,7 +329,7 @@ class Leader:
 
     def _create_grants(self, tally: Tally, awaited_count: int, now: float) -> tuple[Grant, ...]:
         expected_count = len(tally.held) + awaited_count
-        vacancy_count = self._policy.cohort_size - expected_count
+        vacancy_count = self._delivery_rate.compute_selection_count(self._policy.cohort_size) - expected_count
         if vacancy_count <= 0 or self._awaits_takeover_reports(tally.live, now):
             return ()
         idle = tally.find_idle_banks()
@@ -338,6 +342,7 @@ class Leader:
         selected = select_candidates(ranked, self.round, vacancy_count, self._policy.quorum - expected_count)
         if self._arrivals.should_defer(selected, now + self._ledger_offset):
             return ()
+        self._selected_banks.update(candidate.bank for candidate in selected)
         if is_catch_up_round(self.round):
             for candidate in filter(is_slow, selected):
                 self._slow_bank_deadlines[candidate.bank] = now + SLOW_BANK_ALLOWANCE * candidate.work_seconds

@@ -13,6 +13,26 @@ SLOW_MISSED_COUNT = 2
 CATCH_UP_INTERVAL = 8
 # More banks are expected for this long after one has connected for the first time.
 ARRIVAL_GAP_SECONDS = 1.0
+# The weight of the past in the moving average of the share of selected banks that deliver.
+DELIVERY_DECAY = 0.75
+# Limits the selected banks to 5/3 of the cohort size, whatever keeps the others from delivering.
+MIN_DELIVERY_RATE = 0.6
+
+
+class DeliveryRate:
+    """How many banks to select, so that a round merges a whole cohort although some drop out."""
+
+    def __init__(self) -> None:
+        self._rate = 1.0
+
+    def observe_round(self, selected_count: int, merged_count: int) -> None:
+        """Note a committed round. A new leader also merges banks that its predecessor selected."""
+        rate = merged_count / max(selected_count, merged_count)
+        self._rate = DELIVERY_DECAY * self._rate + (1 - DELIVERY_DECAY) * rate
+
+    def compute_selection_count(self, cohort_size: int) -> int:
+        """Return the number of banks of which `cohort_size` are expected to deliver."""
+        return round(cohort_size / max(self._rate, MIN_DELIVERY_RATE))
 
 
 class ArrivalTracker:
