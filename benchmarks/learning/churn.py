@@ -26,7 +26,6 @@ from fallowmere.bilevel.default.state import DIRECTION
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.data.generator.settings import REGIMES
 from fallowmere.data.generator.truth import load_truth
-from fallowmere.protocol.selection import DeliveryRate
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.quality import Quality
 from fallowmere.training.simulator import Simulator
@@ -76,7 +75,6 @@ class ChurningConsortium:
     def __init__(self, simulator: Simulator, run: Run, scenario: Scenario) -> None:
         self.simulator, self.cohort_size, self.scenario = simulator, run.cohort_size, scenario
         self.rng = np.random.default_rng(run.dataset.seed)
-        self.delivery_rate = DeliveryRate()
         self.departure_rounds: dict[str, int] = {}
         self.past_views: dict[int, Arrays] = {}
         self.never_present = list_absent_region(run.dataset) if scenario.is_region_absent else set()
@@ -91,15 +89,13 @@ class ChurningConsortium:
             name for name, left in self.departure_rounds.items() if simulator.round < left + ABSENCE_ROUNDS
         }
         contributors = []
-        selection_count = self.delivery_rate.compute_selection_count(self.cohort_size)
-        for bank_id in simulator.draw_cohort(selection_count, absent=away | self.never_present):
+        for bank_id in simulator.draw_cohort(self.cohort_size, absent=away | self.never_present):
             if self.rng.random() >= self.scenario.dropout_rate:
                 contributors.append(bank_id)
                 continue
             simulator.uploaded_bytes[bank_id] += simulator.snapshot.layout.payload_size
             if self.rng.random() < LONG_ABSENCE_SHARE:
                 self.departure_rounds[bank_id] = simulator.round
-        self.delivery_rate.observe_round(selection_count, len(contributors))
         return contributors
 
     def select_view(self, bank_id: str, view: View) -> View:

@@ -150,6 +150,11 @@ def test_selection_makes_up_for_dropout_within_a_limit_and_only_while_it_lasts(s
     assert (counts[0], counts[14], max(counts), counts[-1]) == (12, expected_count, expected_count, 12)
 
 
+def test_selection_does_not_make_up_for_dropout_where_budget_time_exceeds_wall_time():
+    script = start_round(string.ascii_lowercase, cohort_size=12, budget_bytes=20 * LAYOUT.payload_size)
+    assert list_selection_counts(script, [0.75] * 10) == [12] * 10
+
+
 def test_bank_with_a_finished_payload_is_selected_first():
     script = Script()
     script.poll("abcdefg")

@@ -126,7 +126,7 @@ class Leader:
         self._ledger = Ledger(policy, entries)
         self._ledger_offset = self._ledger.time - now
         self._arrivals = ArrivalTracker(self._ledger, policy.bank_count)
-        self._delivery_rate = DeliveryRate()
+        self._delivery_rate = DeliveryRate(self._ledger)
         self._membership = Membership()
         self._elected_at = now
         self._directive_number = 0
@@ -267,6 +267,7 @@ class Leader:
             )
         self._timer = None
         self._tracker = RoundTracker(self._policy, self.round)
+        self._selection_count = self._delivery_rate.compute_selection_count(self._policy.cohort_size)
         self._selected_banks: set[str] = set()
         self._sealed_incarnations: dict[str, str] = {}
         self._slow_bank_deadlines: dict[str, float] = {}
@@ -329,7 +330,7 @@ class Leader:
 
     def _create_grants(self, tally: Tally, awaited_count: int, now: float) -> tuple[Grant, ...]:
         expected_count = len(tally.held) + awaited_count
-        vacancy_count = self._delivery_rate.compute_selection_count(self._policy.cohort_size) - expected_count
+        vacancy_count = self._selection_count - expected_count
         if vacancy_count <= 0 or self._awaits_takeover_reports(tally.live, now):
             return ()
         idle = tally.find_idle_banks()

@@ -43,7 +43,7 @@ class Ledger:
     def __init__(self, policy: Policy, entries: Iterable[LedgerEntry] = ()) -> None:
         control_reserve = policy.budget_bytes // 100 + 3 * REQUEST_OVERHEAD_BYTES
         self.max_reservable_bytes = policy.budget_bytes - control_reserve
-        self._bytes_per_second = policy.budget_bytes / policy.window_seconds
+        self._policy = policy
         self._horizon = policy.grant_lifetime + policy.window_seconds
         self._entry_times: deque[tuple[int, float]] = deque()
         self._metered: defaultdict[str, SlidingWindow] = defaultdict(
@@ -103,9 +103,12 @@ class Ledger:
         """Return the metered and reserved bytes of `bank` in the window that ends at `time`."""
         return self._metered[bank].get_total(time) + self._reserved[bank]
 
-    def get_usage_seconds(self, bank: str, time: float) -> float:
-        """Return the time in which the budget allows the bytes of `get_usage`."""
-        return self.get_usage(bank, time) / self._bytes_per_second
+    def get_paced_usage(self, time: float) -> float:
+        """Return the usage of a bank that has sent at the budget's rate since the run began.
+
+        Above this usage, bytes rather than wall time set the run's hours.
+        """
+        return self._policy.budget_bytes * min(time / self._policy.window_seconds, 1)
 
     def get_usages(self, time: float) -> dict[str, int]:
         """Return `get_usage` for every bank that the ledger knows."""

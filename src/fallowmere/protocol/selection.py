@@ -22,7 +22,8 @@ MIN_DELIVERY_RATE = 0.6
 class DeliveryRate:
     """How many banks to select, so that a round merges a whole cohort although some drop out."""
 
-    def __init__(self) -> None:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
         self._rate = 1.0
 
     def observe_round(self, selected_count: int, merged_count: int) -> None:
@@ -31,7 +32,15 @@ class DeliveryRate:
         self._rate = DELIVERY_DECAY * self._rate + (1 - DELIVERY_DECAY) * rate
 
     def compute_selection_count(self, cohort_size: int) -> int:
-        """Return the number of banks of which `cohort_size` are expected to deliver."""
+        """Return the number of banks of which `cohort_size` are expected to deliver.
+
+        Smaller rounds learn more from each upload, so no bank is added unless the budget has room for the
+        most that can be (journal/drift-and-churn.md).
+        """
+        time = self._ledger.time
+        peak_usage = max(self._ledger.get_usages(time).values(), default=0)
+        if peak_usage > MIN_DELIVERY_RATE * self._ledger.get_paced_usage(time):
+            return cohort_size
         return round(cohort_size / max(self._rate, MIN_DELIVERY_RATE))
 
 
@@ -61,7 +70,7 @@ class ArrivalTracker:
         return time < self._deadline and any(
             self._ledger.get_latest_grant(candidate.bank)
             and not candidate.has_payload
-            and self._ledger.get_usage_seconds(candidate.bank, time) > time
+            and self._ledger.get_usage(candidate.bank, time) > self._ledger.get_paced_usage(time)
             for candidate in selected
         )
 

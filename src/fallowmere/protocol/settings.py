@@ -28,7 +28,7 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     Attributes:
         count: Rounds to commit before the run ends.
         cohort_size: Banks that should contribute to a round; by default 30, or all banks if there are fewer.
-            Up to two thirds more are selected while some fail to deliver.
+            Up to two thirds more are selected while some fail to deliver and the budget has room.
         quorum: Contributions without which a round is not merged; by default 60% of the cohort.
         timeout_seconds: Time after which an attempt without a quorum is aborted and retried.
         staleness_limit: Aborted attempts that a contribution may outlive and still be merged.
