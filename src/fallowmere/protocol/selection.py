@@ -34,8 +34,8 @@ class DeliveryRate:
     def compute_selection_count(self, cohort_size: int) -> int:
         """Return the number of banks of which `cohort_size` are expected to deliver.
 
-        Smaller rounds learn more from each upload, so no bank is added unless the budget has room for the
-        most that can be (journal/drift-and-churn.md).
+        Smaller rounds learn more from each upload, so the count exceeds `cohort_size` only if the budget
+        has room for its largest value (journal/selection.md).
         """
         time = self._ledger.time
         peak_usage = max(self._ledger.get_usages(time).values(), default=0)
