@@ -54,3 +54,8 @@ rises with the bytes. With a machine for each bank I expect the gain in rounds t
 
 With the region killed in round 1, round 2 came 4 to 9 s later than without churn. That was the harness: the leader waited until the last of those banks had been forked and killed. The fault now
 has a delay, so nobody waits. Seconds to useful were 48, 38 and 61 before, and 43, 29 and 54 after.
+
+## Review
+
+An independent check found no broken promise, and two faults that are fixed. A cohort of 1,024 with dropout and a top-up could seal 2,744 contributions, more than a sum holds. The wait for new banks also
+delayed top-ups, which aborted an attempt with a 3 s timeout.

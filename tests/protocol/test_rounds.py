@@ -7,10 +7,16 @@ from msgspec.structs import replace
 
 from fallowmere.errors import InputError
 from fallowmere.protocol.leaf import Leaf
+from fallowmere.protocol.ledger import Ledger
 from fallowmere.protocol.messages import PendingUpload
 from fallowmere.protocol.refusals import RefusalError
-from fallowmere.protocol.selection import ARRIVAL_GAP_SECONDS, CATCH_UP_INTERVAL, SLOW_MISSED_COUNT
-from tests.protocol.script import LAYOUT, Script
+from fallowmere.protocol.selection import (
+    ARRIVAL_GAP_SECONDS,
+    CATCH_UP_INTERVAL,
+    SLOW_MISSED_COUNT,
+    DeliveryRate,
+)
+from tests.protocol.script import LAYOUT, POLICY, Script
 
 
 def start_round(left="abc", right="", **policy_changes):
@@ -153,6 +159,25 @@ def test_selection_makes_up_for_dropout_within_a_limit_and_only_while_it_lasts(s
 def test_selection_does_not_make_up_for_dropout_where_budget_time_exceeds_wall_time():
     script = start_round(string.ascii_lowercase, cohort_size=12, budget_bytes=20 * LAYOUT.payload_size)
     assert list_selection_counts(script, [0.75] * 10) == [12] * 10
+
+
+@pytest.mark.parametrize(("cohort_size", "expected_count"), [(1, 1), (4, 6), (30, 50), (1000, 1024)])
+def test_selection_count_is_limited(cohort_size, expected_count):
+    delivery_rate = DeliveryRate(Ledger(POLICY))
+    for _ in range(20):
+        delivery_rate.observe_round(selected_count=10, merged_count=1)
+    assert delivery_rate.compute_selection_count(cohort_size) == expected_count
+
+
+def test_top_up_does_not_wait_for_banks_that_are_still_connecting():
+    script = finish_first_round(upload_seconds=60)
+    script.poll("def")
+    script.advance()
+    script.upload("d")
+    script.advance(0.7)
+    script.poll("g")
+    script.advance(0.5)
+    assert len(set(script.get_assigned_banks()) & set("abc")) == 1
 
 
 def test_bank_with_a_finished_payload_is_selected_first():

@@ -341,7 +341,8 @@ class Leader:
             return ()
         ranked = rank_candidates(eligible, self.round, self._ledger, self._rng)
         selected = select_candidates(ranked, self.round, vacancy_count, self._policy.quorum - expected_count)
-        if self._arrivals.should_defer(selected, now + self._ledger_offset):
+        # An attempt that has begun must not wait, because its timeout is running.
+        if self._timer is None and self._arrivals.should_defer(selected, now + self._ledger_offset):
             return ()
         self._selected_banks.update(candidate.bank for candidate in selected)
         if is_catch_up_round(self.round):

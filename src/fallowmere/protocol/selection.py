@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 
 from fallowmere.protocol.ledger import Ledger
 from fallowmere.protocol.messages import Candidate
+from fallowmere.protocol.settings import MAX_COHORT_SIZE
 
 # A bank that missed this many rounds in a row is too slow for ordinary rounds.
 SLOW_MISSED_COUNT = 2
@@ -41,7 +42,7 @@ class DeliveryRate:
         peak_usage = max(self._ledger.get_usages(time).values(), default=0)
         if peak_usage > MIN_DELIVERY_RATE * self._ledger.get_paced_usage(time):
             return cohort_size
-        return round(cohort_size / max(self._rate, MIN_DELIVERY_RATE))
+        return min(round(cohort_size / self._rate), int(cohort_size / MIN_DELIVERY_RATE), MAX_COHORT_SIZE)
 
 
 class ArrivalTracker:

@@ -8,8 +8,11 @@ from msgspec import Meta, Struct
 from fallowmere.codec.layout import MAX_CONTRIBUTORS
 from fallowmere.errors import InputError
 
+# A top-up can double the contributions of a round.
+MAX_COHORT_SIZE = MAX_CONTRIBUTORS // 2
+
 PositiveInt = Annotated[int, Meta(ge=1)]
-ContributorCount = Annotated[int, Meta(ge=1, le=MAX_CONTRIBUTORS // 2)]
+ContributorCount = Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)]
 NonNegativeInt = Annotated[int, Meta(ge=0)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e7)]
 
