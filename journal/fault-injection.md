@@ -73,6 +73,7 @@ replica serves, and no longer for any round. The same four seeds were then run a
 | e47fd3a, the fix | 0 to 3 | about 1,100 | No violation. Seed 0 was cut off after round 137 of 146, and audited up to there. |
 | fb41ef7 | 4 to 7, new | 1,120 | No violation |
 | 7b98d36 | 0 to 3 | 1,120 | No violation |
+| 0d4fa49 | 0 to 3 | 1,120 | No violation |
 
 The independent check confirmed that the changed harness is as strict: with the old blob code, it loses checkpoints too.
 
