@@ -53,3 +53,9 @@ fails, and a retry that finds its own token knows that it succeeded.
 Reports come from memory, so a leader whose fsync hangs would answer them forever and commit nothing. A replica
 therefore withdraws once a file operation has taken 20 s. A leader that is merely slow, or that reaches the other
 replicas but no aggregator, is not detected here.
+
+## A resumed leader whose log is ahead of its mirror
+
+One run of the random faults crashed a coordinator. It had been paused while merging round 4, and its successor committed rounds 4 and 5. On resuming, it fetched the successor's round 4 into
+its log, which happens before the mirror takes the new epoch. In that interval its own commit passed the check of the epoch, failed the check of the parent, and raised the error that is meant for
+a programming mistake. Nothing was written, and the audit held. The leader now also resigns when its log ends in a later epoch. The regression test fails on the old code.

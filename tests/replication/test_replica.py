@@ -14,6 +14,7 @@ from fallowmere.concurrency import open_task_group
 from fallowmere.config import load_node
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
+from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.provisioning.provision import get_bundle_directory
@@ -111,6 +112,16 @@ async def test_single_replica_keeps_rounds_and_many_keys_across_a_restart(tmp_pa
             await replicas[name].get_record(2)
         with pytest.raises(ValueError, match="expected 2"):
             await leadership.commit(create_record(records[0], leadership.epoch, records[0].state))
+
+
+async def test_leader_resigns_if_its_log_shows_a_later_epoch_before_its_mirror_does(tmp_path):
+    async with run_replicas(tmp_path, provision_replicas(tmp_path, 1)) as replicas:
+        _, leadership = await wait_for_leader(replicas)
+        parent = await commit_state(leadership, b"zero")
+        successor_record = create_record(parent, leadership.epoch + 1, parent.state)
+        await leadership._history.log_head(history.Head(encode_record(successor_record)))
+        with pytest.raises(LeadershipLostError, match="another replica claimed epoch 2"):
+            await leadership.commit(create_record(parent, leadership.epoch, parent.state))
 
 
 async def test_lost_responses_and_delayed_duplicates_apply_each_write_once(tmp_path, monkeypatch):

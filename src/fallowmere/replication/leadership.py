@@ -117,8 +117,11 @@ class Leadership:
         await self._run(self._commit(Head(encode_record(record))))
 
     def _check_leading(self) -> None:
-        if self._history.position.epoch > self.epoch:
-            self.resign(f"another replica claimed epoch {self._history.position.epoch}")
+        # A replica that catches up extends its log before its mirror moves on.
+        record = self._history.log.tail.record
+        latest_epoch = max(self._history.position.epoch, record.epoch if record else 0)
+        if latest_epoch > self.epoch:
+            self.resign(f"another replica claimed epoch {latest_epoch}")
         if self.loss_reason is not None:
             raise LeadershipLostError(f"epoch {self.epoch} is over: {self.loss_reason}")
 
