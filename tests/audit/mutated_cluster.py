@@ -44,7 +44,7 @@ PLANTED_BUGS = {
     ],
     "seal_one_short_of_quorum": [
         Mutation("fallowmere.protocol.leader:Leader._collect", ">= self._policy.quorum", ">= 2"),
-        Mutation("fallowmere.protocol.leader:Leader._create_grants", "self._policy.cohort_size", "2"),
+        Mutation("fallowmere.protocol.leader:Leader._create_grants", "self._selection_count", "2"),
     ],
     "meters_forget_charges": [
         Mutation("fallowmere.protocol.window:SlidingWindow._expire", "+ self._window_seconds", "- 3600"),
