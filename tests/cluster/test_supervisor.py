@@ -64,3 +64,11 @@ async def test_node_stays_down_until_all_overlapping_faults_end(open_node):
         assert (await wait_for_child(node)).pid != first_child.pid
         assert node.crash_count == 0
         run.cancel()
+
+
+async def test_exit_of_the_fork_server_is_reported(tmp_path):
+    with pytest.raises(FallowmereError, match="the fork server exited"):
+        async with start_fork_server("missing_module", [], tmp_path) as spawner:
+            # Lets the event loop finish closing the request pipe.
+            await asyncio.sleep(1)
+            await spawner.dispatch_replies()

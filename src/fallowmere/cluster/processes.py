@@ -120,5 +120,6 @@ async def start_fork_server(
     try:
         yield ProcessSpawner(process.stdin, process.stdout, log_directory)
     finally:
-        process.stdin.transport.abort()
+        if not process.stdin.is_closing():
+            process.stdin.transport.abort()
         await process.communicate()
