@@ -200,3 +200,4 @@ later. Its payload count is then too high as well, so `check_counts` refuses it:
 | `0180c9c` | 51, 52 | 85, 95 | 123, 128 | No violation; every planted violation was found |
 | `c5d23b2` | 61 | 92 | 162 | The same. Three of 32 recoveries took 33 to 43 s, on a loaded machine; the others at most 10 s. |
 | `0d4fa49` | 71, 72 | 79, 82 | 156, 160 | The same; the slowest recovery took 39 s. Its tight budget keeps the rules of `selection.md` inactive, so only the audits of those benchmarks and the protocol simulation cover them. |
+| `2e2fb32` | 73 | 81 | 136 | The same, beside the whole test suite |
