@@ -38,11 +38,13 @@ class DeliveryRate:
         Smaller rounds learn more from each upload, so the count exceeds `cohort_size` only if the budget
         has room for its largest value (journal/selection.md).
         """
+        count = min(round(cohort_size / self._rate), int(cohort_size / MIN_DELIVERY_RATE), MAX_COHORT_SIZE)
+        return count if count > cohort_size and self._has_budget_headroom() else cohort_size
+
+    def _has_budget_headroom(self) -> bool:
         time = self._ledger.time
         peak_usage = max(self._ledger.get_usages(time).values(), default=0)
-        if peak_usage > MIN_DELIVERY_RATE * self._ledger.get_paced_usage(time):
-            return cohort_size
-        return min(round(cohort_size / self._rate), int(cohort_size / MIN_DELIVERY_RATE), MAX_COHORT_SIZE)
+        return peak_usage <= MIN_DELIVERY_RATE * self._ledger.get_paced_usage(time)
 
 
 class ArrivalTracker:
