@@ -8,6 +8,7 @@ import sys
 from contextlib import ExitStack
 
 from fallowmere.cluster.addresses import PortReservations
+from fallowmere.cluster.replicas import list_phases
 from fallowmere.config import AggregatorConfig, CoordinatorConfig
 from fallowmere.events import read_events
 from fallowmere.replication.commit_log import read_commits
@@ -109,7 +110,7 @@ class Deployment(ExitStack):
     def are_replicas_serving(self):
         """Return whether the latest phase of every coordinator is `serving`."""
         return all(
-            [event["phase"] for event in self.list_events(server.name, "replica_phase")][-1:] == ["serving"]
+            list_phases(self.get_state_directory(server.name))[-1:] == ["serving"]
             for server in self.coordinators
         )
 

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
 from fallowmere.cluster.supervisor import NodeSupervisor
 from fallowmere.errors import FallowmereError
@@ -13,11 +14,11 @@ POLL_INTERVAL_SECONDS = 0.1
 SERVING_TIMEOUT_SECONDS = 120.0
 
 
-def list_phases(replica: NodeSupervisor, start_time: float) -> list[str]:
-    """Return the phases that `replica` has entered after the monotonic time `start_time`."""
+def list_phases(state_directory: Path, start_time: float = 0.0) -> list[str]:
+    """Return the phases logged in `state_directory` after the monotonic time `start_time`."""
     return [
         event["phase"]
-        for event in read_events(replica.state_directory)
+        for event in read_events(state_directory)
         if event["event"] == "replica_phase" and event["monotonic"] > start_time
     ]
 
@@ -38,5 +39,6 @@ def _list_unavailable(replicas: Sequence[NodeSupervisor]) -> list[str]:
     return [
         replica.name
         for replica in replicas
-        if replica.child is None or list_phases(replica, replica.start_time)[-1:] != [Phase.SERVING]
+        if replica.child is None
+        or list_phases(replica.state_directory, replica.start_time)[-1:] != [Phase.SERVING]
     ]

@@ -141,7 +141,7 @@ class FaultInjector:
 
     def _have_replicas_recovered(self) -> bool:
         for name, damage_time in list(self._damage_times.items()):
-            if Phase.SERVING not in list_phases(self._nodes[name], damage_time):
+            if Phase.SERVING not in list_phases(self._nodes[name].state_directory, damage_time):
                 return False
             del self._damage_times[name]
         return True
