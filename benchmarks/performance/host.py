@@ -23,7 +23,7 @@ import msgspec
 from benchmarks.cluster.workspace import generate_banks
 from benchmarks.performance.report import LAUNCHES_DIRECTORY_NAME
 from benchmarks.performance.usage import record_usage
-from fallowmere.cluster.faults.hooks import PhaseReport
+from fallowmere.cluster.faults.reports import PhaseReport
 from fallowmere.cluster.processes import start_fork_server
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.supervisor import NodeSupervisor

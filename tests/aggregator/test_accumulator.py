@@ -8,7 +8,7 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.codec.payload import encode_payload
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.messages import Offer
+from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from tests.support.sums import serialize_sum

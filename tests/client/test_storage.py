@@ -9,7 +9,7 @@ from fallowmere.client.storage import (
     read_progress,
 )
 from fallowmere.errors import InputError
-from fallowmere.protocol.messages import Assignment, Outcome
+from fallowmere.protocol.bank_messages import Assignment, Outcome
 from fallowmere.protocol.participant import Pending, Progress, accept_outcome, accept_work, add_pending
 
 PROGRESS = Progress(

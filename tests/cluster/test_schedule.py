@@ -6,12 +6,11 @@ import msgspec
 import pytest
 
 from fallowmere import api
-from fallowmere.client.hooks import ClientPhase
 from fallowmere.cluster.addresses import PortReservations
 from fallowmere.cluster.faults.schedule import BANK_PHASES, Kill, LeaderPhaseName
 from fallowmere.cluster.faults.targets import TargetResolver
 from fallowmere.cluster.topology import plan_run
-from fallowmere.coordinator.hooks import RoundPhase
+from fallowmere.failpoints import ClientPhase, RoundPhase
 from tests.support.tables import SCHEMA
 
 BANKS = [f"bank-{index:04}" for index in range(20)]

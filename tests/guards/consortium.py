@@ -13,7 +13,7 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.payload import encode_payload
 from fallowmere.config import load_run
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.messages import Assignment, Notice, Poll, Receipt
+from fallowmere.protocol.bank_messages import Assignment, Notice, Poll, Receipt
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.training.server import ServerTrainer
 from fallowmere.transport.client import create_session, iterate_chunks, raise_for_refusal

@@ -9,7 +9,8 @@ import numpy as np
 import pytest
 
 from fallowmere.codec.layout import PAYLOAD_HEADER_SIZE
-from fallowmere.protocol.messages import Receipt, Revocation, SumRequest
+from fallowmere.protocol.bank_messages import Receipt
+from fallowmere.protocol.messages import Revocation, SumRequest
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
 from fallowmere.provisioning.lifecycle import renew_certificates

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.hashing import compute_digest
+from fallowmere.protocol.bank_messages import Offer, Poll
 from fallowmere.protocol.leader import Leader, Seal, WriteEntry
 from fallowmere.protocol.leaf import Leaf
-from fallowmere.protocol.messages import Offer, Poll
 from fallowmere.protocol.settings import Policy
 from tests.support.records import create_initial_record
 

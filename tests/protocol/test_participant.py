@@ -3,7 +3,7 @@
 import pytest
 
 from fallowmere.protocol import participant
-from fallowmere.protocol.messages import Assignment, Finished, Outcome
+from fallowmere.protocol.bank_messages import Assignment, Finished, Outcome
 from fallowmere.protocol.refusals import ProtocolViolationError
 
 ASSIGNMENT = Assignment(round=5, base="state 4", view="view 4", grant=1)

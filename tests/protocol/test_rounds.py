@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.errors import InputError
+from fallowmere.protocol.bank_messages import PendingUpload
 from fallowmere.protocol.leaf import Leaf
 from fallowmere.protocol.ledger import Ledger
-from fallowmere.protocol.messages import PendingUpload
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.selection import (
     ARRIVAL_GAP_SECONDS,

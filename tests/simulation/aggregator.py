@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass, field
 
+from fallowmere.protocol.bank_messages import Outcome, Poll, Receipt
 from fallowmere.protocol.leaf import Duplicate, Leaf
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS
-from fallowmere.protocol.messages import Outcome, Poll, Receipt
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import check_partial_sum, compute_contributions_digest, list_contributions
 from tests.simulation.coordinator import SUM_TIMEOUT_SECONDS

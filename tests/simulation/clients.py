@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol import participant
-from fallowmere.protocol.messages import Assignment, Finished, Offer, Outcome, Poll
+from fallowmere.protocol.bank_messages import Assignment, Finished, Offer, Outcome, Poll
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.window import SlidingWindow
 from tests.simulation.aggregator import CONTROL_REQUEST_BYTES, POLL_SECONDS

@@ -14,7 +14,7 @@ from fallowmere.codec.payload import encode_payload
 from fallowmere.codec.sum_frames import encode_frame
 from fallowmere.config import AggregatorConfig
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.messages import Offer
+from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.tree import build_sum_requests, compute_contributions_digest
 from fallowmere.provisioning.provision import provision

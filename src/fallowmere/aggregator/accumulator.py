@@ -13,7 +13,7 @@ from fallowmere.codec.layout import PayloadError, UploadLayout
 from fallowmere.codec.payload import parse_payload
 from fallowmere.concurrency import count_cores
 from fallowmere.hashing import Buffer, compute_digest
-from fallowmere.protocol.messages import Offer
+from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 

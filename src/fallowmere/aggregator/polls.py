@@ -8,7 +8,7 @@ from aiohttp import web
 
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.concurrency import wait_for_event
-from fallowmere.protocol.messages import Heartbeat, Notice, Outcome, Poll
+from fallowmere.protocol.bank_messages import Heartbeat, Notice, Outcome, Poll
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import MAX_POLL_BYTES, decode_message

@@ -9,8 +9,8 @@ from aiohttp import web
 
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.events import log_event
+from fallowmere.protocol.bank_messages import Offer, Receipt
 from fallowmere.protocol.leaf import Admission
-from fallowmere.protocol.messages import Offer, Receipt
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.transport.identity import Role
 from fallowmere.transport.server import get_peer, read_body

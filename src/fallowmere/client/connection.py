@@ -12,7 +12,7 @@ from fallowmere.client.meter import Meter
 from fallowmere.config import RunConfig
 from fallowmere.events import log_event
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.messages import Heartbeat, Notice, Offer, Poll, Receipt
+from fallowmere.protocol.bank_messages import Heartbeat, Notice, Offer, Poll, Receipt
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import fetch_blob, raise_for_refusal
 from fallowmere.transport.routes import BLOBS_PATH, CONTRIBUTIONS_PATH, POLLS_PATH

@@ -4,7 +4,6 @@ import asyncio
 from contextlib import closing
 
 from fallowmere.client.connection import AggregatorConnection
-from fallowmere.client.hooks import ClientHooks
 from fallowmere.client.meter import Meter
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, read_progress
 from fallowmere.client.worker import Worker
@@ -19,7 +18,7 @@ from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
 
 
-async def run_client(node: NodeConfig, hooks: ClientHooks | None = None) -> None:
+async def run_client(node: NodeConfig) -> None:
     """Take part in the run, and return once this bank has the final model and its predictions."""
     if node.data_directory is None:
         raise InputError(f"bank {node.name!r} has no data: pass --data, or set data_directory in node.toml")
@@ -40,4 +39,4 @@ async def run_client(node: NodeConfig, hooks: ClientHooks | None = None) -> None
                 node.credentials, Role.AGGREGATOR, node.proxy, meter.count_bytes
             ) as session:
                 connection = AggregatorConnection(node.name, run, session, meter)
-                await Worker(node, progress, trainer, connection, hooks or ClientHooks()).run()
+                await Worker(node, progress, trainer, connection).run()

@@ -3,12 +3,12 @@
 import asyncio
 import logging
 import time
+from collections.abc import AsyncIterator
 from contextlib import aclosing
 
 import msgspec
 
 from fallowmere.client.connection import AggregatorConnection
-from fallowmere.client.hooks import ClientHooks, ClientPhase
 from fallowmere.client.storage import (
     MODEL_FILE_NAME,
     ProgressWriter,
@@ -17,15 +17,16 @@ from fallowmere.client.storage import (
 )
 from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
+from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.files import write_atomically
 from fallowmere.hashing import Buffer
 from fallowmere.protocol import participant
-from fallowmere.protocol.messages import Assignment, Finished, Heartbeat, Outcome
+from fallowmere.protocol.bank_messages import Assignment, Finished, Heartbeat, Outcome
 from fallowmere.protocol.participant import Pending, Progress
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.training.client import ClientTrainer
 from fallowmere.transport.backoff import Backoff
-from fallowmere.transport.client import CONNECTION_ERRORS
+from fallowmere.transport.client import CONNECTION_ERRORS, iterate_chunks
 from fallowmere.transport.diagnosis import diagnose_failure
 
 MAX_BACKOFF_SECONDS = 10.0
@@ -45,14 +46,12 @@ class Worker:
         progress: Progress,
         trainer: ClientTrainer,
         connection: AggregatorConnection,
-        hooks: ClientHooks,
     ) -> None:
         self._node = node
         self._progress = progress
         self._writer = ProgressWriter(node.state_directory)
         self._trainer = trainer
         self._connection = connection
-        self._hooks = hooks
         self._backoff = Backoff(max_seconds=MAX_BACKOFF_SECONDS)
         self._work_seconds = 0.0
 
@@ -105,16 +104,17 @@ class Worker:
         started_at = time.monotonic()
         is_resumed = self._progress.pending is not None
         pending = self._progress.pending or await self._compute_payload(assignment)
-        await self._hooks.enter_phase(assignment.round, ClientPhase.UPLOAD)
+        await evaluate_failpoint(ClientPhase.UPLOAD, assignment.round)
         await self._upload(pending, assignment)
         if not is_resumed:
             self._work_seconds = time.monotonic() - started_at
-        await self._hooks.finish_upload(assignment.round, lambda: self._upload(pending, assignment))
+        if await evaluate_failpoint(ClientPhase.UPLOADED, assignment.round):
+            await self._upload(pending, assignment)
 
     async def _compute_payload(self, assignment: Assignment) -> Pending:
-        await self._hooks.enter_phase(assignment.round, ClientPhase.DOWNLOAD)
+        await evaluate_failpoint(ClientPhase.DOWNLOAD, assignment.round)
         view = await self._connection.download_blob(assignment.view)
-        await self._hooks.enter_phase(assignment.round, ClientPhase.COMPUTE)
+        await evaluate_failpoint(ClientPhase.COMPUTE, assignment.round)
         started_at = time.monotonic()
         payload, private_state = await asyncio.to_thread(
             self._trainer.compute_update, view, self._progress.private_state
@@ -140,8 +140,7 @@ class Worker:
         fields = {"aggregator": self._connection.aggregator, **msgspec.structs.asdict(offer)}
         log_event("upload_started", **fields)
         try:
-            chunks = self._hooks.iterate_payload(offer.round, pending.payload)
-            receipt = await self._connection.upload_payload(offer, chunks)
+            receipt = await self._connection.upload_payload(offer, _iterate_payload(pending))
         except RefusalError as error:
             log_event("upload_answered", answer=error.reason, **fields)
             if error.reason not in _ROUTINE_REFUSALS:
@@ -150,7 +149,7 @@ class Worker:
             log_event("upload_answered", answer="duplicate" if receipt.is_duplicate else "accepted", **fields)
 
     async def _finish_run(self, finished: Finished) -> None:
-        await self._hooks.enter_phase(finished.round, ClientPhase.PREDICT)
+        await evaluate_failpoint(ClientPhase.PREDICT, finished.round)
         # An export has nobody to ask for the last outcome, so that must not depend on a second file.
         self._writer.write_snapshot(self._progress)
         model_path = self._node.state_directory / MODEL_FILE_NAME
@@ -163,3 +162,12 @@ class Worker:
             self._trainer.write_predictions, model, self._progress.private_state, output_path
         )
         log_event("run_finished", round=finished.round)
+
+
+async def _iterate_payload(pending: Pending) -> AsyncIterator[memoryview]:
+    middle = len(pending.payload) // 2
+    async for chunk in iterate_chunks(pending.payload[:middle]):
+        yield chunk
+    await evaluate_failpoint(ClientPhase.TRANSFER, pending.round)
+    async for chunk in iterate_chunks(pending.payload[middle:]):
+        yield chunk

@@ -1,5 +1,6 @@
 """What the fork server's children do. As a program, this is the fork server of the RUN_DIR argument."""
 
+import fcntl
 import os
 import sys
 from functools import partial
@@ -10,11 +11,10 @@ import msgspec
 from fallowmere.aggregator.process import run_aggregator
 from fallowmere.client.process import run_client
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME
-from fallowmere.cluster.faults.hooks import PhaseReporter, ReportingClientHooks, ReportingCoordinatorHooks
+from fallowmere.cluster.faults.reports import REPEAT_ANSWER, PhaseReport, send_report
 from fallowmere.cluster.forkserver import ForkServer
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.tasks import NodeTask, PrepareTask
-from fallowmere.cluster.throttle import ThrottledClientHooks
 from fallowmere.concurrency import count_cores, run_until_terminated
 from fallowmere.config import load_node, load_run
 from fallowmere.coordinator.process import run_coordinator
@@ -23,6 +23,7 @@ from fallowmere.data.layout import TEST, find_table
 from fallowmere.data.reader import has_labels, iterate_rows
 from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.errors import FallowmereError
+from fallowmere.failpoints import ClientPhase, RoundPhase, failpoint_handler
 from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.training.warmup import compile_kernels
 from fallowmere.transport.identity import Role
@@ -70,15 +71,28 @@ async def _run_node(directory: RunDirectory, task: NodeTask) -> None:
         listen_host=task.listen_host,
         proxy=task.proxy,
     )
-    reporter = PhaseReporter(task.name, task.report_address) if task.report_address else None
+    failpoint_handler.set(partial(_handle_failpoint, directory, task))
     if task.role is Role.COORDINATOR:
-        await run_coordinator(node, ReportingCoordinatorHooks(reporter) if reporter else None)
+        await run_coordinator(node)
     elif task.role is Role.AGGREGATOR:
         await run_aggregator(node)
     else:
+        await run_client(node)
+
+
+async def _handle_failpoint(
+    directory: RunDirectory, task: NodeTask, phase: RoundPhase | ClientPhase, round_number: int
+) -> bool:
+    if phase is ClientPhase.PREDICT:
+        # All banks finish together, and scoring takes memory. The exit of the process releases the lock.
+        directory.scoring_locks_directory.mkdir(exist_ok=True)
         lock_path = directory.scoring_locks_directory / str(task.index % count_cores())
-        hooks = ReportingClientHooks(lock_path, reporter) if reporter else ThrottledClientHooks(lock_path)
-        await run_client(node, hooks)
+        fcntl.flock(os.open(lock_path, os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
+    if task.report_address is None:
+        return False
+    return (
+        await send_report(task.report_address, PhaseReport(task.name, round_number, phase)) == REPEAT_ANSWER
+    )
 
 
 if __name__ == "__main__":

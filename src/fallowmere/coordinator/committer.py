@@ -5,9 +5,9 @@ import time
 
 from fallowmere.arithmetic import describe_arithmetic
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.coordinator.hooks import CoordinatorHooks, RoundPhase
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
+from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.leader import Seal
 from fallowmere.protocol.records import CommitRecord, compute_record_digest
@@ -26,13 +26,11 @@ class Committer:
         trainer: ServerTrainer,
         replica: Replica,
         leadership: Leadership,
-        hooks: CoordinatorHooks,
     ) -> None:
         self._policy = policy
         self._trainer = trainer
         self._replica = replica
         self._leadership = leadership
-        self._hooks = hooks
         self._state: Buffer = b""
 
     async def load_head(self) -> CommitRecord:
@@ -48,7 +46,7 @@ class Committer:
 
     async def commit_round(self, head: CommitRecord, seal: Seal, total: IntegerSum) -> CommitRecord:
         """Merge `total`, the sum of the contributions of `seal`, into the state of `head`, and commit."""
-        await self._hooks.enter_phase(seal.round, RoundPhase.MERGE)
+        await evaluate_failpoint(RoundPhase.MERGE, seal.round)
         snapshot = await asyncio.to_thread(self._trainer.merge, self._state, total, len(seal.contributions))
         log_event("round_merged", round=seal.round, arithmetic=describe_arithmetic())
         return await self._commit(snapshot, head, seal)
@@ -61,7 +59,7 @@ class Committer:
         if seal.round >= self._policy.round_count:
             model = await asyncio.to_thread(self._trainer.get_model_blob, snapshot.state)
             model_digest = await _add_blob(blobs, model)
-        await self._hooks.enter_phase(seal.round, RoundPhase.STORE)
+        await evaluate_failpoint(RoundPhase.STORE, seal.round)
         replicas = await self._leadership.store_blobs(blobs)
         log_event("round_stored", round=seal.round, replicas=replicas)
         record = CommitRecord(
@@ -80,7 +78,7 @@ class Committer:
             metrics=snapshot.metrics,
             time=time.time(),
         )
-        await self._hooks.enter_phase(seal.round, RoundPhase.COMMIT)
+        await evaluate_failpoint(RoundPhase.COMMIT, seal.round)
         await self._leadership.commit(record)
         self._state = snapshot.state
         log_event(

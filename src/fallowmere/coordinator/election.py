@@ -9,7 +9,6 @@ import aiohttp
 from fallowmere.concurrency import Signal, wait_for_event
 from fallowmere.config import RunConfig
 from fallowmere.coordinator.committer import Committer
-from fallowmere.coordinator.hooks import CoordinatorHooks
 from fallowmere.coordinator.keys import read_ledger, read_revoked_serials
 from fallowmere.coordinator.status import CoordinatorStatus
 from fallowmere.coordinator.term import Term
@@ -33,14 +32,12 @@ class Election:
         policy: Policy,
         replica: Replica,
         session: aiohttp.ClientSession,
-        hooks: CoordinatorHooks,
     ) -> None:
         self.term: Term | None = None
         self._run = run
         self._policy = policy
         self._replica = replica
         self._session = session
-        self._hooks = hooks
         self._trainer = ServerTrainer(run.training, run.schema)
         self._term_starts = Signal()
 
@@ -74,7 +71,7 @@ class Election:
         return CoordinatorStatus(self._replica.get_status(), leader, head.metrics if head else {})
 
     async def _create_term(self, leadership: Leadership) -> Term:
-        committer = Committer(self._policy, self._trainer, self._replica, leadership, self._hooks)
+        committer = Committer(self._policy, self._trainer, self._replica, leadership)
         head = await committer.load_head()
         entries = await read_ledger(leadership)
         revoked_serials = await read_revoked_serials(leadership)
@@ -91,4 +88,4 @@ class Election:
         )
         leader.revoked_serials = frozenset(revoked_serials)
         log_event("term_started", epoch=leadership.epoch, round=leader.round)
-        return Term(leader, leadership, committer, self._session, self._run.aggregator_urls, self._hooks)
+        return Term(leader, leadership, committer, self._session, self._run.aggregator_urls)

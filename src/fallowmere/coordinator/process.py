@@ -16,7 +16,6 @@ from fallowmere.coordinator.handlers import (
     handle_link,
     handle_revocation,
 )
-from fallowmere.coordinator.hooks import CoordinatorHooks
 from fallowmere.coordinator.keys import read_revoked_serials
 from fallowmere.coordinator.status import list_coordinator_metrics
 from fallowmere.events import open_event_log
@@ -33,9 +32,7 @@ from fallowmere.transport.telemetry import Telemetry
 REVOCATION_REFRESH_SECONDS = 1.0
 
 
-async def run_coordinator(
-    node: NodeConfig, hooks: CoordinatorHooks | None = None, force_recovery: bool = False
-) -> None:
+async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> None:
     """Serve until cancelled, or until this replica's disk fails.
 
     Args:
@@ -50,7 +47,7 @@ async def run_coordinator(
         open_event_log(node.state_directory)
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = Replica(node, force_recovery=force_recovery)
-        election = Election(node.run, policy, replica, session, hooks or CoordinatorHooks())
+        election = Election(node.run, policy, replica, session)
         telemetry = Telemetry(election.get_status, list_coordinator_metrics)
         revoked_serials: set[int] = set()
 

@@ -8,9 +8,9 @@ import aiohttp
 
 from fallowmere.concurrency import Signal, open_task_group, wait_for_event
 from fallowmere.coordinator.committer import Committer
-from fallowmere.coordinator.hooks import CoordinatorHooks, RoundPhase
 from fallowmere.coordinator.keys import write_ledger_entry, write_revoked_serials
 from fallowmere.events import log_event
+from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.protocol.leader import Leader, Seal, Unseal, WriteEntry
 from fallowmere.protocol.messages import Directive, Report
 from fallowmere.replication.leadership import Leadership, LeadershipLostError
@@ -35,7 +35,6 @@ class Term:
         committer: Committer,
         session: aiohttp.ClientSession,
         aggregator_urls: Mapping[str, str],
-        hooks: CoordinatorHooks,
     ) -> None:
         self.leader = leader
         self.changes = Signal()
@@ -43,7 +42,6 @@ class Term:
         self._committer = committer
         self._session = session
         self._aggregator_urls = aggregator_urls
-        self._hooks = hooks
         self._wakeup = asyncio.Event()
         self._is_over = False
         self._granted_round = 0
@@ -109,7 +107,7 @@ class Term:
         opens_round = bool(entry.grants) and entry.round > self._granted_round
         if opens_round:
             self._granted_round = entry.round
-            await self._hooks.enter_phase(entry.round, RoundPhase.OPEN)
+            await evaluate_failpoint(RoundPhase.OPEN, entry.round)
         await write_ledger_entry(self._leadership, entry, write.obsolete)
         if entry.grants:
             log_event(
@@ -122,14 +120,14 @@ class Term:
         if write.is_abort:
             log_event("attempt_aborted", round=entry.round, attempt=entry.attempt - 1)
         if opens_round:
-            await self._hooks.enter_phase(entry.round, RoundPhase.COLLECT)
+            await evaluate_failpoint(RoundPhase.COLLECT, entry.round)
         self.leader.confirm_entry()
         self._announce_change()
 
     async def _merge_round(self, seal: Seal) -> None:
         head = self.leader.head
         log_event("round_sealed", round=seal.round, contribution_count=len(seal.contributions))
-        await self._hooks.enter_phase(seal.round, RoundPhase.SEAL)
+        await evaluate_failpoint(RoundPhase.SEAL, seal.round)
         try:
             total = await fetch_total(self._session, self._aggregator_urls, seal.requests, head.layout)
         except SumUnavailableError as error:
@@ -139,6 +137,6 @@ class Term:
             log_event("round_summed", round=seal.round)
             self.leader.begin_merge()
             record = await self._committer.commit_round(head, seal, total)
-            await self._hooks.enter_phase(seal.round, RoundPhase.PUBLISH)
+            await evaluate_failpoint(RoundPhase.PUBLISH, seal.round)
             self.leader.confirm_commit(record)
         self._announce_change()

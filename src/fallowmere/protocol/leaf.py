@@ -5,17 +5,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from fallowmere.protocol.messages import (
-    Assignment,
-    Candidate,
-    Directive,
-    Finished,
-    Grant,
-    Offer,
-    Poll,
-    Report,
-    Statement,
-)
+from fallowmere.protocol.bank_messages import Assignment, Finished, Offer, Poll
+from fallowmere.protocol.messages import Candidate, Directive, Grant, Report, Statement
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import Policy

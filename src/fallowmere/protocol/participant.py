@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.messages import Assignment, Finished, Offer, Outcome, PendingUpload, Poll
+from fallowmere.protocol.bank_messages import Assignment, Finished, Offer, Outcome, PendingUpload, Poll
 from fallowmere.protocol.refusals import ProtocolViolationError
 
 PROGRESS_FORMAT_VERSION = 1

@@ -9,9 +9,9 @@ from functools import partial
 
 import msgspec
 
-from fallowmere.cluster.faults.hooks import REPEAT_ANSWER, PhaseReport
 from fallowmere.cluster.faults.injector import FAULTS_FILE_NAME, FaultInjector
 from fallowmere.cluster.faults.network import TRAFFIC_FILE_NAME, ProxyNetwork, serve_connections
+from fallowmere.cluster.faults.reports import REPEAT_ANSWER, PhaseReport
 from fallowmere.cluster.faults.schedule import FaultSchedule
 from fallowmere.cluster.faults.targets import TargetResolver
 from fallowmere.cluster.history import CommitHistory

@@ -15,8 +15,8 @@ from typing import BinaryIO
 import msgspec
 
 from fallowmere.cluster.faults.disks import copy_state, erase_state, restore_state
-from fallowmere.cluster.faults.hooks import PhaseReport
 from fallowmere.cluster.faults.links import LinkRule, LinkTable
+from fallowmere.cluster.faults.reports import PhaseReport
 from fallowmere.cluster.faults.schedule import (
     BANK_PHASES,
     AnyFault,
