@@ -31,6 +31,7 @@ from fallowmere.cluster.tasks import NodeTask
 from fallowmere.concurrency import open_task_group
 from fallowmere.config import CoordinatorConfig, load_run
 from fallowmere.data.layout import list_banks
+from fallowmere.failpoints import ClientPhase
 from fallowmere.monitoring.cluster_status import open_monitor
 from fallowmere.protocol.leader import Phase
 from fallowmere.provisioning.provision import load_operator
@@ -171,7 +172,8 @@ async def run_host(
                 data_directory=str(data_directory),
                 etcd_path=str(find_etcd()) if role is Role.COORDINATOR else "",
                 listen_host=listen_host,
-                report_address=report_address if role is Role.CLIENT else None,
+                report_address=report_address,
+                reported_phases=frozenset(ClientPhase),
             )
             tasks.append(group.create_task(nodes[name].run_node(msgspec.json.encode(task), print)))
         disturber = BankDisturber(nodes, faults, load_run(directory.config_path).banks)

@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack, asynccontextmanager, closing
 
 from benchmarks.cluster.evidence import compute_peak_bytes
-from fallowmere.cluster.faults.links import LinkRule, LinkTable
+from fallowmere.cluster.faults.links import LinkRule, LinkTable, Shaper
 from fallowmere.cluster.faults.network import TrafficRecord
 from fallowmere.cluster.faults.socket_owners import SocketOwners
 
@@ -51,6 +51,17 @@ async def test_slow_link_adds_the_transfer_time_to_the_delay():
             send(bytes(2000))
             await receiver.readexactly(2000)
             assert time.monotonic() - started_at >= 0.29
+
+
+async def test_connections_of_a_node_share_its_total_rate():
+    links = LinkTable()
+    async with open_link(links, "a", "b") as (send_to_b, b), open_link(links, "a", "c") as (send_to_c, c):
+        with links.apply_rule(LinkRule(A, frozenset("bc"), shapers={"a": Shaper(10_000)})):
+            started_at = time.monotonic()
+            send_to_b(bytes(2000))
+            send_to_c(bytes(2000))
+            await asyncio.gather(b.readexactly(2000), c.readexactly(2000))
+            assert time.monotonic() - started_at >= 0.39
 
 
 def test_connection_is_attributed_to_the_process_or_to_its_parent():

@@ -88,7 +88,7 @@ async def _handle_failpoint(
         directory.scoring_locks_directory.mkdir(exist_ok=True)
         lock_path = directory.scoring_locks_directory / str(task.index % count_cores())
         fcntl.flock(os.open(lock_path, os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
-    if task.report_address is None:
+    if phase not in task.reported_phases:
         return False
     return (
         await send_report(task.report_address, PhaseReport(task.name, round_number, phase)) == REPEAT_ANSWER

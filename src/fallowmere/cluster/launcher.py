@@ -162,6 +162,7 @@ class Launcher:
                 listen_host=BACKEND_HOST,
                 proxy=harness.network.get_proxy_url(name) if role is Role.CLIENT else None,
                 report_address=harness.report_address,
+                reported_phases=harness.reported_phases,
             )
         return msgspec.json.encode(task)
 

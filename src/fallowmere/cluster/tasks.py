@@ -13,7 +13,7 @@ class PrepareTask(msgspec.Struct, frozen=True, tag=True):
 
 
 class NodeTask(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """Run the `index`th node from its bundle. The last three fields are set only in a run with faults."""
+    """Run the `index`th node from its bundle. The last four fields are set only in a run with faults."""
 
     role: Role
     name: str
@@ -22,4 +22,5 @@ class NodeTask(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     etcd_path: str
     listen_host: str | None = None
     proxy: str | None = None
-    report_address: str | None = None
+    report_address: str = ""
+    reported_phases: frozenset[str] = frozenset()

@@ -28,6 +28,7 @@ class FaultHarness:
     network: ProxyNetwork
     injector: FaultInjector
     report_address: str
+    reported_phases: frozenset[str]
 
 
 @asynccontextmanager
@@ -62,7 +63,9 @@ async def open_harness(
         # The kernel chooses a name in the abstract namespace, which has no limit on the path's length.
         listener.bind("")
         await stack.enter_async_context(serve_connections(partial(_answer_report, injector), listener))
-        yield FaultHarness(network, injector, listener.getsockname().decode())
+        # A report delays its node. Those of a round's first and last phase tell the injector who leads.
+        phases = frozenset({"open", "publish", *(fault.phase for fault in schedule.faults)})
+        yield FaultHarness(network, injector, listener.getsockname().decode(), phases)
 
 
 async def _answer_report(

@@ -15,7 +15,7 @@ from typing import BinaryIO
 import msgspec
 
 from fallowmere.cluster.faults.disks import copy_state, erase_state, restore_state
-from fallowmere.cluster.faults.links import LinkRule, LinkTable
+from fallowmere.cluster.faults.links import LinkRule, LinkTable, Shaper
 from fallowmere.cluster.faults.reports import PhaseReport
 from fallowmere.cluster.faults.schedule import (
     BANK_PHASES,
@@ -28,6 +28,7 @@ from fallowmere.cluster.faults.schedule import (
     Restart,
     RollBack,
     Slow,
+    Throttle,
     Wipe,
 )
 from fallowmere.cluster.faults.targets import TargetResolver
@@ -42,6 +43,8 @@ FAULTS_FILE_NAME = "faults.jsonl"
 # this many seconds plus this many typical rounds.
 STALL_SECONDS = 15.0
 STALL_ROUND_COUNT = 3
+# A throttled node runs for this long between two pauses.
+TIME_SLICE_SECONDS = 0.005
 
 
 class FaultRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -198,6 +201,10 @@ class FaultInjector:
                     stack.enter_context(self._links.apply_rule(rule))
             elif isinstance(fault, Kill | Pause):
                 await asyncio.gather(*(self._disturb_node(index, fault, name, stack) for name in targets))
+            elif isinstance(fault, Throttle):
+                for name in targets:
+                    task = self._tasks.create_task(_throttle_node(self._nodes[name], fault.cpu_share))
+                    stack.callback(task.cancel)
             has_begun.set()
             await self._wait_for_end(fault, report)
         if self._replaces_replica_disk(fault, targets):
@@ -209,9 +216,19 @@ class FaultInjector:
         if isinstance(fault, Partition):
             blocked = [link for name, link in links.items() if fault.direction in (name, "both")]
             return [LinkRule(*link, is_blocked=True) for link in blocked]
-        rate = (fault.megabits_per_second or math.inf) * 1e6 / 8
-        delay = fault.round_trip_seconds / 2
-        return [LinkRule(*link, delay_seconds=delay, bytes_per_second=rate) for link in links.values()]
+        rate, total_rate = (
+            (megabits or math.inf) * 1e6 / 8
+            for megabits in (fault.megabits_per_second, fault.total_megabits_per_second)
+        )
+        return [
+            LinkRule(
+                *link,
+                delay_seconds=fault.round_trip_seconds / 2,
+                bytes_per_second=rate,
+                shapers={name: Shaper(total_rate) for name in targets},
+            )
+            for link in links.values()
+        ]
 
     async def _disturb_node(self, index: int, fault: Kill | Pause, name: str, stack: AsyncExitStack) -> None:
         node = self._nodes[name]
@@ -244,3 +261,13 @@ class FaultInjector:
                     stall_seconds = STALL_SECONDS + STALL_ROUND_COUNT * self._history.typical_round_seconds
                     async with asyncio.timeout(stall_seconds if ends_on_stall else None):
                         await self._history.advanced.next_change.wait()
+
+
+async def _throttle_node(node: NodeSupervisor, cpu_share: float) -> None:
+    while True:
+        started_at = time.monotonic()
+        await asyncio.sleep(TIME_SLICE_SECONDS)
+        async with node.keep_paused():
+            await asyncio.sleep(
+                min(time.monotonic() - started_at, 2 * TIME_SLICE_SECONDS) * (1 / cpu_share - 1)
+            )

@@ -3,24 +3,45 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 CHUNK_BYTES = 1 << 18
 # The relay reads ahead of a blocked link, so that bytes are counted when they are sent.
 MAX_QUEUED_CHUNKS = 256
+# A shaper makes up for timers that fire this late.
+BURST_SECONDS = 0.002
+
+
+@dataclass
+class Shaper:
+    """Limits the total rate of several streams. Each reserves one chunk at a time, so they take turns."""
+
+    bytes_per_second: float
+    _idle_time: float = 0.0
+
+    def reserve_bytes(self, byte_count: int, now: float) -> float:
+        """Return the seconds from `now` until `byte_count` more bytes have passed."""
+        self._idle_time = max(self._idle_time, now - BURST_SECONDS) + byte_count / self.bytes_per_second
+        return self._idle_time - now
 
 
 @dataclass(frozen=True, eq=False)
 class LinkRule:
-    """Conditions on the bytes that any node of `sources` sends to another node of `destinations`."""
+    """Conditions on the bytes that any node of `sources` sends to another node of `destinations`.
+
+    Attributes:
+        bytes_per_second: The limit on each connection.
+        shapers: The limit on all those connections of a source or destination together.
+    """
 
     sources: frozenset[str]
     destinations: frozenset[str]
     is_blocked: bool = False
     delay_seconds: float = 0.0
     bytes_per_second: float = math.inf
+    shapers: Mapping[str, Shaper] = field(default_factory=dict)
 
 
 class LinkTable:
@@ -80,6 +101,10 @@ class LinkTable:
             arrival_time, chunk = await queue.get()
             if (delay := arrival_time - time.monotonic()) > 0:
                 await asyncio.sleep(delay)
+            for rule in self._find_rules(source, destination):
+                shaper = rule.shapers.get(source) or rule.shapers.get(destination)
+                if shaper and (delay := shaper.reserve_bytes(len(chunk), time.monotonic())) > 0:
+                    await asyncio.sleep(delay)
             await self.wait_until_open(source, destination)
             if not chunk:
                 writer.close()

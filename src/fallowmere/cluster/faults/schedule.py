@@ -102,11 +102,21 @@ class Partition(Fault, frozen=True, kw_only=True, tag="partition"):
 
 
 class Slow(Fault, frozen=True, kw_only=True, tag="slow"):
-    """Delays and limits each connection between `target` and the other nodes of `peers`."""
+    """Delays and limits each connection between `target` and the other nodes of `peers`.
+
+    `total_megabits_per_second` limits all those connections of a target together, in each direction.
+    """
 
     peers: Selector = "all"
     round_trip_seconds: NonNegativeFloat = 0.0
     megabits_per_second: Annotated[float, Meta(gt=0)] | None = None
+    total_megabits_per_second: Annotated[float, Meta(gt=0)] | None = None
+
+
+class Throttle(Fault, frozen=True, kw_only=True, tag="throttle"):
+    """Pauses the node many times a second, so that it runs for only `cpu_share` of the time."""
+
+    cpu_share: Annotated[float, Meta(ge=0.01, lt=1)] = 0.1
 
 
 class Duplicate(Fault, frozen=True, kw_only=True, tag="duplicate"):
@@ -116,7 +126,7 @@ class Duplicate(Fault, frozen=True, kw_only=True, tag="duplicate"):
     phase: Literal["uploaded"] = "uploaded"
 
 
-AnyFault = Kill | Restart | Dropout | Wipe | RollBack | Pause | Partition | Slow | Duplicate
+AnyFault = Kill | Restart | Dropout | Wipe | RollBack | Pause | Partition | Slow | Throttle | Duplicate
 
 
 class FaultSchedule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
