@@ -2,13 +2,14 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
 import aiohttp
 
 from fallowmere.config import RunConfig
 from fallowmere.events import log_event
+from fallowmere.hashing import Buffer
 from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.transport.client import CONNECTION_ERRORS, fetch_blob, raise_for_refusal
@@ -40,12 +41,15 @@ class Upstream:
         self._coordinator_session = coordinator_session
         self._aggregator_session = aggregator_session
         self._records: OrderedDict[int, CommitRecord] = OrderedDict()
-        self._blobs: dict[str, asyncio.Task[bytearray]] = {}
+        self._blobs: dict[str, asyncio.Future[Buffer]] = {}
         self._current_digests: tuple[str, ...] = ()
         self._published_digests: set[str] = set()
 
-    def publish(self, head: CommitRecord) -> None:
-        """Start fetching the blobs of `head`, and drop those that neither it nor the previous head names."""
+    def publish(self, head: CommitRecord, blobs: Mapping[str, Buffer] | None = None) -> None:
+        """Cache `blobs`, fetch the other blobs of `head`, and drop those of the rounds before its parent."""
+        for digest, blob in (blobs or {}).items():
+            self._blobs[digest] = asyncio.Future()
+            self._blobs[digest].set_result(blob)
         self._cache_record(head)
         self._published_digests = {*self._current_digests, *head.client_blobs}
         self._current_digests = head.client_blobs
@@ -59,7 +63,7 @@ class Upstream:
         """Return whether banks may download the blob `digest`."""
         return digest in self._published_digests
 
-    async def get_blob(self, digest: str) -> bytearray:
+    async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`; concurrent callers share one download."""
         return await asyncio.shield(self._start_blob_fetch(digest))
 
@@ -82,11 +86,11 @@ class Upstream:
         if len(self._records) > CACHED_RECORD_COUNT:
             self._records.popitem(last=False)
 
-    def _start_blob_fetch(self, digest: str) -> asyncio.Task[bytearray]:
-        def fetch(session: aiohttp.ClientSession, url: str) -> Awaitable[bytearray]:
+    def _start_blob_fetch(self, digest: str) -> asyncio.Future[Buffer]:
+        def fetch(session: aiohttp.ClientSession, url: str) -> Awaitable[Buffer]:
             return fetch_blob(session, f"{url}{BLOBS_PATH}/{digest}", digest, client_timeout=_TIMEOUT)
 
-        def finish_fetch(task: asyncio.Task[bytearray]) -> None:
+        def finish_fetch(task: asyncio.Future[Buffer]) -> None:
             if task.cancelled() or task.exception():
                 self._blobs.pop(digest, None)
             else:
