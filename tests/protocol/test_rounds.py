@@ -9,13 +9,13 @@ from fallowmere.errors import InputError
 from fallowmere.protocol.bank_messages import PendingUpload
 from fallowmere.protocol.leaf import Leaf
 from fallowmere.protocol.ledger import Ledger
-from fallowmere.protocol.refusals import RefusalError
-from fallowmere.protocol.selection import (
+from fallowmere.protocol.ranking import (
     ARRIVAL_GAP_SECONDS,
     CATCH_UP_INTERVAL,
     SLOW_MISSED_COUNT,
     DeliveryRate,
 )
+from fallowmere.protocol.refusals import RefusalError
 from tests.protocol.script import LAYOUT, POLICY, Script
 
 

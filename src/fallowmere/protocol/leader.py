@@ -21,9 +21,7 @@ from fallowmere.protocol.deadlines import SLOW_BANK_ALLOWANCE, AttemptTimer
 from fallowmere.protocol.ledger import Ledger, LedgerEntry
 from fallowmere.protocol.membership import LIVENESS_TIMEOUT_SECONDS, Membership
 from fallowmere.protocol.messages import Directive, Grant, Report, Statement, SumRequest
-from fallowmere.protocol.records import CommitRecord, Contribution
-from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.protocol.selection import (
+from fallowmere.protocol.ranking import (
     ArrivalTracker,
     DeliveryRate,
     is_catch_up_round,
@@ -31,6 +29,8 @@ from fallowmere.protocol.selection import (
     rank_candidates,
     select_candidates,
 )
+from fallowmere.protocol.records import CommitRecord, Contribution
+from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tally import RoundTracker, Tally
 from fallowmere.protocol.tree import Parents, build_sum_requests, find_live_ancestor, walk_requests

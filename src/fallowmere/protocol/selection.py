@@ -1,123 +1,99 @@
-"""Which banks are asked to contribute."""
+"""Which banks contribute to each round. The leader and the in-process simulator share this selector."""
 
+import bisect
 import math
 import random
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable
+from itertools import islice
+from typing import NamedTuple
 
-from fallowmere.protocol.ledger import Ledger
-from fallowmere.protocol.messages import Candidate
-from fallowmere.protocol.settings import MAX_COHORT_SIZE
+# A bank stays in the cohort for this many consecutive rounds (journal/selection.md).
+TENURE_ROUND_COUNT = 5
+# A bank is listed as upcoming about this many rounds before it joins the cohort.
+LOOKAHEAD_ROUND_COUNT = 3
 
-# A bank that missed this many rounds in a row is too slow for ordinary rounds.
-SLOW_MISSED_COUNT = 2
-# Every round divisible by this selects slow banks first and waits for them, so that none is starved.
-CATCH_UP_INTERVAL = 8
-# More banks are expected for this long after one has connected for the first time.
-ARRIVAL_GAP_SECONDS = 1.0
-# The weight of the past in the moving average of the share of selected banks that deliver.
-DELIVERY_DECAY = 0.75
-# Limits the selected banks to 5/3 of the cohort size, whatever keeps the others from delivering.
-MIN_DELIVERY_RATE = 0.6
+Predicate = Callable[[str], bool]
 
 
-class DeliveryRate:
-    """How many banks to select, so that a round merges a whole cohort although some drop out."""
-
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
-        self._rate = 1.0
-
-    def observe_round(self, selected_count: int, merged_count: int) -> None:
-        """Note a committed round. A new leader also merges banks that its predecessor selected."""
-        rate = merged_count / max(selected_count, merged_count)
-        self._rate = DELIVERY_DECAY * self._rate + (1 - DELIVERY_DECAY) * rate
-
-    def compute_selection_count(self, cohort_size: int) -> int:
-        """Return the number of banks of which `cohort_size` are expected to deliver.
-
-        Smaller rounds learn more from each upload, so the count exceeds `cohort_size` only if the budget
-        has room for its largest value (journal/selection.md).
-        """
-        count = min(round(cohort_size / self._rate), int(cohort_size / MIN_DELIVERY_RATE), MAX_COHORT_SIZE)
-        return count if count > cohort_size and self._has_budget_headroom() else cohort_size
-
-    def _has_budget_headroom(self) -> bool:
-        time = self._ledger.time
-        peak_usage = max(self._ledger.get_usages(time).values(), default=0)
-        return peak_usage <= MIN_DELIVERY_RATE * self._ledger.get_paced_usage(time)
+class _QueueEntry(NamedTuple):
+    pass_index: int
+    random_key: float
+    bank: str
 
 
-class ArrivalTracker:
-    """Keeps the first banks of a run from uploading twice while the others are still connecting."""
+class Selector:
+    """Gives every bank one tenure in each pass over the consortium, in a new random order for each pass.
 
-    def __init__(self, ledger: Ledger, bank_count: int) -> None:
-        self._bank_count = bank_count
-        self._ledger = ledger
-        self._seen_banks: set[str] = set()
-        self._deadline = -math.inf
-
-    def observe_banks(self, banks: Iterable[str], time: float) -> None:
-        """Note that `banks` wait for a grant at ledger time `time`."""
-        new_banks = set(banks) - self._seen_banks
-        self._seen_banks |= new_banks
-        if len(self._seen_banks) >= self._bank_count:
-            self._deadline = -math.inf
-        elif not all(map(self._ledger.get_latest_grant, new_banks)):
-            self._deadline = time + ARRIVAL_GAP_SECONDS
-
-    def should_defer(self, selected: Iterable[Candidate], time: float) -> bool:
-        """Return whether a bank that has yet to connect should take the turn of one of `selected`.
-
-        Waiting is free only while the selected bank's bytes stand for more time than the run has taken.
-        """
-        return time < self._deadline and any(
-            self._ledger.get_latest_grant(candidate.bank)
-            and not candidate.has_payload
-            and self._ledger.get_usage(candidate.bank, time) > self._ledger.get_paced_usage(time)
-            for candidate in selected
-        )
-
-
-def is_slow(candidate: Candidate) -> bool:
-    """Return whether `candidate` needs a catch-up round to get a contribution merged."""
-    return candidate.missed_count >= SLOW_MISSED_COUNT and not candidate.has_payload
-
-
-def is_catch_up_round(round_number: int) -> bool:
-    """Return whether round `round_number` waits for slow banks."""
-    return round_number % CATCH_UP_INTERVAL == 0
-
-
-def rank_candidates(
-    candidates: Iterable[Candidate], round_number: int, ledger: Ledger, rng: random.Random
-) -> list[Candidate]:
-    """Order `candidates` from first to last choice.
-
-    Banks with a finished payload come first. Otherwise the least recently selected come first, with random
-    ties, so that every bank spends its budget at the same rate whatever its size.
+    The ends of the tenures are spread evenly, so a fifth of the cohort changes in each round. An unavailable
+    bank keeps its position in the queue, and an unavailable member of the cohort is replaced.
     """
-    prefers_slow = is_catch_up_round(round_number)
-    return sorted(
-        candidates,
-        key=lambda candidate: (
-            not candidate.has_payload,
-            is_slow(candidate) != prefers_slow,
-            ledger.get_latest_grant(candidate.bank),
-            rng.random(),
-        ),
-    )
 
+    def __init__(self, rng: random.Random, banks: Iterable[str] = ()) -> None:
+        self._rng = rng
+        self._round_index = 0
+        self._pass_index = 0
+        self._entries: dict[str, _QueueEntry] = {}
+        # Each bank is in exactly one of these three. The cohort maps a bank to its last round index.
+        self._queue: list[_QueueEntry] = []
+        self._upcoming: list[str] = []
+        self._cohort: dict[str, int] = {}
+        for bank in banks:
+            self.add_bank(bank)
 
-def select_candidates(
-    ranked: Sequence[Candidate], round_number: int, vacancy_count: int, shortfall: int
-) -> list[Candidate]:
-    """Return the first `vacancy_count` of the `ranked` candidates.
+    @property
+    def upcoming_banks(self) -> tuple[str, ...]:
+        """The banks that join the cohort next, in order."""
+        return tuple(self._upcoming)
 
-    Outside a catch-up round, slow banks only make up the `shortfall` of banks that the quorum lacks.
-    """
-    selected: list[Candidate] = []
-    for candidate in ranked[:vacancy_count]:
-        if is_slow(candidate) and not is_catch_up_round(round_number) and len(selected) >= shortfall:
-            break
-        selected.append(candidate)
-    return selected
+    def add_bank(self, bank: str, skips_pass: bool = False) -> None:
+        """Queue `bank` unless it is known. With `skips_pass`, its first tenure is in the next pass."""
+        if bank not in self._entries:
+            self._entries[bank] = _QueueEntry(self._pass_index + skips_pass, self._rng.random(), bank)
+            self._enqueue_bank(bank)
+
+    def select_cohort(self, size: int, is_available: Predicate = lambda bank: True) -> list[str]:
+        """Start the next round, and return its cohort: `size` available banks, or all if there are fewer."""
+        self._round_index += 1
+        members = sorted(self._cohort.items(), key=lambda member: -member[1])
+        self._cohort = {}
+        for bank, last_index in members:
+            if last_index >= self._round_index and len(self._cohort) < size and is_available(bank):
+                self._cohort[bank] = last_index
+            else:
+                self._enqueue_bank(bank)
+        joined_count = len(self.extend_cohort(size - len(self._cohort), is_available))
+        turnover = max(joined_count, math.ceil(size / TENURE_ROUND_COUNT))
+        upcoming_count = min(LOOKAHEAD_ROUND_COUNT * turnover, size)
+        self._upcoming += self._dequeue_banks(upcoming_count - len(self._upcoming), is_available)
+        return list(self._cohort)
+
+    def extend_cohort(self, count: int, is_available: Predicate) -> list[str]:
+        """Add up to `count` available banks to the cohort of the current round, and return them."""
+        upcoming = []
+        for bank in self._upcoming:
+            if is_available(bank):
+                upcoming.append(bank)
+            else:
+                self._enqueue_bank(bank)
+        self._upcoming = upcoming[count:]
+        banks = upcoming[:count] + self._dequeue_banks(count - len(upcoming), is_available)
+        ending_counts = Counter(self._cohort.values())
+        last_indexes = range(self._round_index + TENURE_ROUND_COUNT - 1, self._round_index - 1, -1)
+        for bank in banks:
+            self._cohort[bank] = min(last_indexes, key=ending_counts.__getitem__)
+            ending_counts[self._cohort[bank]] += 1
+            # A bank that was absent for several passes does not make up for them.
+            self._pass_index = max(self._pass_index, self._entries[bank].pass_index)
+            self._entries[bank] = _QueueEntry(self._pass_index + 1, self._rng.random(), bank)
+        return banks
+
+    def _enqueue_bank(self, bank: str) -> None:
+        bisect.insort(self._queue, self._entries[bank])
+
+    def _dequeue_banks(self, count: int, is_available: Predicate) -> list[str]:
+        available = (entry for entry in self._queue if is_available(entry.bank))
+        entries = list(islice(available, max(count, 0)))
+        for entry in entries:
+            del self._queue[bisect.bisect_left(self._queue, entry)]
+        return [entry.bank for entry in entries]

@@ -1,6 +1,7 @@
 """The `[rounds]`, `[budget]` and `[retention]` tables, and the policy that they resolve to."""
 
 import math
+from collections.abc import Mapping
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -23,6 +24,20 @@ MIN_BUDGET_BYTES = 250_000
 DEFAULT_COHORT_SIZE = 30
 # Leaves room for 30% dropout plus its sampling variation.
 DEFAULT_QUORUM_FRACTION = 0.6
+# An algorithm that detects convergence reports this metric in every round, as 0 or 1.
+CONVERGED_METRIC = "converged"
+# Without `rounds.count`: the length of a run without that metric, and the longest run with it.
+DEFAULT_ROUND_COUNT = 150
+MAX_AUTOMATIC_ROUND_COUNT = 1000
+
+
+def is_final_round(round_count: int | None, round_number: int, metrics: Mapping[str, float]) -> bool:
+    """Return whether a run whose `rounds.count` is `round_count` ends with the round that has `metrics`."""
+    if round_count is not None:
+        return round_number >= round_count
+    if CONVERGED_METRIC not in metrics:
+        return round_number >= DEFAULT_ROUND_COUNT
+    return metrics[CONVERGED_METRIC] == 1 or round_number >= MAX_AUTOMATIC_ROUND_COUNT
 
 
 class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -102,6 +117,10 @@ class Policy(Struct, frozen=True, kw_only=True):
     def grant_lifetime(self) -> float:
         """Seconds for which an upload grant is valid: until a contribution under it would be stale."""
         return self.timeout_seconds * (self.staleness_limit + 1)
+
+    def is_final_round(self, round_number: int, metrics: Mapping[str, float]) -> bool:
+        """Return whether the run ends with round `round_number`, whose merge reported `metrics`."""
+        return is_final_round(self.round_count, round_number, metrics)
 
     def is_stale(self, contribution_attempt: int, open_attempt: int) -> bool:
         """Return whether a contribution granted in `contribution_attempt` is past the staleness limit."""
