@@ -2,16 +2,22 @@
 
 One round is `get_view`, then `update_client` at each bank of the cohort, then `update_server` on the
 sum of the uploads. Every array is a flat float32 vector; a scalar is a vector of size 1. No function
-modifies its arguments, which may be read-only.
+modifies its arguments, which may be read-only. `fallowmere.bilevel.segments` has the declarations.
 """
 
-from typing import Protocol
+from collections.abc import Mapping
+from typing import Any, Protocol, TypeAlias, runtime_checkable
 
 import numpy as np
 
 from fallowmere.bilevel.problem import Arrays, BilevelProblem
+from fallowmere.bilevel.segments import Changes, Dense, SparseRows
 
 STATISTICS = "statistics"  # The upload segment that is sent without quantization. Entries are of order 1.
+CONVERGED = "converged"  # Optional scalar of the state. If it is not 0, a run without a round count ends.
+
+Segments: TypeAlias = dict[str, Any]
+"""An upload or a sum: `RowValues` for each segment that is declared as `SparseRows`, otherwise a vector."""
 
 
 class Algorithm(Protocol):
@@ -23,21 +29,28 @@ class Algorithm(Protocol):
     def get_view(self, state: Arrays) -> Arrays:
         """Return what a bank downloads for the next round."""
 
-    def get_upload_sizes(self, state: Arrays) -> dict[str, int]:
-        """Return the name and size of each segment of the next round's uploads."""
+    def get_upload_sizes(self, state: Arrays) -> Mapping[str, int | Dense | SparseRows]:
+        """Declare each segment of the next round's uploads.
+
+        A plain size declares a vector whose sparsity the codec measures. It saves bytes, but servers spend
+        time on all of its values.
+        """
 
     def update_client(
         self, view: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
-    ) -> tuple[Arrays, Arrays]:
+    ) -> tuple[Segments, Arrays]:
         """Return a bank's upload, and the private state that it adopts if the upload is committed.
 
         `private_state` is empty until the bank's first contribution has been committed.
         """
 
     def update_server(
-        self, state: Arrays, sums: Arrays, contributor_count: int
-    ) -> tuple[Arrays, dict[str, float]]:
-        """Return the next server state and the round's metrics, given the sum of the uploads."""
+        self, state: Arrays, sums: Segments, contributor_count: int
+    ) -> tuple[Changes, dict[str, float]]:
+        """Return the changes of the state and the round's metrics, given the sum of the uploads.
+
+        An array that is omitted, or is the same object as in `state`, is unchanged and is not stored again.
+        """
 
     def get_model(self, state: Arrays) -> Arrays:
         """Return the shared model: the SCORED_BLOCKS and whatever else `personalize` reads."""
@@ -49,3 +62,28 @@ class Algorithm(Protocol):
 
         A private head is refitted here, because the encoder has changed since the bank's last round.
         """
+
+
+@runtime_checkable
+class DownloadDeclarations(Protocol):
+    """Optional for an `Algorithm`. Without it, the training settings choose the precision of downloads."""
+
+    def get_download_segments(self, state: Arrays) -> Mapping[str, Dense | SparseRows]:
+        """Declare arrays of `get_view` and `get_model`.
+
+        In a view, a `SparseRows` array must be the state's array of the same name.
+        """
+
+
+@runtime_checkable
+class VersionOneConversions(Protocol):
+    """Optional for an `Algorithm` whose arrays differ from those in blobs of format version 1."""
+
+    def convert_state(self, arrays: Arrays) -> Arrays:
+        """Return the server state that continues from the stored `arrays`."""
+
+    def convert_private_state(self, arrays: Arrays) -> Arrays:
+        """Return the private state that continues from the stored `arrays`."""
+
+    def convert_model(self, arrays: Arrays) -> Arrays:
+        """Return the result of `get_model` that scores as the stored `arrays` did."""
