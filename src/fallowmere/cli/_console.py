@@ -11,6 +11,7 @@ import click
 from fallowmere.api import ProgressListener, Summary
 from fallowmere.plurals import format_count
 from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.settings import is_final_round
 
 TERMINAL_INTERVAL_SECONDS = 0.1
 LOG_INTERVAL_SECONDS = 2.0
@@ -29,8 +30,8 @@ class ConsoleListener(ProgressListener):
     def report_message(self, message: str) -> None:
         self._write_line(message, is_temporary=False)
 
-    def report_commit(self, record: CommitRecord, round_count: int) -> None:
-        is_last = record.round == round_count
+    def report_commit(self, record: CommitRecord, round_count: int | None) -> None:
+        is_last = is_final_round(round_count, record.round, record.metrics)
         if record.round == 0 or (time.monotonic() < self._next_commit_time and not is_last):
             return
         interval = TERMINAL_INTERVAL_SECONDS if self._is_terminal else LOG_INTERVAL_SECONDS
@@ -41,7 +42,8 @@ class ConsoleListener(ProgressListener):
             for key, label in _METRIC_LABELS.items()
             if key in record.metrics
         ]
-        line = f"Round {record.round}/{round_count}: {', '.join(figures)}"
+        total = f"/{round_count}" if round_count else ""
+        line = f"Round {record.round}{total}: {', '.join(figures)}"
         self._write_line(line, is_temporary=self._is_terminal and not is_last)
 
     def _write_line(self, line: str, is_temporary: bool) -> None:

@@ -50,7 +50,9 @@ _DEFAULTS = api.SimulationSettings()
     metavar="small|full|MODULE:FACTORY",
     help=f"[default: {_DEFAULTS.training.model}]",
 )
-@click.option("--rounds", "rounds__count", type=POSITIVE_INTEGER, help=f"[default: {_DEFAULTS.rounds.count}]")
+@click.option(
+    "--rounds", "rounds__count", type=POSITIVE_INTEGER, help="[default: until the model stops improving]"
+)
 @click.option(
     "--seed", "training__seed", type=click.IntRange(min=0), help=f"[default: {_DEFAULTS.training.seed}]"
 )

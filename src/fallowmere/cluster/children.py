@@ -35,7 +35,7 @@ def run_task(directory: RunDirectory, encoded_task: bytes) -> None:
     if isinstance(task, PrepareTask):
         _prepare_banks(directory, task)
         return
-    if task.role is Role.CLIENT:
+    if task.role is Role.CLIENT and task.is_single_machine:
         # Hundreds of runnable banks delay the servers even at the highest niceness (journal/fan-in.md).
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     finished_names = []
@@ -83,7 +83,7 @@ async def _run_node(directory: RunDirectory, task: NodeTask) -> None:
 async def _handle_failpoint(
     directory: RunDirectory, task: NodeTask, phase: RoundPhase | ClientPhase, round_number: int
 ) -> bool:
-    if phase is ClientPhase.PREDICT:
+    if phase is ClientPhase.PREDICT and task.is_single_machine:
         # All banks finish together, and scoring takes memory. The exit of the process releases the lock.
         directory.scoring_locks_directory.mkdir(exist_ok=True)
         lock_path = directory.scoring_locks_directory / str(task.index % count_cores())

@@ -10,6 +10,7 @@ import msgspec
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.concurrency import Signal
 from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.settings import is_final_round
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.transport.identity import Role
 
@@ -51,9 +52,10 @@ class CommitHistory:
             [end - start for start, end in itertools.pairwise(self._commit_times)] or [0.0]
         )
 
-    def has_finished(self, round_count: int) -> bool:
-        """Return whether a run of `round_count` rounds has committed its final round."""
-        return round_count <= self.committed_rounds == self.min_round_count
+    def has_finished(self, round_count: int | None) -> bool:
+        """Return whether a run of `round_count` rounds, or one that stops by itself, has ended."""
+        head = self.head
+        return bool(head and head.model and is_final_round(round_count, head.round, head.metrics))
 
     def read_new_records(self) -> list[CommitRecord]:
         """Return the records after `head` in order, and advance `head`."""

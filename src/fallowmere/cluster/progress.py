@@ -9,5 +9,5 @@ class ProgressListener:
     def report_message(self, message: str) -> None:
         """Receive one line on a stage of the run, or on a crashed process."""
 
-    def report_commit(self, record: CommitRecord, round_count: int) -> None:
-        """Receive each round that is committed, out of `round_count`."""
+    def report_commit(self, record: CommitRecord, round_count: int | None) -> None:
+        """Receive each committed round, out of `round_count`, which is None if the run stops by itself."""

@@ -11,6 +11,7 @@ from fallowmere.data.layout import TRAIN, VALIDATION, list_banks, list_files, re
 from fallowmere.data.schema import SCHEMA_FILE_NAME, Schema, load_schema
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
+from fallowmere.protocol.settings import DEFAULT_ROUND_COUNT
 from fallowmere.run_layout import RunLayout
 from fallowmere.toml_files import convert_table
 from fallowmere.transport.identity import Role
@@ -62,7 +63,10 @@ def create_manifest(data_directory: Path, settings: SimulationSettings) -> Manif
     tables = msgspec.to_builtins(settings)
     training, banks = settings.training, list_banks(data_directory)
     tables["training"]["options"] = complete_options(
-        training.algorithm, training.options, round_count=settings.rounds.count, bank_count=len(banks)
+        training.algorithm,
+        training.options,
+        round_count=settings.rounds.count or DEFAULT_ROUND_COUNT,
+        bank_count=len(banks),
     )
     return Manifest(
         settings=convert_table(tables, SimulationSettings, Path("settings")),
@@ -85,7 +89,8 @@ def list_conflicts(stored: Manifest, requested: Manifest, min_round_count: int) 
         for key, (old, new) in differences.items()
         if key != "rounds.count"
     ]
-    if "rounds.count" in differences and (count := requested.settings.rounds.count) < min_round_count:
+    count = requested.settings.rounds.count
+    if "rounds.count" in differences and count is not None and count < min_round_count:
         conflicts.append(f"it cannot end before round {min_round_count}, and rounds.count is {count}")
     if stored.schema != requested.schema:
         conflicts.append(f"it has another {SCHEMA_FILE_NAME}")

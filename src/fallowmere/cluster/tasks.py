@@ -13,13 +13,19 @@ class PrepareTask(msgspec.Struct, frozen=True, tag=True):
 
 
 class NodeTask(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """Run the `index`th node from its bundle. The last four fields are set only in a run with faults."""
+    """Run the `index`th node from its bundle. The last four fields are set only in a run with faults.
+
+    Attributes:
+        is_single_machine: The whole cluster shares this machine, so banks get the lowest priority, and only
+            one for each core scores at a time.
+    """
 
     role: Role
     name: str
     index: int
     data_directory: str
     etcd_path: str
+    is_single_machine: bool = True
     listen_host: str | None = None
     proxy: str | None = None
     report_address: str = ""
