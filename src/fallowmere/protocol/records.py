@@ -7,7 +7,7 @@ from fallowmere.codec.layout import UploadLayout
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 
-COMMIT_FORMAT_VERSION = 1
+COMMIT_FORMAT_VERSION = 2
 
 
 class Contribution(Struct, frozen=True, order=True, array_like=True):
@@ -24,37 +24,46 @@ class Contribution(Struct, frozen=True, order=True, array_like=True):
     attempt: int
 
 
-class CommitRecord(Struct, frozen=True, kw_only=True):
+class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One committed round. Round 0 is the initial state and has no parent and no contributions.
+
+    The fields that version 1 lacks have defaults, and defaults are not encoded. A record of version 1
+    therefore encodes to the bytes from which it was decoded, and keeps its digest.
 
     Attributes:
         job: The digest of the training settings and the schema.
         attempt: How many attempts at this round were aborted.
         epoch: The epoch of the leader that committed it.
         parent: The digest of the previous round's record.
-        state: The digest of the blob with all sequences, momenta and server optimizer state.
+        state: The digest of the blob with all sequences, momenta and server optimizer state if
+            `is_snapshot`, and otherwise with their changes since the previous round.
+        is_applied: Whether the merge changed the state. If not, no bank may advance its private state.
         view: The digest of the blob that a client downloads to train on this state.
         model: The digest of the exact model, stored when this round ends the run.
         layout: The format of the next round's uploads.
         quorum: The quorum that was in force.
         contributions: What was merged, ordered by bank.
-        replicas: The replicas that had fsynced the blobs before the record was written.
+        replicas: In version 1, the replicas that had fsynced the blobs. A later record is stored
+            together with its blobs, so the event `round_committed` names them.
         time: The leader's wall clock, for display only.
     """
 
-    format_version: int = COMMIT_FORMAT_VERSION
+    # The result of a factory is always encoded.
+    format_version: int = msgspec.field(default_factory=lambda: COMMIT_FORMAT_VERSION)
     job: str
     round: int
     attempt: int
     epoch: int
     parent: str | None
     state: str
+    is_snapshot: bool = True
+    is_applied: bool = True
     view: str
     model: str | None
     layout: UploadLayout
     quorum: int
     contributions: tuple[Contribution, ...]
-    replicas: tuple[str, ...]
+    replicas: tuple[str, ...] = ()
     metrics: dict[str, float]
     time: float
 
@@ -68,9 +77,16 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
         """The digests of all blobs of this round."""
         return (self.state, *self.client_blobs)
 
+    @property
+    def is_skipped(self) -> bool:
+        """Whether this round applied none of its contributions. Version 1 says so only in `metrics`."""
+        return not self.is_applied or self.metrics.get("skipped") == 1
+
     def includes(self, bank: str, digest: str) -> bool:
-        """Return whether this round merged the payload `digest` of `bank`."""
-        return any(entry.bank == bank and entry.digest == digest for entry in self.contributions)
+        """Return whether this round applied the payload `digest` of `bank`."""
+        return not self.is_skipped and any(
+            entry.bank == bank and entry.digest == digest for entry in self.contributions
+        )
 
 
 def encode_record(record: CommitRecord) -> bytes:
@@ -81,7 +97,7 @@ def encode_record(record: CommitRecord) -> bytes:
 def decode_record(encoded: bytes) -> CommitRecord:
     """Invert `encode_record`."""
     record = msgspec.json.decode(encoded, type=CommitRecord)
-    if record.format_version != COMMIT_FORMAT_VERSION:
+    if record.format_version > COMMIT_FORMAT_VERSION:
         raise FallowmereError(f"commit record format {record.format_version} needs a newer release")
     return record
 

@@ -102,8 +102,7 @@ class Leadership:
 
     async def write(self, puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> None:
         """Atomically and durably delete the keys `deletes` and store `puts`. Writes apply in call order."""
-        changes: Changes = {**dict.fromkeys(deletes), **puts}
-        await self._run(self._write({DATA_PREFIX + key: value for key, value in changes.items()}))
+        await self._run(self._write(_prefix_keys(puts, deletes)))
 
     async def store_blobs(self, blobs: Mapping[str, Buffer]) -> tuple[str, ...]:
         """Store the `blobs` of the next round by digest, and return the majority that has fsynced them.
@@ -112,9 +111,11 @@ class Leadership:
         """
         return await self._run(self._store_blobs(blobs))
 
-    async def commit(self, record: CommitRecord) -> None:
+    async def commit(
+        self, record: CommitRecord, puts: Mapping[str, bytes] = {}, deletes: Sequence[str] = ()
+    ) -> None:
         """Make `record`, whose blobs are stored, the next committed round."""
-        await self._run(self._commit(Head(encode_record(record))))
+        await self._run(self._commit(Head(encode_record(record)), _prefix_keys(puts, deletes)))
 
     def _check_leading(self) -> None:
         # A replica that catches up extends its log before its mirror moves on.
@@ -155,7 +156,7 @@ class Leadership:
         if self._history.position.head is not None:
             await self._history.log_head(self._history.position.head)
 
-    async def _commit(self, head: Head) -> None:
+    async def _commit(self, head: Head, changes: Changes) -> None:
         async with self._commit_lock:
             self._check_leading()
             tail, record = self._history.log.tail, head.record
@@ -164,7 +165,7 @@ class Leadership:
                     f"the record has round {record.round}, parent {record.parent} and epoch {record.epoch}; "
                     f"expected {tail.round + 1}, {tail.digest} and {self.epoch}"
                 )
-            await self._write({HEAD_KEY: head.encoded})
+            await self._write({**changes, HEAD_KEY: head.encoded})
             await self._history.log_head(head)
 
     async def _write(self, changes: Changes, condition: tuple[str, bytes] | None = None) -> None:
@@ -255,3 +256,7 @@ class Leadership:
                     tasks.create_task(self._peers.send_blob(name, digest, content, round_number))
             return True
         return False
+
+
+def _prefix_keys(puts: Mapping[str, bytes], deletes: Sequence[str]) -> Changes:
+    return {DATA_PREFIX + key: value for key, value in {**dict.fromkeys(deletes), **puts}.items()}
