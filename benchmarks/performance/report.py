@@ -25,7 +25,6 @@ from fallowmere.transport.identity import Role
 
 # Round 1 sums histograms, and banks connect and fill their caches during rounds 2 and 3.
 FIRST_TIMED_ROUND = 4
-LAUNCHES_DIRECTORY_NAME = "launches"
 WHOLE_ROUND = "whole round"
 # Each stage ends with the leader's event of that name.
 STAGE_EVENTS = {
@@ -37,11 +36,6 @@ STAGE_EVENTS = {
 }
 
 Times = dict[int, float]
-
-
-def read_launch_time(run_path: Path) -> float:
-    """Return the wall time at which the first machine started `benchmarks.performance.host`."""
-    return min(float(path.read_text()) for path in (run_path / LAUNCHES_DIRECTORY_NAME).iterdir())
 
 
 def read_timed_records(run_path: Path) -> list[CommitRecord]:
@@ -97,14 +91,16 @@ def print_stages(run_path: Path) -> None:
     )
 
 
-def print_report(run_path: Path) -> None:
-    """Print all figures of the run."""
+def print_report(run_path: Path) -> api.Verdict:
+    """Print all figures of the run, and return the audit's verdict."""
     records = read_timed_records(run_path)
     print_stages(run_path)
     _print_processes(run_path, records)
     _print_machines(run_path, records)
     print(f"\nAborted attempts: {sum(record.attempt for record in records)}")
-    print(f"Audit: {api.audit_run(run_path).verdict}")
+    verdict = api.audit_run(run_path).verdict
+    print(f"Audit: {verdict}")
+    return verdict
 
 
 def _find_latest_times(events: Iterable[dict[str, Any]], get_key: Callable[[dict[str, Any]], Any]) -> dict:
