@@ -28,6 +28,11 @@ OFFSETS = "offsets"  # One bank's own parameters of the example weights. They st
 HEAD = "head"
 AUXILIARY = "auxiliary"  # Has the size of HEAD and starts at 0.
 
+# Optional blocks, which only the default algorithm trains.
+EFFECTS = "effects"  # A term of the logit for each row of EMBEDDING. Scoring reads it if it is present.
+NOISE = "noise"  # How each source's wrong labels depend on the features.
+OFFSET_MEANS = "offset_means"  # The consortium's mean of the banks' private intercepts.
+
 # Optional among the initial parameters: a head that stays fixed, toward which private heads are shrunk.
 HEAD_PRIOR = "head_prior"
 # Optional among the initial parameters: where a global head starts. At 0 it gives the encoder no gradient.
@@ -39,6 +44,7 @@ POSITIVE_RATIO = "positive_ratio"
 
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)
+EXPORTED_BLOCKS = (*SCORED_BLOCKS, EFFECTS, WEIGHTING, NOISE, OFFSET_MEANS)
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,8 @@ from fallowmere.bilevel.registry import create_algorithm
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
-from fallowmere.models.fraud import create_fraud_model
+from fallowmere.models.dimensions import Dimensions
+from fallowmere.models.fraud import FraudModel, create_fraud_model
 from fallowmere.models.model import Model
 from fallowmere.training.noop import NoopAlgorithm
 from fallowmere.training.settings import TrainingSettings
@@ -32,6 +33,17 @@ class Learner:
     _thread_pools: ThreadpoolController = field(
         default_factory=ThreadpoolController, init=False, compare=False
     )
+
+    @property
+    def dimensions(self) -> Dimensions | None:
+        """The dimensions of the built-in model, or None for a custom one."""
+        return self.model.dimensions if isinstance(self.model, FraudModel) else None
+
+    def resize(self, dimensions: Dimensions | None) -> "Learner":
+        """Return the learner for parameters that were stored with `dimensions`."""
+        if dimensions not in (None, self.dimensions):
+            raise InputError(f"the stored model has {dimensions}, expected {self.dimensions}")
+        return self
 
     @contextmanager
     def limit_threads(self) -> Iterator[None]:
@@ -55,6 +67,11 @@ def create_model(settings: TrainingSettings, schema: Schema) -> Model:
         raise InputError(f"cannot import model {settings.model!r}: {error}") from error
     model: Model = factory(schema)
     return model
+
+
+def restore_model(settings: TrainingSettings, schema: Schema, dimensions: Dimensions | None) -> Model:
+    """Return the model for parameters that were stored with `dimensions`."""
+    return create_learner(settings, schema).resize(dimensions).model
 
 
 def create_learner(settings: TrainingSettings, schema: Schema) -> Learner:

@@ -51,6 +51,11 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             raise ValueError(f"seed must be between 0 and 2**63 - 1, not {self.seed}")
 
 
+def upgrade_settings(settings: TrainingSettings) -> TrainingSettings:
+    """Return the settings of a version 1 header without the options of that version's default algorithm."""
+    return msgspec.structs.replace(settings, options={}) if settings.algorithm == "default" else settings
+
+
 def compute_job_digest(settings: TrainingSettings, schema: "Schema") -> str:
     """Return a digest of everything that two processes must agree on to exchange updates.
 

@@ -8,11 +8,24 @@ from fallowmere.bilevel.problem import SCORED_BLOCKS, WARM_START, WEIGHTING, Arr
 from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
+from fallowmere.models.dimensions import Dimensions
 from fallowmere.training.blobs import is_finite
 
 PARAMETERS_PREFIX = "parameters."
 SCALING_PREFIX = "scaling."
 SCHEMA_KEY = "schema"
+DIMENSIONS_KEY = "dimensions"
+
+
+def read_warm_start_dimensions(path: str) -> Dimensions | None:
+    """Return the dimensions that the exported model at `path` was stored with."""
+    try:
+        with safe_open(path, framework="numpy") as file:
+            text = (file.metadata() or {}).get(DIMENSIONS_KEY, "null")
+        dimensions: Dimensions | None = msgspec.json.decode(text, type=Dimensions | None)
+    except (OSError, SafetensorError, msgspec.DecodeError) as error:
+        raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
+    return dimensions
 
 
 def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arrays, Arrays]:

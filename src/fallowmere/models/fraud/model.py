@@ -22,6 +22,7 @@ from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
+from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud.kernels import Matrix
 from fallowmere.models.fraud.linear import GroupedLinear
 from fallowmere.models.fraud.network import Network
@@ -40,6 +41,18 @@ class FraudModel:
     """Implements `fallowmere.models.model.Model` and `fallowmere.models.stratified.Classifier`."""
 
     network: Network
+
+    @property
+    def dimensions(self) -> Dimensions:
+        """The sizes that the schema does not determine."""
+        network = self.network
+        return Dimensions(
+            embedding_rows=network.embedding_rows,
+            embedding_width=network.embedding_width,
+            knot_count=0,
+            hidden_widths=network.hidden_widths,
+            segment_rows=network.segment_rows,
+        )
 
     @property
     def block_sizes(self) -> dict[str, int]:
