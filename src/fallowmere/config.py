@@ -5,6 +5,7 @@ import re
 import unicodedata
 from collections import Counter
 from collections.abc import Hashable, Iterable
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -12,6 +13,7 @@ import msgspec
 
 from fallowmere.data.schema import Schema, load_schema
 from fallowmere.errors import InputError
+from fallowmere.privacy.keys import CategoryKey, read_category_key
 from fallowmere.protocol.settings import (
     BudgetSettings,
     Policy,
@@ -22,6 +24,7 @@ from fallowmere.protocol.settings import (
 from fallowmere.toml_files import convert_table, read_toml
 from fallowmere.training.settings import TrainingSettings, compute_job_digest, get_parameter_count
 from fallowmere.transport.identity import Credentials, Role
+from fallowmere.transport.revocations import Revocations, read_revocation_list
 
 RUN_FILE_NAME = "run.toml"
 NODE_FILE_NAME = "node.toml"
@@ -29,6 +32,7 @@ CA_FILE_NAME = "ca.pem"
 CERTIFICATE_FILE_NAME = "certificate.pem"
 KEY_FILE_NAME = "key.pem"
 REVOCATIONS_FILE_NAME = "revoked.json"
+CATEGORY_KEY_FILE_NAME = "category.key"
 ETCD_CA_FILE_NAME = "etcd-ca.pem"
 ETCD_CERTIFICATE_FILE_NAME = "etcd.pem"
 OPERATOR_NAME = "operator"
@@ -37,8 +41,25 @@ MAX_BANK_NAME_BYTES = 200
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")
-_DNS_LABEL = r"[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
-_DNS_NAME_PATTERN = re.compile(rf"({_DNS_LABEL}\.)*(?![0-9]+\Z){_DNS_LABEL}")
+# Patterns that rule out a DNS name in a certificate. The first match names the cause.
+_HOST_PROBLEMS = {
+    r"\A\Z": "is empty",
+    r"://": "has a scheme; give only the DNS name or IP address",
+    r"\s": "contains white space",
+    r"/": "has a path or a prefix length; give only the DNS name or IP address",
+    r"[\[\]]": "has brackets; write an IPv6 address without them",
+    r"\A[^:]*:[0-9]+\Z": "has a port; set `port` instead",
+    r":": "contains a colon but is not a valid IPv6 address",
+    r"_": "contains an underscore, which a certificate's DNS name cannot; use an alias or the IP address",
+    r"[^\x00-\x7f]": "contains a non-ASCII character; use the name's xn-- form",
+    r"[^A-Za-z0-9.-]": "contains a character other than a letter, digit, hyphen or dot",
+    r"\.\Z": "ends with a dot, which a certificate's DNS name cannot; remove the dot",
+    r"(\A|\.)\.": "has an empty label: it starts with a dot or has two in a row",
+    r"(\A|\.)-|-(\.|\Z)": "has a label that starts or ends with a hyphen",
+    r"[^.]{64}": "has a label of more than 63 characters",
+    r".{254}": "has more than 253 characters",
+    r"(\A|\.)[0-9]+\Z": "ends with a number but is not a valid IPv4 address",
+}
 _CONTROL_CATEGORIES = frozenset({"Cc", "Cs", "Zl", "Zp"})
 
 
@@ -70,6 +91,14 @@ def parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address
         return None
 
 
+def _find_host_problem(host: str) -> str | None:
+    """Return why `host` cannot be a server's address, or None if it can."""
+    if address := parse_ip_address(host):
+        advice = "give the address at which other nodes reach the server, and set listen_host in node.toml"
+        return f"is a wildcard address; {advice}" if address.is_unspecified else None
+    return next((problem for pattern, problem in _HOST_PROBLEMS.items() if re.search(pattern, host)), None)
+
+
 class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
     """A server's name and the address at which the other nodes reach it."""
 
@@ -83,12 +112,8 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
                 f"server name {self.name!r} must start with an ASCII letter or digit, and have at most "
                 "63 letters, digits, dots, hyphens and underscores"
             )
-        address = parse_ip_address(self.host)
-        if address.is_unspecified if address else not _DNS_NAME_PATTERN.fullmatch(self.host):
-            raise InputError(
-                f"host {self.host!r} of {self.name} must be the DNS name or IP address at which other "
-                "nodes reach it, without a scheme or port"
-            )
+        if problem := _find_host_problem(self.host):
+            raise InputError(f"host {self.host!r} of {self.name} {problem}")
 
     @property
     def url(self) -> str:
@@ -208,10 +233,11 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     etcd_path: str | None = None
     data_directory: str | None = None
     predictions_path: str | None = None
+    category_key_path: str | None = None
     proxy: str | None = None
 
 
-class NodeConfig(msgspec.Struct, frozen=True, kw_only=True):
+class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """All that one process needs to start."""
 
     role: Role
@@ -223,12 +249,27 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True):
     etcd_path: Path | None = None
     data_directory: Path | None = None
     predictions_path: Path | None = None
+    category_key_path: Path | None = None
     proxy: str | None = None
+
+    @cached_property
+    def revocations(self) -> Revocations:
+        """The certificates that the bundle lists as revoked, and those that this node has learned of."""
+        return Revocations(
+            read_revocation_list(self.bundle_directory / REVOCATIONS_FILE_NAME),
+            self.state_directory / REVOCATIONS_FILE_NAME,
+            is_current=self.role not in (Role.COORDINATOR, Role.AGGREGATOR),
+        )
 
     @property
     def credentials(self) -> Credentials:
-        """The credentials for connections between nodes."""
-        return get_credentials(self.bundle_directory)
+        """The credentials for connections between nodes. All share `revocations`."""
+        return get_credentials(self.bundle_directory, self.revocations)
+
+    def load_category_key(self) -> CategoryKey | None:
+        """Return the key at `category_key_path`, or else the bundle's, or None if the bundle has none."""
+        path = self.category_key_path or self.bundle_directory / CATEGORY_KEY_FILE_NAME
+        return read_category_key(path) if self.category_key_path or path.exists() else None
 
     @property
     def etcd_credentials(self) -> Credentials:
@@ -246,16 +287,23 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True):
         return self.listen_host or self.server.host
 
 
-def get_credentials(bundle_directory: Path) -> Credentials:
-    """Return the paths of the credentials in `bundle_directory`."""
-    file_names = (CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME, REVOCATIONS_FILE_NAME)
-    return Credentials(*(bundle_directory / name for name in file_names))
+def get_credentials(bundle_directory: Path, revocations: Revocations | None = None) -> Credentials:
+    """Return the credentials in `bundle_directory`. `revocations` defaults to the bundle's list."""
+    return Credentials(
+        bundle_directory / CA_FILE_NAME,
+        bundle_directory / CERTIFICATE_FILE_NAME,
+        bundle_directory / KEY_FILE_NAME,
+        revocations or Revocations(read_revocation_list(bundle_directory / REVOCATIONS_FILE_NAME)),
+    )
 
 
 def get_etcd_credentials(bundle_directory: Path) -> Credentials:
     """Return the paths of the etcd credentials in a coordinator's `bundle_directory`."""
-    file_names = (ETCD_CA_FILE_NAME, ETCD_CERTIFICATE_FILE_NAME, KEY_FILE_NAME)
-    return Credentials(*(bundle_directory / name for name in file_names))
+    return Credentials(
+        bundle_directory / ETCD_CA_FILE_NAME,
+        bundle_directory / ETCD_CERTIFICATE_FILE_NAME,
+        bundle_directory / KEY_FILE_NAME,
+    )
 
 
 def load_run(path: Path) -> RunConfig:
@@ -286,6 +334,7 @@ def load_node(bundle_directory: Path, **overrides: Any) -> NodeConfig:
         etcd_path=resolve_path(settings.etcd_path),
         data_directory=resolve_path(settings.data_directory),
         predictions_path=resolve_path(settings.predictions_path),
+        category_key_path=resolve_path(settings.category_key_path),
         proxy=settings.proxy,
     )
     return msgspec.structs.replace(node, **{key: item for key, item in overrides.items() if item is not None})

@@ -11,10 +11,11 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from fallowmere.config import AggregatorConfig, load_node
-from fallowmere.provisioning.certificates import PEM, load_certificate
+from fallowmere.provisioning.certificates import PEM
 from fallowmere.toml_files import encode_toml
 from fallowmere.training.settings import TrainingSettings
-from fallowmere.transport.identity import Role, load_revoked_serials
+from fallowmere.transport.identity import Role
+from fallowmere.transport.signatures import load_certificate
 from fallowmere.transport.tls import load_context
 from tests.support.bundles import create_run
 from tests.support.commands import run_command
@@ -154,7 +155,7 @@ def test_revocation_covers_every_certificate_and_needs_a_new_key_to_undo(bundles
     serials.add(get_certificate(bundles / "bank-a").serial_number)
     run_provision("revoke", "out", "bank-a", "--offline")
     assert len(serials) == 2
-    assert load_revoked_serials(load_node(bundles / "aggregator-0").credentials) == serials
+    assert load_node(bundles / "aggregator-0").revocations.serials == serials
     assert "Skipped bank-a" in create_bundles()
     assert "needs a new key" in run_provision("renew", "out", "bank-a", exit_code=1)
     run_provision("rekey", "out", "bank-a")

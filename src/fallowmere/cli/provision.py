@@ -64,6 +64,8 @@ def create_bundles(config: Path, output: Path, requests: Path | None, lifetime: 
         f"Issued {format_count(len(result.issued), 'certificate')} and kept {len(result.unchanged)}. "
         f"The bundles are in {output / BUNDLES_DIRECTORY_NAME}."
     )
+    for name in result.without_category_key:
+        click.echo(f"No bundle has category.key any more; {name} must get it from another bank.", err=True)
     for name in result.revoked:
         click.echo(f"Skipped {name}, which is revoked; `provision rekey` admits it again.", err=True)
     for name in result.unlisted:
@@ -108,13 +110,13 @@ def replace_key(directory: Path, name: str, request: Path | None, lifetime: time
 @command.command("revoke")
 @click.argument("directory", type=EXISTING_DIRECTORY)
 @click.argument("names", nargs=-1, required=True)
-@click.option("--offline", is_flag=True, help="No run is in progress: only update the servers' bundles.")
+@click.option("--offline", is_flag=True, help="No run is in progress: only update the bundles.")
 @click.option("--timeout", type=click.FloatRange(min=0), default=30.0, show_default=True, help="In seconds.")
 def revoke_members(directory: Path, names: tuple[str, ...], offline: bool, timeout: float) -> None:
     """Revoke every certificate of NAMES, and tell the running cluster."""
     serials = lifecycle.revoke_members(directory, names)
     if offline:
-        click.echo("Revoked. Copy revoked.json from each server's bundle before the server starts.")
+        click.echo("Revoked. Copy revoked.json from each bundle before its holder starts.")
         return
     leader = asyncio.run(lifecycle.publish_revocations(load_operator(directory), serials, timeout))
     click.echo(f"Revoked {', '.join(names)}; recorded by {leader}.")

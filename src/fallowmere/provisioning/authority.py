@@ -107,8 +107,13 @@ class Authority:
         self._issuances[name] = [msgspec.structs.replace(issuance, is_revoked=True) for issuance in history]
 
     def list_revoked_serials(self) -> list[int]:
-        """Return the serial numbers of all revoked certificates."""
-        return [entry.serial for history in self._issuances.values() for entry in history if entry.is_revoked]
+        """Return the serial numbers of all revoked certificates, including those for etcd."""
+        revoked = [entry for history in self._issuances.values() for entry in history if entry.is_revoked]
+        return [entry.serial for entry in revoked] + [
+            x509.load_pem_x509_certificate(entry.etcd_certificate.encode()).serial_number
+            for entry in revoked
+            if entry.etcd_certificate is not None
+        ]
 
     def save(self) -> None:
         """Durably store the registry. A certificate that is handed out earlier may be irrevocable."""

@@ -20,12 +20,14 @@ from fallowmere.provisioning.authority import Authority, Issuance, list_members
 from fallowmere.provisioning.certificates import PEM
 from fallowmere.provisioning.systemd import format_unit
 from fallowmere.toml_files import encode_toml
-from fallowmere.transport.identity import RevocationList, Role
+from fallowmere.transport.identity import Role
+from fallowmere.transport.revocations import encode_revocation_list
 
 _SETTING_EXAMPLES = {
     Role.COORDINATOR: '# listen_host = "0.0.0.0"\n# etcd_path = "/usr/bin/etcd"\n',
     Role.AGGREGATOR: '# listen_host = "0.0.0.0"\n',
-    Role.CLIENT: '# data_directory = "/srv/transactions"\n# proxy = "http://proxy.example.com:3128"\n',
+    Role.CLIENT: '# data_directory = "/srv/transactions"\n# proxy = "http://proxy.example.com:3128"\n'
+    '# category_key_path = "/etc/fallowmere/banks.key"\n',
     Role.OPERATOR: "",
 }
 
@@ -44,12 +46,14 @@ def write_bundles(directory: Path, authority: Authority, run: RunConfig) -> None
 
 def _create_role_files(authority: Authority, run: RunConfig) -> dict[Role, dict[str, bytes]]:
     """Return the contents of the files that are the same in all bundles of a role, by file name."""
-    common = {CA_FILE_NAME: authority.signer.certificate.public_bytes(PEM), RUN_FILE_NAME: encode_toml(run)}
-    revocations = RevocationList(1, frozenset(authority.list_revoked_serials()))
-    server = common | {REVOCATIONS_FILE_NAME: msgspec.json.encode(revocations, order="deterministic")}
+    common = {
+        CA_FILE_NAME: authority.signer.certificate.public_bytes(PEM),
+        RUN_FILE_NAME: encode_toml(run),
+        REVOCATIONS_FILE_NAME: encode_revocation_list(authority.list_revoked_serials()),
+    }
     files_by_role = {
-        Role.COORDINATOR: server | {ETCD_CA_FILE_NAME: authority.etcd_signer.certificate.public_bytes(PEM)},
-        Role.AGGREGATOR: server,
+        Role.COORDINATOR: common | {ETCD_CA_FILE_NAME: authority.etcd_signer.certificate.public_bytes(PEM)},
+        Role.AGGREGATOR: dict(common),
         Role.CLIENT: common | {RUN_FILE_NAME: encode_toml(_create_bank_run(run))},
     }
     for role, files in files_by_role.items():

@@ -17,6 +17,7 @@ from fallowmere.config import parse_ip_address
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.transport.identity import Role
+from fallowmere.transport.signatures import load_certificate
 
 PEM = serialization.Encoding.PEM
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
@@ -53,14 +54,6 @@ def load_or_create_key(path: Path) -> ec.EllipticCurvePrivateKey:
     if not isinstance(loaded_key, ec.EllipticCurvePrivateKey):
         raise InputError(f"{path} is not an elliptic-curve key")
     return loaded_key
-
-
-def load_certificate(path: Path) -> x509.Certificate:
-    """Return the certificate in the PEM file `path`."""
-    try:
-        return x509.load_pem_x509_certificate(path.read_bytes())
-    except (OSError, ValueError) as error:
-        raise InputError(f"cannot load certificate {path}: {error}") from error
 
 
 def create_signing_request(key: ec.EllipticCurvePrivateKey, name: str) -> bytes:

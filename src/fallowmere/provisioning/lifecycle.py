@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 from fallowmere.config import (
     NodeConfig,
     RunConfig,
+    ServerConfig,
     get_credentials,
     validate_bank_name,
 )
@@ -43,7 +44,9 @@ from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import REVOCATIONS_PATH
 
 REQUEST_SUFFIX = ".csr"
-REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
+# The leader answers only after the commit that is in progress.
+REQUEST_TIMEOUT = aiohttp.ClientTimeout(connect=5.0, sock_read=20.0)
+MIN_PUBLISH_SECONDS = 2.0
 
 
 def write_signing_request(name: str, bundle_directory: Path) -> Path:
@@ -100,22 +103,37 @@ def revoke_members(output_directory: Path, names: Sequence[str]) -> list[int]:
 
 
 async def publish_revocations(operator: NodeConfig, serials: Sequence[int], timeout_seconds: float) -> str:
-    """Have the leading coordinator durably record `serials`, and return its name."""
+    """Have the leading coordinator durably record `serials`, and return its name.
+
+    Every coordinator is told, each on its own, so that the followers replace a leader that is revoked.
+    """
     body = msgspec.json.encode(Revocation(tuple(serials)))
-    failures: dict[str, str] = {}
-    backoff = Backoff(max_seconds=2.0)
-    deadline = asyncio.get_running_loop().time() + timeout_seconds
-    async with create_session(operator.credentials, Role.COORDINATOR, operator.proxy) as session:
-        while not failures or asyncio.get_running_loop().time() < deadline:
-            for coordinator in operator.run.coordinators:
+    failures = {coordinator.name: "no answer within the timeout" for coordinator in operator.run.coordinators}
+
+    async def send_until_recorded(session: aiohttp.ClientSession, coordinator: ServerConfig) -> str:
+        backoff = Backoff(max_seconds=1.0)
+        while True:
+            try:
                 url = coordinator.url + REVOCATIONS_PATH
-                try:
-                    async with session.post(url, data=body, timeout=REQUEST_TIMEOUT) as response:
-                        await raise_for_refusal(response)
-                    return coordinator.name
-                except (RefusalError, *CONNECTION_ERRORS) as error:
-                    failures[coordinator.name] = diagnose_failure(error).cause
+                async with session.post(url, data=body, timeout=REQUEST_TIMEOUT) as response:
+                    await raise_for_refusal(response)
+                return coordinator.name
+            except (RefusalError, *CONNECTION_ERRORS) as error:
+                failures[coordinator.name] = diagnose_failure(error).cause
             await backoff.wait()
+
+    async with create_session(operator.credentials, Role.COORDINATOR, operator.proxy) as session:
+        tasks = [
+            asyncio.create_task(send_until_recorded(session, coordinator))
+            for coordinator in operator.run.coordinators
+        ]
+        timeout = max(timeout_seconds, MIN_PUBLISH_SECONDS)
+        finished, _ = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    if finished:
+        return finished.pop().result()
     causes = "".join(f"\n  {name}: {cause}" for name, cause in failures.items())
     raise FallowmereError(
         f"the revocation is in the registry, but no coordinator accepted it within {timeout_seconds:g} s. "

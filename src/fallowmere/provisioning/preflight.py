@@ -17,12 +17,12 @@ from fallowmere.config import CoordinatorConfig, NodeConfig, ServerConfig
 from fallowmere.errors import InputError
 from fallowmere.protocol.messages import Hello
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, RefusalError
-from fallowmere.provisioning.certificates import load_certificate
 from fallowmere.training.settings import compute_job_digest
 from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
 from fallowmere.transport.diagnosis import diagnose_failure
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import HELLO_PATH
+from fallowmere.transport.signatures import load_certificate
 from fallowmere.transport.tls import load_context
 
 EXPIRY_WARNING = timedelta(days=30)
@@ -49,6 +49,8 @@ async def run_preflight(node: NodeConfig, timeout_seconds: float) -> list[Findin
     except InputError as error:
         advice = "Copy the bundle again. If you sent a signing request, put its key.pem in the bundle."
         return [Finding("bundle", "failed", "credentials_unusable", str(error), advice)]
+    if node.role is Role.CLIENT:
+        findings.append(_check_category_key(node))
     servers = node.run.aggregators if node.role is Role.CLIENT else node.run.servers
     checks = (_check_server(node, server, timeout_seconds) for server in servers if server.name != node.name)
     for server_findings in await asyncio.gather(*checks):
@@ -74,6 +76,19 @@ def _check_bundle(node: NodeConfig) -> list[Finding]:
         detail = f"every user may read {key_path}"
         findings.append(Finding("bundle", "warning", "key_readable", detail, "Run `chmod 600` on it."))
     return findings
+
+
+def _check_category_key(node: NodeConfig) -> Finding:
+    advice = "Get category.key from the operator or from another bank."
+    try:
+        key = node.load_category_key()
+    except InputError as error:
+        return Finding("bundle", "failed", "category_key_unusable", str(error), advice)
+    if key is None:
+        detail = "the bundle has no category key, so it can only resume a run that began without one"
+        return Finding("bundle", "warning", "category_key_missing", detail, advice)
+    detail = f"the category key has fingerprint {key.fingerprint:08x}, which must be the same at every bank"
+    return Finding("bundle", "ok", "category_key_valid", detail)
 
 
 def _check_validity(certificate: x509.Certificate) -> Finding:

@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 
 from fallowmere.config import (
     CA_FILE_NAME,
+    CATEGORY_KEY_FILE_NAME,
     CERTIFICATE_FILE_NAME,
     OPERATOR_NAME,
     NodeConfig,
@@ -30,6 +31,7 @@ from fallowmere.provisioning.authority import (
     open_authority,
 )
 from fallowmere.provisioning.bundles import write_bundles
+from fallowmere.provisioning.category_keys import supply_category_key
 from fallowmere.provisioning.certificates import load_or_create_key, load_requested_key
 from fallowmere.transport.identity import Role
 
@@ -48,12 +50,14 @@ class ProvisionResult(msgspec.Struct, frozen=True):
         unchanged: Kept their certificate.
         revoked: Are configured but revoked, and were skipped.
         unlisted: Are no longer configured, but their certificates are not revoked.
+        without_category_key: Are new banks that must get the category key from another bank.
     """
 
     issued: tuple[str, ...]
     unchanged: tuple[str, ...]
     revoked: tuple[str, ...]
     unlisted: tuple[str, ...]
+    without_category_key: tuple[str, ...]
 
 
 def get_bundle_directory(output_directory: Path, name: str) -> Path:
@@ -87,7 +91,8 @@ def provision(
     if unknown_names := sorted(keys.keys() - members.keys()):
         raise InputError(f"there is a signing request for {unknown_names[0]!r}, which is not configured")
     _check_authority_is_present(output_directory)
-    with open_authority(output_directory / AUTHORITY_DIRECTORY_NAME) as authority:
+    authority_directory = output_directory / AUTHORITY_DIRECTORY_NAME
+    with open_authority(authority_directory) as authority:
         new_names = [name for name in members if not authority.get_issuances(name) and name not in keys]
         keys |= _create_keys(output_directory, new_names)
         issued = [
@@ -97,12 +102,22 @@ def provision(
         ]
         authority.save()
         write_bundles(output_directory / BUNDLES_DIRECTORY_NAME, authority, run)
-    valid = authority.get_valid_issuances()
+        valid = authority.get_valid_issuances()
+        key_paths = {
+            name: get_bundle_directory(output_directory, name) / CATEGORY_KEY_FILE_NAME
+            for name in run.banks
+            if name in valid
+        }
+        with ThreadPoolExecutor(KEY_WRITER_COUNT) as executor:
+            supply_category_key(authority_directory, list(key_paths.values()), executor)
     return ProvisionResult(
         issued=tuple(issued),
         unchanged=tuple(sorted(members.keys() & valid.keys() - set(issued))),
         revoked=tuple(sorted(members.keys() - valid.keys())),
         unlisted=tuple(sorted(valid.keys() - members.keys())),
+        without_category_key=tuple(
+            name for name in issued if name in key_paths and not key_paths[name].exists()
+        ),
     )
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Container, Sequence
+from collections.abc import Awaitable, Callable, Container
 from datetime import UTC, datetime
 
 import msgspec
@@ -12,6 +12,7 @@ from fallowmere.events import log_event
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, Reason, RefusalError
 from fallowmere.transport.identity import Identity
 from fallowmere.transport.listener import Connection, Listener
+from fallowmere.transport.revocations import Revocations
 from fallowmere.transport.routes import HELLO_PATH
 from fallowmere.transport.wire import (
     REFUSAL_CONTENT_TYPE,
@@ -37,12 +38,12 @@ class Guard:
         self,
         handler: _Handler,
         listener: Listener,
-        revocation_sets: Sequence[Container[int]],
+        revocations: Revocations | tuple[Revocations, Container[int]],
         on_refusal: Callable[[Identity, RefusalError], None] | None,
     ) -> None:
         self._handler = handler
         self._listener = listener
-        self._revocation_sets = revocation_sets
+        self._revocation_sets = revocations if isinstance(revocations, tuple) else (revocations,)
         self._on_refusal = on_refusal
         self._serving_connections: set[Connection] = set()
 
@@ -125,5 +126,6 @@ def _check_version(request: web.BaseRequest) -> None:
     if peer_version != str(PROTOCOL_VERSION) and not is_generic_read and request.path != HELLO_PATH:
         raise RefusalError(
             Reason.PROTOCOL_MISMATCH,
-            f"header {VERSION_HEADER} is {peer_version!r}, expected protocol version {PROTOCOL_VERSION}",
+            f"the client speaks protocol version {peer_version!r} (header {VERSION_HEADER}) and this server "
+            f"version {PROTOCOL_VERSION}; install the same release of fallowmere on both",
         )

@@ -2,12 +2,17 @@
 
 import enum
 import ssl
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from fallowmere.errors import InputError
+from fallowmere.events import log_event
+from fallowmere.transport.revocations import Revocations
+
+_Loaded = TypeVar("_Loaded")
 
 
 class Role(enum.StrEnum):
@@ -32,30 +37,44 @@ class Identity(msgspec.Struct, frozen=True):
 class Credentials(msgspec.Struct, frozen=True):
     """Paths of the PEM files with the trusted certificate authority and a node's certificate and key.
 
-    `revocations_path` is a server's list of the serial numbers that were revoked before it started.
+    Every connection that uses these credentials, in either direction, checks its peer against `revocations`.
     """
 
     ca_path: Path
     certificate_path: Path
     key_path: Path
-    revocations_path: Path | None = None
+    revocations: Revocations = msgspec.field(default_factory=Revocations)
 
 
-class RevocationList(msgspec.Struct, frozen=True):
-    """The content of `Credentials.revocations_path`."""
+class CredentialLoader(Generic[_Loaded]):
+    """Holds the result of `load`, and calls it again when the certificate or the key changes on disk."""
 
-    format_version: Literal[1]
-    serials: frozenset[int]
+    def __init__(self, credentials: Credentials, load: Callable[[], _Loaded]) -> None:
+        self._credentials = credentials
+        self._load = load
+        self._current = load()
+        self._file_contents = self._read_files()
+
+    def get_current(self) -> _Loaded:
+        """Return the result for the latest files that could be loaded."""
+        try:
+            contents = self._read_files()
+            if contents != self._file_contents:
+                self._file_contents = contents
+                self._current = self._load()
+                log_event("certificate_reloaded")
+        except (OSError, InputError) as error:
+            # The files may be half copied. The previous credentials stay in use until they change again.
+            log_event("certificate_reload_failed", error=str(error))
+        return self._current
+
+    def _read_files(self) -> bytes:
+        return self._credentials.certificate_path.read_bytes() + self._credentials.key_path.read_bytes()
 
 
-def load_revoked_serials(credentials: Credentials) -> frozenset[int]:
-    """Return the serial numbers in `credentials.revocations_path`."""
-    if credentials.revocations_path is None:
-        return frozenset()
-    try:
-        return msgspec.json.decode(credentials.revocations_path.read_bytes(), type=RevocationList).serials
-    except (OSError, msgspec.DecodeError) as error:
-        raise InputError(f"cannot load {credentials.revocations_path}: {error}") from error
+def load_revoked_serials(credentials: Credentials) -> Revocations:
+    """Return `credentials.revocations`."""
+    return credentials.revocations
 
 
 def parse_identity(certificate: dict[str, Any]) -> Identity:

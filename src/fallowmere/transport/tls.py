@@ -4,8 +4,8 @@ import ssl
 from typing import Any, Self
 
 from fallowmere.errors import InputError
-from fallowmere.events import log_event
-from fallowmere.transport.identity import Credentials, Role, parse_identity
+from fallowmere.transport.identity import CredentialLoader, Credentials, Identity, Role, parse_identity
+from fallowmere.transport.revocations import Revocations
 
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not export.
 _VERIFY_NO_CHECK_TIME = 0x200000
@@ -13,6 +13,13 @@ _VERIFY_NO_CHECK_TIME = 0x200000
 
 class ServerRoleError(ssl.SSLCertVerificationError):
     """The server has a valid certificate, but for another role than the expected one."""
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class ServerRevokedError(ssl.SSLCertVerificationError):
+    """The server's certificate is revoked."""
 
     def __str__(self) -> str:
         return str(self.args[0])
@@ -44,24 +51,11 @@ class _ReloadingContext(ssl.SSLContext):
     def __init__(self, credentials: Credentials, server_role: Role | None) -> None:
         self._credentials = credentials
         self._server_role = server_role
-        self._current = self._load_context()
-        self._file_contents = self._read_files()
+        self._loader = CredentialLoader(credentials, self._load_context)
 
     def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
         """Create the TLS state of one connection; asyncio calls this."""
-        try:
-            contents = self._read_files()
-            if contents != self._file_contents:
-                self._file_contents = contents
-                self._current = self._load_context()
-                log_event("certificate_reloaded")
-        except (OSError, InputError) as error:
-            # The files may be half copied. The previous credentials stay in use until they change again.
-            log_event("certificate_reload_failed", error=str(error))
-        return self._current.wrap_bio(*args, **kwargs)
-
-    def _read_files(self) -> bytes:
-        return self._credentials.certificate_path.read_bytes() + self._credentials.key_path.read_bytes()
+        return self._loader.get_current().wrap_bio(*args, **kwargs)
 
     def _load_context(self) -> ssl.SSLContext:
         context = load_context(self._credentials, server_side=self._server_role is None)
@@ -71,19 +65,37 @@ class _ReloadingContext(ssl.SSLContext):
             # validity period on every request instead, and answers with a typed refusal.
             context.verify_flags |= _VERIFY_NO_CHECK_TIME
         else:
-            context.sslobject_class = _create_role_checker(self._server_role)
+            context.sslobject_class = _create_server_checker(self._server_role, self._credentials.revocations)
         return context
 
 
-def _create_role_checker(server_role: Role) -> type[ssl.SSLObject]:
-    class RoleChecker(ssl.SSLObject):
+def _create_server_checker(server_role: Role, revocations: Revocations) -> type[ssl.SSLObject]:
+    class ServerChecker(ssl.SSLObject):
+        """Checks each read and write too, because a pooled connection or a stream outlives its handshake."""
+
+        _server: Identity | None = None
+
         def do_handshake(self) -> None:
             super().do_handshake()
-            server = parse_identity(self.getpeercert() or {})
+            server = self._server = parse_identity(self.getpeercert() or {})
             if server.role is not server_role:
                 raise ServerRoleError(f"server {server.name} has role {server.role}, expected {server_role}")
+            revocations.record_server(server.name, server.serial)
+            self._check_revocation()
 
-    return RoleChecker
+        def read(self, *args: Any, **kwargs: Any) -> Any:
+            self._check_revocation()
+            return super().read(*args, **kwargs)
+
+        def write(self, data: Any) -> int:
+            self._check_revocation()
+            return super().write(data)
+
+        def _check_revocation(self) -> None:
+            if (server := self._server) and server.serial in revocations.serials:
+                raise ServerRevokedError(f"certificate {server.serial:x} of server {server.name} is revoked")
+
+    return ServerChecker
 
 
 def create_server_context(credentials: Credentials) -> ssl.SSLContext:
@@ -92,5 +104,5 @@ def create_server_context(credentials: Credentials) -> ssl.SSLContext:
 
 
 def create_client_context(credentials: Credentials, server_role: Role) -> ssl.SSLContext:
-    """Return a context for asyncio clients whose handshake fails unless the server has `server_role`."""
+    """Return a context for asyncio clients that talk only to unrevoked servers with `server_role`."""
     return _ReloadingContext(credentials, server_role)

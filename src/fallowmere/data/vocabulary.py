@@ -1,0 +1,107 @@
+"""The category values that enough banks share, and the ids under which a model reads them."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.errors import InputError
+
+HASHES = "vocabulary_hashes"
+TOKENS = "vocabulary_tokens"
+SALT = "vocabulary_salt"
+KEY_FINGERPRINT = "vocabulary_key_fingerprint"
+
+Words = NDArray[np.uint32]
+
+
+@dataclass(frozen=True, eq=False)
+class Vocabulary:
+    """The value at position `i` has the id `column_count + i`; any other has the index of its column.
+
+    Attributes:
+        values: Distinct category hashes or, in the form that servers hold, their tokens.
+        salt: The salt of the tokens; None if `values` holds plain hashes.
+        key_fingerprint: That of the tokens' key; None for plain hashes, and before the first census.
+    """
+
+    values: Words
+    salt: bytes | None = None
+    key_fingerprint: int | None = None
+
+    @property
+    def is_encrypted(self) -> bool:
+        """Whether `values` holds tokens, which only the banks' category key can map to hashes."""
+        return self.salt is not None
+
+    def encode_hashes(self, category_hashes: Words) -> Words:
+        """Return the id of each of `category_hashes`, which is [row_count, column_count]."""
+        if self.is_encrypted:
+            raise InputError(
+                "this model was exported at a coordinator, so its categories are encrypted and it can only "
+                "be a warm_start; to score, export from a bank's bundle"
+            )
+        column_count = category_hashes.shape[1]
+        positions = self._find_positions(category_hashes.ravel()).reshape(category_hashes.shape)
+        column_indices = np.arange(column_count, dtype=np.int32)
+        return np.where(positions < 0, column_indices, positions + column_count).view(np.uint32)
+
+    def to_arrays(self) -> dict[str, NDArray[Any]]:
+        """Return uint32 vectors for `from_arrays`."""
+        if self.salt is None:
+            return {HASHES: self.values}
+        fingerprints = [] if self.key_fingerprint is None else [self.key_fingerprint]
+        return {
+            TOKENS: self.values,
+            SALT: np.frombuffer(self.salt, "<u4"),
+            KEY_FINGERPRINT: np.array(fingerprints, np.uint32),
+        }
+
+    @classmethod
+    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> "Vocabulary | None":
+        """Invert `to_arrays`. Return None if `arrays`, which may come from a file, has no vocabulary."""
+
+        def get_vector(name: str) -> Words:
+            if name not in arrays or arrays[name].dtype != np.uint32 or arrays[name].ndim != 1:
+                raise InputError(f"the model's array {name} is missing or is not a uint32 vector")
+            return arrays[name].copy()
+
+        if has_encrypted_vocabulary(arrays):
+            fingerprint = next(map(int, get_vector(KEY_FINGERPRINT)), None)
+            return cls(get_vector(TOKENS), get_vector(SALT).tobytes(), fingerprint)
+        return cls(get_vector(HASHES)) if HASHES in arrays else None
+
+    @cached_property
+    def _index(self) -> tuple[Words, NDArray[np.int32], NDArray[np.int32], int]:
+        """The sorted values, their positions, the start of each bucket of leading bits, and the shift.
+
+        A last entry with the largest value and position -1 ends every scan.
+        """
+        entries = np.sort(self.values.astype(np.uint64) << 32 | np.arange(len(self.values), dtype=np.uint64))
+        entries = np.append(entries, np.uint64(2**64 - 1))
+        sorted_values = (entries >> 32).astype(np.uint32)
+        bucket_bits = len(entries).bit_length()
+        sizes = np.bincount(sorted_values >> 32 - bucket_bits, minlength=1 << bucket_bits)
+        starts = (np.cumsum(sizes) - sizes).astype(np.int32)
+        return sorted_values, entries.astype(np.int32), starts, 32 - bucket_bits
+
+    def _find_positions(self, queries: Words) -> NDArray[np.int32]:
+        """Return the position of each of `queries` in `values`, or -1.
+
+        Hashes are uniform, so a bucket holds about one. Scanning it is several times faster than bisection.
+        """
+        sorted_values, positions, starts, shift = self._index
+        cursors = starts.take(queries >> shift)
+        pending = np.flatnonzero(sorted_values.take(cursors) < queries)
+        while len(pending):
+            cursors[pending] += 1
+            pending = pending[sorted_values.take(cursors[pending]) < queries[pending]]
+        return np.where(sorted_values.take(cursors) == queries, positions.take(cursors), np.int32(-1))
+
+
+def has_encrypted_vocabulary(scaling_arrays: Mapping[str, NDArray[Any]]) -> bool:
+    """Return whether `scaling_arrays` holds a vocabulary in the form that servers may see."""
+    return TOKENS in scaling_arrays
