@@ -1,0 +1,106 @@
+"""Finds the category values that several banks share, without showing any value to a server.
+
+Each bank lists the tokens of its most frequent values, whatever their labels. The tokens that enough banks
+list form the vocabulary, and the model reads no other value (journal/label-privacy.md).
+"""
+
+from collections.abc import Mapping
+from dataclasses import replace
+from functools import lru_cache
+
+import numpy as np
+
+from fallowmere.bilevel.segments import RowValues, SparseRows
+from fallowmere.data.scaling import Scaling
+from fallowmere.data.vocabulary import Vocabulary, Words
+from fallowmere.errors import InputError
+from fallowmere.privacy.keys import CategoryKey
+
+CENSUS_ROW_COUNT = 250_000
+MAX_TOKENS_PER_BANK = 1 << 15
+MAX_VOCABULARY_SIZE = 1 << 18
+# With two holders, each could attribute the rest of a value's effect to one other bank.
+MIN_HOLDER_COUNT = 3
+# Fewer banks than this have little in common three at a time, so two holders suffice among them.
+SMALL_CENSUS_SIZE = 7
+
+TOKEN_SEGMENT, FINGERPRINT_SEGMENT = "category_census", "key_census"
+CENSUS_SEGMENTS = {
+    name: SparseRows(2**32, 1, capacity, norm_limit=1.01 * capacity**0.5)
+    for name, capacity in ((TOKEN_SEGMENT, MAX_TOKENS_PER_BANK), (FINGERPRINT_SEGMENT, 1))
+}
+
+
+def create_census(
+    category_hashes: Words, vocabulary: Vocabulary, key: CategoryKey | None
+) -> dict[str, RowValues]:
+    """Return one bank's `CENSUS_SEGMENTS`, given a [row_count, column_count] sample of its values.
+
+    The columns share the capacity equally, so that a column of cards cannot displace one of merchants.
+    """
+    key, salt = _check_key(vocabulary, key)
+    columns = [np.unique(column, return_counts=True) for column in category_hashes.T]
+    columns.sort(key=lambda column: len(column[0]))
+    all_tokens = key.encrypt_hashes(np.concatenate([values for values, _ in columns]), salt)
+    listed, remaining_count = [], MAX_TOKENS_PER_BANK
+    for index, (_, counts) in enumerate(columns):
+        tokens, all_tokens = np.split(all_tokens, [len(counts)])
+        # All banks break ties alike, so they list the same part of a column without frequent values.
+        listed.append(tokens[np.lexsort((tokens, -counts))[: remaining_count // (len(columns) - index)]])
+        remaining_count -= len(listed[-1])
+    return {
+        TOKEN_SEGMENT: _create_indicators(np.unique(np.concatenate(listed))),
+        FINGERPRINT_SEGMENT: _create_indicators(np.array([key.fingerprint], np.uint32)),
+    }
+
+
+def extend_vocabulary(vocabulary: Vocabulary, sums: Mapping[str, RowValues], bank_count: int) -> Vocabulary:
+    """Append the shared tokens in `sums`, the sum of `bank_count` censuses, to the encrypted `vocabulary`.
+
+    The most widely held come first, so they never collide with each other in a table that is too small.
+    The first census also fixes the key's fingerprint, as the one that most banks sent.
+    """
+    census, fingerprints = sums[TOKEN_SEGMENT], sums[FINGERPRINT_SEGMENT]
+    holder_counts = np.rint(census.values.ravel())
+    is_shared = holder_counts >= (2 if bank_count < SMALL_CENSUS_SIZE else MIN_HOLDER_COUNT)
+    tokens = census.indices[is_shared].astype(np.uint32)
+    tokens = tokens[np.lexsort((tokens, -holder_counts[is_shared]))]
+    tokens = np.concatenate([vocabulary.values, tokens[~np.isin(tokens, vocabulary.values)]])
+    fingerprint = vocabulary.key_fingerprint
+    if fingerprint is None and len(fingerprints.indices):
+        fingerprint = int(fingerprints.indices[fingerprints.values.argmax()])
+    return Vocabulary(tokens[:MAX_VOCABULARY_SIZE], vocabulary.salt, fingerprint)
+
+
+def decrypt_scaling(scaling: Scaling, key: CategoryKey | None) -> Scaling:
+    """Return `scaling` with a vocabulary of plain hashes, or raise `InputError` if `key` is not the run's."""
+    vocabulary = scaling.vocabulary
+    if vocabulary is None or not vocabulary.is_encrypted:
+        return scaling
+    key, salt = _check_key(vocabulary, key)
+    return replace(scaling, vocabulary=_decrypt_vocabulary(vocabulary.values.tobytes(), key, salt))
+
+
+@lru_cache(maxsize=1)
+def _decrypt_vocabulary(tokens: bytes, key: CategoryKey, salt: bytes) -> Vocabulary:
+    return Vocabulary(key.decrypt_tokens(np.frombuffer(tokens, np.uint32), salt))
+
+
+def _check_key(vocabulary: Vocabulary, key: CategoryKey | None) -> tuple[CategoryKey, bytes]:
+    """Return `key` and the salt of the encrypted `vocabulary`, if the two belong together."""
+    assert vocabulary.salt is not None
+    if key is None:
+        raise InputError(
+            "this run encrypts its categories, but the bank's bundle has no category.key; get it from "
+            "another bank, or have the operator run `fallowmere provision` again"
+        )
+    if vocabulary.key_fingerprint not in (None, key.fingerprint):
+        raise InputError(
+            f"this bank's category key has fingerprint {key.fingerprint:08x}, but the run uses "
+            f"{vocabulary.key_fingerprint:08x}; all banks need the same key, and a warm start keeps its key"
+        )
+    return key, vocabulary.salt
+
+
+def _create_indicators(tokens: Words) -> RowValues:
+    return RowValues(tokens.astype(np.int64), np.ones((len(tokens), 1), np.float32))
