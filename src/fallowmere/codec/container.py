@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer
 
-CONTAINER_FORMAT_VERSION = 1
+CONTAINER_FORMAT_VERSION = 2
 _MAGIC = b"FMBL"
 _PREFIX = struct.Struct("<4sIQ")
 _ALIGNMENT = 64
@@ -67,9 +67,14 @@ def unpack_container(blob: Buffer, header_type: type[_Header]) -> tuple[_Header,
         raise ContainerError(f"cannot read blob as {header_type.__name__}: {error}") from error
 
 
+def has_version_one(blob: Buffer) -> bool:
+    """Return whether `blob` is a container of format version 1, whose contents need a migration."""
+    return blob[:8] == _PREFIX.pack(_MAGIC, 1, 0)[:8]
+
+
 def _unpack(buffer: memoryview, header_type: type[_Header]) -> tuple[_Header, dict[str, NamedArrays]]:
     magic, version, index_size = _PREFIX.unpack_from(buffer)
-    if (magic, version) != (_MAGIC, CONTAINER_FORMAT_VERSION):
+    if magic != _MAGIC or not 1 <= version <= CONTAINER_FORMAT_VERSION:
         raise ValueError(f"unknown magic {magic!r} or format version {version}")
     offset = _PREFIX.size + index_size
     index = msgspec.msgpack.decode(buffer[_PREFIX.size : offset], type=_Index)

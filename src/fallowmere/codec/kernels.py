@@ -1,192 +1,70 @@
-"""Compiled loops over blocks of `BLOCK_SIZE` values. They release the GIL and do not check bounds.
-
-Importing this module compiles them, or loads them from numba's on-disk cache. None uses fast-math, so
-every result is determined by IEEE 754 and is the same on every machine.
+"""Operations on blocks of `BLOCK_SIZE` values. They define the format, which `compiled_kernels` accelerates.
 
 A quantized value is the odd integer `sum(+-2**plane for plane in range(bits))`. A code is the mask of the
-negative terms of 16 values; codes are ordered by block, then plane, then row.
+negative terms of 16 values; codes are ordered by block, then plane, then position. Decoding transforms only
+integers below 2**24, so it is exact with every BLAS.
 """
 
 import math
-from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from functools import reduce
+from typing import Any
 
-import numba
 import numpy as np
-from numba import types
 from numpy.typing import NDArray
 
-from fallowmere.codec import simd
 from fallowmere.codec.layout import BLOCK_SIZE, MAX_CONTRIBUTORS
-from fallowmere.codec.simd import LANES, ROWS
 
 Floats = NDArray[np.float32]
 Codes = NDArray[np.uint16]
-_Block = Any  # A pointer to `ROWS` vectors.
-_Function = TypeVar("_Function", bound=Callable[..., Any])
 
 MAX_TERM = (2**31 - 1) // MAX_CONTRIBUTORS
 """The largest magnitude that one payload adds to an int32 total."""
 
-# The spacing of the uniform quantizer with the least squared error on a standard normal variable, by bits.
-_STEPS = (math.nan, 1.596, 0.9957, 0.586, 0.3352, 0.1881, 0.1041, 0.0569, 0.0308)
+STEPS = (math.nan, 1.596, 0.9957, 0.586, 0.3352, 0.1881, 0.1041, 0.0569, 0.0308)
+"""The spacing of the uniform quantizer with the least squared error on N(0, 1), by bits."""
 
-_FLOATS_IN = types.Array(types.float32, 1, "C", readonly=True)
-_CODES_IN = types.Array(types.uint16, 1, "C", readonly=True)
-_FLOATS_OUT = types.float32[::1]
-
-
-def _compile(*argument_types: object) -> Callable[[_Function], _Function]:
-    """Compile an entry point for `argument_types` now, or without them a helper when it is first called."""
-    if argument_types:
-        decorator = numba.njit([argument_types], cache=True, nogil=True, error_model="numpy")
-    else:
-        decorator = numba.njit(no_cpython_wrapper=True, error_model="numpy")
-    return cast(Callable[[_Function], _Function], decorator)
+_SIDE = math.isqrt(BLOCK_SIZE)
+_HADAMARD = reduce(np.kron, [np.array([[1, 1], [1, -1]], np.float32)] * (_SIDE.bit_length() - 1))
 
 
-@_compile()
-def _flip_signs(block: _Block, seed: int, block_index: int) -> None:
-    """Multiply by random signs: the bits of the SplitMix64 stream of `seed`."""
-    for word_index in range(ROWS // 4):
-        counter = np.uint64(block_index * (ROWS // 4) + word_index + 1)
-        word = np.uint64(seed) + counter * np.uint64(0x9E3779B97F4A7C15)
-        word = (word ^ (word >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-        word = (word ^ (word >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-        word ^= word >> np.uint64(31)
-        for part in range(4):
-            row = 4 * word_index + part
-            block[row] = simd.negate_lanes(block[row], word >> np.uint64(LANES * part))
+def generate_sign_words(seed: np.uint64, positions: Any) -> Any:
+    """Return the words of the SplitMix64 stream of `seed` at the uint64 `positions`."""
+    words = seed + (positions + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
+    words = (words ^ (words >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    words = (words ^ (words >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return words ^ (words >> np.uint64(31))
 
 
-@_compile()
-def _combine_rows(block: _Block, row: int, stride: int) -> None:
-    """Apply the 4-point Walsh-Hadamard transform to four rows that are `stride` apart."""
-    first, second, third, fourth = row, row + stride, row + 2 * stride, row + 3 * stride
-    low_sum, low_difference = block[first] + block[second], block[first] - block[second]
-    high_sum, high_difference = block[third] + block[fourth], block[third] - block[fourth]
-    block[first], block[second] = low_sum + high_sum, low_difference + high_difference
-    block[third], block[fourth] = low_sum - high_sum, low_difference - high_difference
-
-
-@_compile()
-def _transform(block: _Block, array: NDArray[Any], block_index: int) -> None:
-    """Apply the unnormalized Walsh-Hadamard transform: within rows, then in three passes across them.
-
-    Meanwhile prefetch the block after `block_index` of `array`, so that memory and arithmetic overlap.
-    """
-    for group in range(0, ROWS, 4):
-        for row in range(group, group + 4):
-            simd.prefetch_row(array, (block_index + 1) * ROWS + row)
-            block[row] = simd.transform_lanes(block[row])
-        _combine_rows(block, group, 1)
-    for index in range(ROWS // 4):
-        _combine_rows(block, index // 4 * 16 + index % 4, 4)
-    for row in range(ROWS // 4):
-        _combine_rows(block, row, 16)
-
-
-@_compile()
-def _compute_dot(left: _Block, right: _Block) -> float:
-    total = simd.broadcast_value(0.0)
-    for row in range(0, ROWS, 2):
-        total += left[row] * right[row] + left[row + 1] * right[row + 1]
-    return float(simd.sum_lanes(total))
-
-
-@_compile()
-def _quantize_block(block: _Block, bits: int, block_index: int, codes: Codes, levels: _Block) -> float:
-    """Write the codes of `block` by binary search, and return the decoded norm that is unbiased."""
-    energy = _compute_dot(block, block)
-    half_step = _STEPS[bits] / 2 * math.sqrt(energy / BLOCK_SIZE)
-    for row in range(ROWS):
-        levels[row] = simd.broadcast_value(0.0)
-    for plane in range(bits - 1, -1, -1):
-        step, weight = simd.broadcast_value(half_step), simd.broadcast_value(float(1 << plane))
-        for row in range(ROWS):
-            mask = simd.find_negative_lanes(block[row] - levels[row] * step)
-            codes[np.uint64((block_index * bits + plane) * ROWS + row)] = mask
-            levels[row] += simd.negate_lanes(weight, mask)
-    if energy == 0:
-        return 0.0
-    return energy / _compute_dot(block, levels) * math.sqrt(_compute_dot(levels, levels))
-
-
-@_compile()
-def _decode_block(
-    codes: Codes, bits: int, seed: int, block_index: int, block: _Block, output: NDArray[Any]
-) -> float:
-    """Decode into the shared rotation, exactly, and return the norm of `block`. Prefetches `output`."""
-    for row in range(ROWS):
-        block[row] = simd.negate_lanes(
-            simd.broadcast_value(1.0), codes[np.uint64(block_index * bits * ROWS + row)]
-        )
-    for plane in range(1, bits):
-        weight = simd.broadcast_value(float(1 << plane))
-        for row in range(ROWS):
-            block[row] += simd.negate_lanes(
-                weight, codes[np.uint64((block_index * bits + plane) * ROWS + row)]
-            )
-    energy = BLOCK_SIZE if bits == 1 else _compute_dot(block, block)
-    _transform(block, output, block_index)
-    _flip_signs(block, seed, block_index)
-    return math.sqrt(BLOCK_SIZE * energy)
-
-
-@_compile()
-def _restore_block(block: _Block, seed: int, block_index: int, factor: float, values: Floats) -> None:
-    """Invert the shared rotation, multiply by `factor`, and write to `values`."""
-    _transform(block, values, block_index)
-    _flip_signs(block, seed, block_index)
-    scale = simd.broadcast_value(factor / math.sqrt(BLOCK_SIZE))
-    for row in range(ROWS):
-        simd.store_row(values, block_index * ROWS + row, block[row] * scale)
-
-
-@_compile(_FLOATS_IN, types.int64, types.uint64, types.uint64, _FLOATS_OUT, types.uint16[::1])
 def encode_blocks(
     values: Floats, bits: int, shared_seed: int, seed: int, norms: Floats, codes: Codes
 ) -> None:
     """Rotate and quantize `values`, padded with zeros, into `codes` and each block's decoded norm."""
-    block, levels = simd.allocate_block(), simd.allocate_block()
-    full_count = len(values) // BLOCK_SIZE
-    tail = np.empty(BLOCK_SIZE, np.float32)
-    for index in range(BLOCK_SIZE):
-        source_index = full_count * BLOCK_SIZE + index
-        tail[index] = values[source_index] if source_index < len(values) else 0
-    for block_index in range(len(norms)):
-        for row in range(ROWS):
-            if block_index < full_count:
-                block[row] = simd.load_row(values, block_index * ROWS + row)
-            else:
-                block[row] = simd.load_row(tail, row)
-        for rotation_seed in (shared_seed, seed):
-            _flip_signs(block, rotation_seed, block_index)
-            _transform(block, values, block_index)
-        norms[block_index] = _quantize_block(block, bits, block_index, codes, levels) / BLOCK_SIZE
+    blocks = np.zeros((len(norms), BLOCK_SIZE), np.float32)
+    blocks.ravel()[: len(values)] = values
+    max_code = 2**bits - 1
+    with np.errstate(all="ignore"):
+        blocks = _transform(_flip_signs(_transform(_flip_signs(blocks, shared_seed)), seed))
+        energies = np.vecdot(blocks, blocks)
+        steps = np.where(energies > 0, STEPS[bits] * np.sqrt(energies / BLOCK_SIZE), 1)
+        masks = (2 ** (bits - 1) - blocks / steps[:, None]).clip(0, max_code).astype(np.uint8)
+        levels = max_code - 2 * masks.astype(np.float32)
+        ratios = np.where(energies == 0, 0, energies / np.vecdot(blocks, levels))
+        norms[:] = ratios * np.sqrt(np.vecdot(levels, levels)) / BLOCK_SIZE
+    planes = masks[:, None] & (1 << np.arange(bits, dtype=np.uint8))[:, None]
+    codes[:] = np.packbits(planes, bitorder="little").view(np.uint16)
 
 
-@_compile(_FLOATS_IN, _CODES_IN, types.int64, types.uint64, types.uint64, _FLOATS_OUT)
 def decode_blocks(
     norms: Floats, codes: Codes, bits: int, shared_seed: int, seed: int, values: Floats
 ) -> None:
     """Invert `encode_blocks`, padding included."""
-    block = simd.allocate_block()
-    for block_index in range(len(norms)):
-        factor = norms[block_index] / _decode_block(codes, bits, seed, block_index, block, values)
-        _restore_block(block, shared_seed, block_index, factor, values)
+    blocks, lengths = _decode_codes(codes, bits, seed, 0)
+    scales = (norms / lengths / _SIDE).astype(np.float32)
+    np.multiply(
+        _flip_signs(_transform(blocks), shared_seed), scales[:, None], out=values.reshape(blocks.shape)
+    )
 
 
-@_compile(
-    types.float32[:, ::1],
-    types.uint16[:, ::1],
-    types.int64,
-    types.uint64[::1],
-    types.float64,
-    types.int32[::1],
-    types.int64,
-    types.int64,
-)
 def accumulate_blocks(
     norms: Floats,
     codes: Codes,
@@ -199,49 +77,53 @@ def accumulate_blocks(
 ) -> None:
     """Decode into the shared rotation, multiply by `factor`, round, limit to `MAX_TERM`, and add.
 
-    `norms`, `codes` and `seeds` have one row for each payload. All payloads share one pass over the blocks
-    `start` to `stop` of `totals`, so calls with disjoint ranges can run at the same time.
+    `norms`, `codes` and `seeds` have one row for each payload. Only the blocks `start` to `stop` of `totals`
+    change, so calls with disjoint ranges can run at the same time.
     """
-    block = simd.allocate_block()
-    bound = simd.broadcast_value(float(MAX_TERM))
-    for block_index in range(start, stop):
-        for index in range(len(seeds)):
-            if norms[index, block_index] != 0:
-                norm = _decode_block(codes[index], bits, seeds[index], block_index, block, totals)
-                scale = simd.broadcast_value(factor * norms[index, block_index] / norm)
-                for row in range(ROWS):
-                    simd.add_to_integer_row(
-                        totals, block_index * ROWS + row, simd.clamp_lanes(block[row] * scale, bound)
-                    )
+    code_count = bits * BLOCK_SIZE // 16
+    for index, seed in enumerate(seeds):
+        blocks, lengths = _decode_codes(
+            codes[index, start * code_count : stop * code_count], bits, seed, start
+        )
+        blocks *= (np.float64(factor) * norms[index, start:stop] / lengths).astype(np.float32)[:, None]
+        terms = np.rint(blocks.clip(-MAX_TERM, MAX_TERM, out=blocks), out=blocks)
+        totals[start * BLOCK_SIZE : stop * BLOCK_SIZE] += terms.astype(np.int32).ravel()
 
 
-@_compile(types.Array(types.int32, 1, "C", readonly=True), types.uint64, types.float64, _FLOATS_OUT)
 def restore_blocks(totals: NDArray[np.int32], shared_seed: int, unit: float, values: Floats) -> None:
     """Write `totals` times `unit` to `values`, with the shared rotation inverted."""
-    block = simd.allocate_block()
-    for block_index in range(len(totals) // BLOCK_SIZE):
-        for row in range(ROWS):
-            simd.prefetch_row(totals, (block_index + 1) * ROWS + row)
-            block[row] = simd.load_integer_row(totals, block_index * ROWS + row)
-        _restore_block(block, shared_seed, block_index, unit, values)
+    values[:] = _flip_signs(_transform(totals.astype(np.float64)), shared_seed).ravel() * (unit / _SIDE)
 
 
-@_compile(_FLOATS_IN, types.float64, types.int64[::1])
 def accumulate_values(values: Floats, factor: float, totals: NDArray[np.int64]) -> None:
     """Multiply `values` by `factor`, round, and add to `totals`."""
-    for index in range(len(values)):
-        totals[index] += np.int64(np.rint(values[index] * factor))
+    totals += np.rint(values * np.float64(factor)).astype(np.int64)
 
 
-@_compile(_FLOATS_IN)
 def compute_norm(values: Floats) -> float:
-    """Return the Euclidean norm, summed in float64 in a fixed order, unlike the norm of BLAS."""
-    sums = np.zeros(BLOCK_SIZE // 4)
-    for start in range(0, len(values), len(sums)):
-        part = values[start : start + len(sums)]
-        for index in range(len(part)):
-            sums[index] += np.float64(part[index]) * part[index]
-    total = 0.0
-    for index in range(len(sums)):
-        total += sums[index]
-    return math.sqrt(total)
+    """Return the Euclidean norm, summed in float64."""
+    return math.sqrt(np.square(values, dtype=np.float64).sum())
+
+
+def _transform(values: NDArray[Any]) -> NDArray[Any]:
+    """Return the unnormalized Walsh-Hadamard transform of each block, as a Kronecker product."""
+    blocks: NDArray[Any] = _HADAMARD @ values.reshape(-1, _SIDE, _SIDE) @ _HADAMARD
+    return blocks.reshape(-1, BLOCK_SIZE)
+
+
+def _flip_signs(blocks: NDArray[Any], seed: int, first_block: int = 0) -> NDArray[Any]:
+    positions = first_block * BLOCK_SIZE // 64 + np.arange(blocks.size // 64, dtype=np.uint64)
+    flags = np.unpackbits(generate_sign_words(np.uint64(seed), positions).view(np.uint8), bitorder="little")
+    flipped: NDArray[Any] = blocks * (1 - 2 * flags.view(np.int8)).reshape(blocks.shape)
+    return flipped
+
+
+def _decode_codes(codes: Codes, bits: int, seed: int, first_block: int) -> tuple[Floats, NDArray[np.float64]]:
+    """Return the unscaled blocks in the shared rotation, and their norms."""
+    planes = np.unpackbits(codes.view(np.uint8), bitorder="little").reshape(-1, bits, BLOCK_SIZE)
+    masks = reduce(lambda high, low: high + high + low, planes.swapaxes(0, 1)[::-1])
+    levels = 2**bits - 1 - 2 * masks.astype(np.float32)
+    # A quarter of a block has an energy below 2**24, which float32 holds exactly.
+    quarters = levels.reshape(-1, 4, BLOCK_SIZE // 4)
+    energies = np.vecdot(quarters, quarters).sum(axis=1, dtype=np.float64)
+    return _flip_signs(_transform(levels), seed, first_block), np.sqrt(BLOCK_SIZE * energies)

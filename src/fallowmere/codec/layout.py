@@ -1,4 +1,4 @@
-"""The shape of one round's uploads and of their sum. Imports neither NumPy nor numba."""
+"""The shape of one round's uploads. Imports neither NumPy nor numba."""
 
 import math
 from collections.abc import Mapping
@@ -8,19 +8,21 @@ import msgspec
 
 from fallowmere.errors import FallowmereError
 
-PAYLOAD_FORMAT_VERSION = 6
+PAYLOAD_FORMAT_VERSION = 7
 PAYLOAD_HEADER_SIZE = 16
 BLOCK_SIZE = 1024
+MAX_QUANTIZED_BITS = 8
+BFLOAT_BITS = 16
 UNCOMPRESSED_BITS = 32
-SUPPORTED_BITS = (1, 2, 3, 4, 5, 6, 7, 8, UNCOMPRESSED_BITS)
+SUPPORTED_BITS = (1, 2, 3, 4, 5, 6, 7, 8, BFLOAT_BITS, UNCOMPRESSED_BITS)
 ROW_WIDTH = 8
-INDEX_GROUP_SIZE = 255
+MAX_ROW_COUNT = 2**32
 BUCKET_COUNT = 256
 MAX_CONTRIBUTORS = 2048
 """The number of payloads that a sum holds without overflow."""
 MAX_SMALL_SIZE = 2**17
 
-PayloadErrorKind = Literal["malformed", "non_finite", "norm_exceeded"]
+PayloadErrorKind = Literal["malformed", "non_finite", "norm_exceeded", "abstention"]
 
 
 class PayloadError(FallowmereError):
@@ -38,10 +40,22 @@ def count_blocks(size: int) -> int:
 
 def get_encoded_size(size: int, bits: int) -> int:
     """Return the bytes that `size` values take at `bits` bits each, block norms and padding included."""
-    if bits == UNCOMPRESSED_BITS:
-        return 4 * size
+    if bits > MAX_QUANTIZED_BITS:
+        return 4 * math.ceil(size * bits / 32)
     block_count = count_blocks(size)
     return block_count * BLOCK_SIZE * bits // 8 + 4 * math.ceil(block_count / 2)
+
+
+def count_index_bits(row_count: int, capacity: int) -> tuple[int, int]:
+    """Return the low bits of each index and the length of the bitmap in an Elias-Fano code."""
+    low_bits = max(row_count // max(capacity, 1), 1).bit_length() - 1
+    return low_bits, capacity + (row_count >> low_bits)
+
+
+def get_index_size(row_count: int, capacity: int) -> int:
+    """Return the bytes that up to `capacity` indices below `row_count` take, padding included."""
+    low_bits, bitmap_length = count_index_bits(row_count, capacity)
+    return 4 * math.ceil((bitmap_length + low_bits * capacity) / 32)
 
 
 def choose_bits(sizes: Mapping[str, int], bits: int, small_bits: int) -> dict[str, int]:
@@ -64,11 +78,13 @@ def choose_bits(sizes: Mapping[str, int], bits: int, small_bits: int) -> dict[st
 class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     """One named vector of an upload. Its decoded norm is at most `norm_limit`.
 
-    If `row_capacity` is set, the segment is sparse: a payload has at most that many rows of it.
-
-    The norm is Euclidean, unless `histogram_shape` is set. The vector then consists of uncompressed
-    histograms of that shape, (bins, values in a bin), and a row is one bin. The norm is the largest sum of
-    absolute values over the bins of one histogram.
+    Attributes:
+        histogram_shape: If set, the vector consists of unquantized histograms of this shape, (bins, values in
+            a bin), and a row is one bin. The norm is then not Euclidean, but the largest sum of absolute
+            values over the bins of one histogram.
+        row_capacity: If set, the segment is sparse: a payload has at most this many rows of it.
+        table_width: If set, uploads and sums are `RowValues` of this width, not whole vectors.
+        is_calibrating: Whether `norm_limit` may be far above the norms, so that the sum needs more bits.
     """
 
     name: str
@@ -77,35 +93,39 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     norm_limit: float
     histogram_shape: tuple[int, int] | None = None
     row_capacity: int | None = None
+    table_width: int | None = None
+    is_calibrating: bool = False
 
     def __post_init__(self) -> None:
         if self.size < 0 or self.bits not in SUPPORTED_BITS or not 0 < self.norm_limit < math.inf:
             raise ValueError(f"invalid size, bits or norm_limit in {self!r}")
-        shape = self.histogram_shape
+        shape, width = self.histogram_shape, self.table_width
         if shape is not None and (self.is_quantized or min(shape) < 1 or self.size % math.prod(shape)):
             raise ValueError(f"invalid histogram_shape in {self!r}")
-        if self.row_capacity is not None and (self.row_capacity < 1 or not (self.is_quantized or shape)):
-            raise ValueError(f"invalid row_capacity in {self!r}")
+        if width is not None and (width < 1 or self.size % width or self.row_capacity is None):
+            raise ValueError(f"invalid table_width in {self!r}")
+        if self.row_capacity is not None and (self.row_capacity < 1 or self.row_count > MAX_ROW_COUNT):
+            raise ValueError(f"invalid row_capacity or row count in {self!r}")
 
     @property
     def is_quantized(self) -> bool:
-        """Whether the values are rotated and quantized, rather than sent as float32."""
-        return self.bits != UNCOMPRESSED_BITS
+        """Whether the values are rotated and quantized, rather than sent as floating-point numbers."""
+        return self.bits <= MAX_QUANTIZED_BITS
+
+    @property
+    def has_rotated_totals(self) -> bool:
+        """Whether the sum holds int32 totals in the shared rotation, rather than int64 totals of values."""
+        return self.is_quantized and self.row_capacity is None and not self.is_calibrating
 
     @property
     def row_width(self) -> int:
         """The number of consecutive values that form a row."""
-        return ROW_WIDTH if self.histogram_shape is None else self.histogram_shape[1]
+        return self.table_width or (ROW_WIDTH if self.histogram_shape is None else self.histogram_shape[1])
 
     @property
     def row_count(self) -> int:
         """The number of rows, of which the last may be incomplete."""
         return -(-self.size // self.row_width)
-
-    @property
-    def group_count(self) -> int:
-        """The number of groups of `INDEX_GROUP_SIZE` rows."""
-        return -(-self.row_count // INDEX_GROUP_SIZE)
 
     @property
     def value_count(self) -> int:
@@ -115,7 +135,7 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def index_size(self) -> int:
         """The bytes that the row indices take in a payload."""
-        return 0 if self.row_capacity is None else 4 * math.ceil((self.group_count + self.row_capacity) / 4)
+        return 0 if self.row_capacity is None else get_index_size(self.row_count, self.row_capacity)
 
     @property
     def encoded_size(self) -> int:
@@ -123,21 +143,15 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.index_size + get_encoded_size(self.value_count, self.bits)
 
     @property
-    def sum_size(self) -> int:
-        """The bytes that this segment takes in a sum: int32 totals if it is quantized, otherwise int64."""
-        return 4 * BLOCK_SIZE * count_blocks(self.size) if self.is_quantized else 8 * self.size
-
-    @property
     def unit(self) -> float:
         """The value of 1 in this segment's totals.
 
-        No value exceeds the norm limit, so `MAX_CONTRIBUTORS` uncompressed terms stay below 2**62, and
-        sparse terms below 2**31. Other terms saturate just below 2**20, a quarter of the norm limit. After
-        the rotation that is at least 8 standard deviations.
+        No value exceeds the norm limit, so `MAX_CONTRIBUTORS` terms stay below 2**62. Rotated terms saturate
+        just below 2**20, a quarter of the norm limit, which is at least 8 standard deviations.
         """
-        if not self.is_quantized:
+        if self.is_calibrating or self.bits == UNCOMPRESSED_BITS:
             return self.norm_limit / 2**50
-        return self.norm_limit / (2**22 if self.row_capacity is None else 2**19)
+        return self.norm_limit / (2**22 if self.is_quantized else 2**24)
 
 
 class UploadLayout(msgspec.Struct, frozen=True):
@@ -150,8 +164,3 @@ class UploadLayout(msgspec.Struct, frozen=True):
     def payload_size(self) -> int:
         """The exact size of a payload in bytes: header, segments, and two buckets a segment."""
         return PAYLOAD_HEADER_SIZE + sum(segment.encoded_size + 2 for segment in self.segments)
-
-
-def get_sum_size(layout: UploadLayout) -> int:
-    """Return the exact size of a serialized sum in bytes."""
-    return 8 + sum(16 * BUCKET_COUNT + segment.sum_size for segment in layout.segments)

@@ -20,8 +20,10 @@ _MAX_CLIPPING = 4.0
 _NEW_OUTLIER_FACTOR, _OUTLIER_FACTOR = 8.0, 64.0
 # A slow decay keeps the limit above the peaks of an algorithm whose norms cycle over several rounds.
 _DECAY_PER_ROUND = 0.9
-_INITIAL_QUANTIZED_LIMIT = 4.0
-_INITIAL_UNCOMPRESSED_LIMIT = 2.0**16
+
+INITIAL_LIMIT = 2.0**16
+"""The limit of a calibrating segment, whose sum resolves norms down to about 1e-8."""
+_LIMIT_WITHOUT_EVIDENCE = 4.0
 
 
 class Assessment(NamedTuple):
@@ -32,25 +34,19 @@ class Assessment(NamedTuple):
     clipped_count: int
 
 
-def get_initial_limit(is_quantized: bool) -> float:
-    """Return the limit of a segment that no round has uploaded yet."""
-    return _INITIAL_QUANTIZED_LIMIT if is_quantized else _INITIAL_UNCOMPRESSED_LIMIT
-
-
-def assess_segment(segment: Segment, histogram: NDArray[np.int64], is_new: bool) -> Assessment:
+def assess_segment(segment: Segment, histogram: NDArray[np.int64]) -> Assessment:
     """Judge a round's sum of `segment` by the histogram of its banks' norms.
 
     The sum is unusable if most norms were far above the limit, if the limit admitted an outlier, or if it
-    was too large for fixed point. The next limit then fits the norms, so the next round is usable. `is_new`
-    says that the limit is still the initial one.
+    was too large for fixed point. The next limit then fits the norms, so the next round is usable.
     """
-    limit = segment.norm_limit
+    limit, is_new = segment.norm_limit, segment.is_calibrating
     norms = list_bucket_edges(histogram)
     clipped_count = sum(norm > math.sqrt(2) * limit for norm in norms)
     largest_admitted = min(max(norms, default=0), limit)
     if not norms or (len(norms) == 1 and histogram[ZERO_BUCKET] > 0):
         # One norm among zeros is no evidence, so it cannot move the limit.
-        next_limit = _INITIAL_QUANTIZED_LIMIT if is_new else limit
+        next_limit = _LIMIT_WITHOUT_EVIDENCE if is_new else limit
         return Assessment(next_limit, largest_admitted <= next_limit, clipped_count)
     reference = norms[min(math.ceil(_IGNORED_SHARE * len(norms)), len(norms) - 1)]
     is_usable = (

@@ -4,15 +4,26 @@ Each block is rotated by `shared_seed`, rotated again by `seed`, and rounded to 
 block's decoded norm is chosen so that the expectation over `seed` is the input.
 """
 
+import importlib
 import math
 from dataclasses import dataclass
+from types import ModuleType
 
 import numpy as np
 
-from fallowmere.codec.kernels import Codes, Floats, decode_blocks, encode_blocks
-from fallowmere.codec.layout import BLOCK_SIZE, count_blocks
+from fallowmere.codec.kernels import Codes, Floats
+from fallowmere.codec.layout import (
+    BFLOAT_BITS,
+    BLOCK_SIZE,
+    MAX_QUANTIZED_BITS,
+    UNCOMPRESSED_BITS,
+    count_blocks,
+)
 from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.row_values import pack_bfloat16, unpack_bfloat16
 
+# Below this size, NumPy takes a few milliseconds, and loading the compiled kernels would not pay.
+MIN_COMPILED_SIZE = 2**18
 # Norms are stored as bfloat16, whose relative rounding error is at most 2**-8.
 _ROUNDING_MARGIN = 1 + 2**-7
 
@@ -22,51 +33,72 @@ def derive_seed(*parts: int | str) -> int:
     return int(compute_digest(repr(parts).encode())[:16], 16) >> 1
 
 
+def load_kernels(size: int) -> ModuleType:
+    """Return the kernels for a vector of `size` values. Only a large one imports numba."""
+    name = "compiled_kernels" if size >= MIN_COMPILED_SIZE else "kernels"
+    return importlib.import_module(f"fallowmere.codec.{name}")
+
+
+def compute_norm(values: Floats) -> float:
+    """Return the Euclidean norm, summed in float64 in a fixed order, unlike the norm of BLAS."""
+    return float(load_kernels(len(values)).compute_norm(values))
+
+
 @dataclass(frozen=True)
 class EncodedVector:
     """A vector as it is sent. The norm of `magnitudes` is the norm of the decoded vector.
 
-    Quantized, `magnitudes` holds the norm of each block and `codes` the bit planes. Uncompressed,
+    Quantized, `magnitudes` holds the norm of each block and `codes` the bit planes. Otherwise,
     `magnitudes` holds the values and `codes` is None.
     """
 
+    bits: int
     magnitudes: Floats
-    codes: Codes | None
+    codes: Codes | None = None
 
     def clip(self, norm: float, norm_limit: float) -> "EncodedVector":
         """Scale this vector, whose norm is `norm`, so that it is within `norm_limit` after rounding."""
-        if norm * (1 if self.codes is None else _ROUNDING_MARGIN) <= norm_limit:
+        if norm * (1 if self.bits == UNCOMPRESSED_BITS else _ROUNDING_MARGIN) <= norm_limit:
             return self
         factor = np.float64(norm_limit / (norm * _ROUNDING_MARGIN))
-        return EncodedVector((self.magnitudes * factor).astype(np.float32), self.codes)
+        return EncodedVector(self.bits, (self.magnitudes * factor).astype(np.float32), self.codes)
+
+    def decode(self, shared_seed: int, seed: int) -> Floats:
+        """Invert `encode_vector`. A quantized vector is padded to whole blocks."""
+        if self.codes is None:
+            return self.magnitudes
+        values = np.empty(len(self.magnitudes) * BLOCK_SIZE, np.float32)
+        load_kernels(len(values)).decode_blocks(
+            self.magnitudes, self.codes, self.bits, shared_seed, seed, values
+        )
+        return values
 
     def to_buffers(self) -> list[Buffer]:
-        """Return the parts of the wire format."""
-        if self.codes is None:
+        """Return the parts of the upload format."""
+        if self.bits == UNCOMPRESSED_BITS:
             return [self.magnitudes.data]
-        norms = np.zeros(2 * math.ceil(len(self.magnitudes) / 2), np.uint16)
-        norms[: len(self.magnitudes)] = (self.magnitudes.view(np.uint32) + 0x8000) >> 16
-        return [norms.data, self.codes.data]
+        magnitudes = np.zeros(2 * math.ceil(len(self.magnitudes) / 2), np.uint16)
+        magnitudes[: len(self.magnitudes)] = pack_bfloat16(self.magnitudes)
+        return [magnitudes.data] if self.codes is None else [magnitudes.data, self.codes.data]
 
 
-def quantize_vector(values: Floats, bits: int, shared_seed: int, seed: int) -> tuple[Floats, Codes]:
-    """Return the block norms and the codes of `values`. A non-finite value makes its block's norm so."""
+def encode_vector(values: Floats, bits: int, shared_seed: int, seed: int) -> EncodedVector:
+    """Return `values` at `bits` bits each. A non-finite value makes its magnitude so."""
+    if bits > MAX_QUANTIZED_BITS:
+        return EncodedVector(bits, values)
     block_count = count_blocks(len(values))
     norms = np.empty(block_count, np.float32)
     codes = np.empty(block_count * BLOCK_SIZE * bits // 16, np.uint16)
-    encode_blocks(values, bits, shared_seed, seed, norms, codes)
-    return norms, codes
+    load_kernels(block_count * BLOCK_SIZE).encode_blocks(values, bits, shared_seed, seed, norms, codes)
+    return EncodedVector(bits, norms, codes)
 
 
-def dequantize_vector(norms: Floats, codes: Codes, bits: int, shared_seed: int, seed: int) -> Floats:
-    """Invert `quantize_vector`. The result is padded to whole blocks."""
-    values = np.empty(len(norms) * BLOCK_SIZE, np.float32)
-    decode_blocks(norms, codes, bits, shared_seed, seed, values)
-    return values
-
-
-def parse_quantized(buffer: memoryview, size: int) -> EncodedVector:
-    """Invert `EncodedVector.to_buffers` for a quantized vector of `size` values."""
+def parse_vector(buffer: memoryview, size: int, bits: int) -> EncodedVector:
+    """Invert `EncodedVector.to_buffers` for a vector of `size` values."""
+    if bits == UNCOMPRESSED_BITS:
+        return EncodedVector(bits, np.frombuffer(buffer, np.float32))
+    if bits == BFLOAT_BITS:
+        return EncodedVector(bits, unpack_bfloat16(np.frombuffer(buffer, np.uint16, size)))
     block_count = count_blocks(size)
-    norms = (np.frombuffer(buffer, np.uint16, block_count).astype(np.uint32) << 16).view(np.float32)
-    return EncodedVector(norms, np.frombuffer(buffer, np.uint16, offset=4 * math.ceil(block_count / 2)))
+    norms = unpack_bfloat16(np.frombuffer(buffer, np.uint16, block_count))
+    return EncodedVector(bits, norms, np.frombuffer(buffer, np.uint16, offset=4 * math.ceil(block_count / 2)))

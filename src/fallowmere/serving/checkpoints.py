@@ -16,10 +16,9 @@ from fallowmere.data.bank import BankData
 from fallowmere.errors import InputError
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import read_commits
-from fallowmere.training.blobs import SharedModel, read_model_blob, read_private_state
+from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.server import ServerTrainer
-from fallowmere.training.settings import compute_job_digest
 
 
 @dataclass(frozen=True)
@@ -32,16 +31,11 @@ class LocalBank:
 
     def personalize_model(self, model: SharedModel) -> Arrays:
         """Return the parameters with which this bank scores, exactly as its client computes them."""
-        header = model.header
-        trainer = ClientTrainer(
-            header.settings, header.schema, self.name, self.data_directory, self._cache_directory
-        )
-        return trainer.personalize_model(model, self._read_private_blob())
+        return self._create_trainer(model).personalize_model(model, self._read_private_blob())
 
     def read_private_arrays(self, model: SharedModel) -> Arrays:
         """Return the parameters that only this bank has."""
-        job = compute_job_digest(model.header.settings, model.header.schema)
-        return read_private_state(job, self._read_private_blob())
+        return self._create_trainer(model).read_private_arrays(self._read_private_blob())
 
     def open_data(self, model: SharedModel) -> BankData:
         """Return this bank's rows under the scaling of `model`."""
@@ -50,6 +44,12 @@ class LocalBank:
     @property
     def _cache_directory(self) -> Path:
         return self.state_directory / CACHE_DIRECTORY_NAME
+
+    def _create_trainer(self, model: SharedModel) -> ClientTrainer:
+        header = model.header
+        return ClientTrainer(
+            header.settings, header.schema, self.name, self.data_directory, self._cache_directory
+        )
 
     def _read_private_blob(self) -> bytes | None:
         progress = read_progress(self.state_directory)

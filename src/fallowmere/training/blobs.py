@@ -1,30 +1,29 @@
-"""The blobs that training stores and sends, apart from views. All are containers of `codec.container`."""
+"""The model and a bank's private state as containers of `codec.container`, and their job digest."""
 
-import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 
-from fallowmere.bilevel.problem import Arrays
-from fallowmere.codec.container import pack_container, unpack_container
-from fallowmere.codec.kernels import compute_norm
-from fallowmere.codec.layout import UploadLayout
+from fallowmere.bilevel.algorithm import VersionOneConversions
+from fallowmere.bilevel.problem import Arrays, Vector
+from fallowmere.codec.container import has_version_one, pack_container, unpack_container
+from fallowmere.codec.downloads import CompressedRows, compress_rows, expand_table
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
-from fallowmere.hashing import Buffer
-from fallowmere.training.settings import TrainingSettings
+from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.models.dimensions import Dimensions
+from fallowmere.row_values import find_nonzero_rows, read_rows
+from fallowmere.training.job import Learner, create_learner
+from fallowmere.training.settings import TrainingSettings, compute_job_digest, upgrade_settings
 
-
-class StateHeader(msgspec.Struct, frozen=True):
-    """The header of a committed state. `layout` describes the uploads of round `round + 1`."""
-
-    job: str
-    round: int
-    layout: UploadLayout
-    norm_limits: dict[str, float]
-    row_counts: dict[str, int]
+_VERSION_ONE_PAYLOAD_FORMAT = 6
+_VERSION_ONE_SETTINGS = (
+    "algorithm head model seed local_steps upload_bits small_upload_bits download_bits options"
+)
+_VERSION_ONE_SCHEMA = "numeric categorical label source segment"
 
 
 class ModelHeader(msgspec.Struct, frozen=True):
@@ -33,6 +32,7 @@ class ModelHeader(msgspec.Struct, frozen=True):
     settings: TrainingSettings
     schema: Schema
     round: int
+    dimensions: Dimensions | None = None
 
 
 class PrivateHeader(msgspec.Struct, frozen=True):
@@ -50,37 +50,80 @@ class SharedModel:
     scaling: Scaling
 
 
+class JobDigests:
+    """The digest of a run's settings and schema, and the one that format version 1 stored for them."""
+
+    def __init__(self, settings: TrainingSettings, schema: Schema) -> None:
+        self.current = compute_job_digest(settings, schema)
+        fields = {name: getattr(settings, name) for name in _VERSION_ONE_SETTINGS.split()}
+        fields |= {
+            "head": "local" if settings.head == "local" else "global",
+            "options": dict(sorted(settings.options.items())),
+            "warm_start": None,
+        }
+        columns = {name: getattr(schema, name) for name in _VERSION_ONE_SCHEMA.split()}
+        self.version_one = compute_digest(msgspec.json.encode((_VERSION_ONE_PAYLOAD_FORMAT, fields, columns)))
+
+    def check_digest(self, kind: str, job: str) -> None:
+        """Raise `InputError` if a blob of that `kind` was written under other settings or another schema."""
+        if job not in (self.current, self.version_one):
+            raise InputError(
+                f"the {kind} belongs to job {job[:12]}, but the training settings and schema "
+                f"describe job {self.current[:12]}"
+            )
+
+
 def is_finite(arrays: Arrays) -> bool:
     """Return whether no value in `arrays` is NaN or infinite."""
-    return all(
-        math.isfinite(compute_norm(np.ascontiguousarray(array, np.float32))) for array in arrays.values()
-    )
+    return all(np.isfinite(array).all() for array in arrays.values())
 
 
-def check_job(kind: str, job: str, expected_job: str) -> None:
-    """Raise `InputError` if a blob was written under other training settings or another schema."""
-    if job != expected_job:
-        raise InputError(
-            f"the {kind} belongs to job {job[:12]}, but the training settings and schema "
-            f"describe job {expected_job[:12]}"
-        )
+def pack_model(
+    header: ModelHeader, parameters: Arrays, scaling: Arrays, table_widths: Mapping[str, int]
+) -> Buffer:
+    """Serialize a model: each table as its nonzero rows in bfloat16, and the rest exactly."""
+    tables = {
+        name: np.frombuffer(msgspec.msgpack.encode(_compress_table(parameters[name], width)), np.uint8)
+        for name, width in table_widths.items()
+        if name in parameters
+    }
+    dense = {name: array for name, array in parameters.items() if name not in tables}
+    return pack_container(header, parameters=dense, tables=tables, scaling=scaling)
 
 
 def read_model_blob(blob: Buffer) -> SharedModel:
-    """Invert `ServerTrainer.get_model_blob`."""
+    """Invert `pack_model`."""
     header, groups = unpack_container(blob, ModelHeader)
-    return SharedModel(header, groups["parameters"], Scaling.from_arrays(groups["scaling"]))
+    parameters = groups["parameters"]
+    if has_version_one(blob):
+        header = msgspec.structs.replace(header, settings=upgrade_settings(header.settings))
+        algorithm = create_learner(header.settings, header.schema).resize(None).algorithm
+        if isinstance(algorithm, VersionOneConversions):
+            parameters = algorithm.convert_model(parameters)
+    else:
+        for name, encoded in groups["tables"].items():
+            parameters[name] = expand_table(msgspec.msgpack.decode(encoded.data, type=CompressedRows))
+    return SharedModel(header, parameters, Scaling.from_arrays(groups["scaling"]))
 
 
-def pack_private_state(job: str, arrays: Arrays) -> bytes:
+def pack_private_state(job: JobDigests, arrays: Arrays) -> bytes:
     """Serialize a bank's private state."""
-    return bytes(pack_container(PrivateHeader(job), private=arrays))
+    return bytes(pack_container(PrivateHeader(job.current), private=arrays))
 
 
-def read_private_state(job: str, blob: Buffer | None) -> Arrays:
+def read_private_state(job: JobDigests, learner: Learner, blob: Buffer | None) -> Arrays:
     """Invert `pack_private_state`. A bank without a committed contribution has no blob and no arrays."""
     if blob is None:
         return {}
     header, groups = unpack_container(blob, PrivateHeader)
-    check_job("private state", header.job, job)
+    job.check_digest("private state", header.job)
+    if has_version_one(blob) and isinstance(
+        algorithm := learner.resize(None).algorithm, VersionOneConversions
+    ):
+        return algorithm.convert_private_state(groups["private"])
     return groups["private"]
+
+
+def _compress_table(table: Vector, width: int) -> CompressedRows:
+    indices = find_nonzero_rows(table, width)
+    return compress_rows(read_rows(table, indices, width), table.size // width)

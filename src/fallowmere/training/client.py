@@ -1,12 +1,14 @@
 """Turns a view and one bank's data into an upload, and a model into predictions."""
 
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
-from fallowmere.bilevel.problem import Arrays, BilevelProblem
+from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
-from fallowmere.codec.payload import encode_abstention, encode_payload
+from fallowmere.codec.payload import encode_abstention, encode_payload, encode_zeros
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.data.bank import BankData, compute_histograms
 from fallowmere.data.layout import TEST, find_table
@@ -15,17 +17,19 @@ from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.training.blobs import (
+    JobDigests,
+    ModelHeader,
     SharedModel,
-    check_job,
     is_finite,
+    pack_model,
     pack_private_state,
     read_model_blob,
     read_private_state,
 )
 from fallowmere.training.histograms import split_histograms
 from fallowmere.training.job import NUMERICAL_ERRORS, Learner, create_learner, create_rng
-from fallowmere.training.settings import TrainingSettings, compute_job_digest
-from fallowmere.training.views import View, decode_view
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.views import View, ViewCache
 
 
 class ClientTrainer:
@@ -41,32 +45,38 @@ class ClientTrainer:
         learner: Learner | None = None,
     ) -> None:
         """Train `learner`, or by default the model and the algorithm that `settings` names."""
-        self._seed = settings.seed
+        self._settings = settings
         self._schema = schema
         self._bank_id = bank_id
         self._bank_directory = bank_directory
         self._cache_directory = cache_directory
-        self._job = compute_job_digest(settings, schema)
+        self._job = JobDigests(settings, schema)
         self._learner = learner or create_learner(settings, schema)
 
     def compute_update(self, view_blob: Buffer, private_state: bytes | None) -> tuple[bytes, bytes]:
-        """Return the payload, and the private state to adopt if the payload is committed.
+        """Transitional."""
+        cache = ViewCache()
+        cache.update(view_blob, {})
+        return self.train_on_view(cache.get_view(), private_state)
 
-        The result is determined by the seed, the bank's id and data, and the arguments. If the update is
-        not finite, the payload is an abstention and the private state does not change.
+    def train_on_view(self, view: View, private_state: bytes | None, attempt: int = 0) -> tuple[bytes, bytes]:
+        """Return the payload, and the private state to adopt if the payload is applied.
+
+        The result is determined by the seed, the bank's id and data, and the arguments. Each `attempt` at a
+        round gives another payload. If the update is not finite, the payload is an abstention.
         """
-        return self.train_on_view(decode_view(view_blob), private_state)
-
-    def train_on_view(self, view: View, private_state: bytes | None) -> tuple[bytes, bytes]:
-        """Do the work of `compute_update` on a view that is already decoded."""
         header = view.header
-        check_job("view", header.job, self._job)
-        private = read_private_state(self._job, private_state)
+        self._job.check_digest("view", header.job)
+        private = self.read_private_arrays(private_state)
+        seed_parts: tuple[int | str, ...] = (self._bank_id, header.round, *([attempt] if attempt else []))
+        seed = derive_seed(self._settings.seed, "encode", *seed_parts)
+        if header.needs_conversion:
+            return encode_zeros(header.layout, seed), pack_private_state(self._job, private)
         try:
-            upload, next_private = self._compute_upload(view, private)
+            rng = create_rng(self._settings.seed, "update", *seed_parts)
+            upload, next_private = self._compute_upload(view, private, rng)
             if not is_finite(next_private):
                 raise FloatingPointError("the private state contains NaN or infinity")
-            seed = derive_seed(self._seed, "encode", self._bank_id, header.round)
             return encode_payload(header.layout, upload, seed), pack_private_state(self._job, next_private)
         except (PayloadError, *NUMERICAL_ERRORS) as error:
             if isinstance(error, PayloadError) and error.kind != "non_finite":
@@ -74,45 +84,55 @@ class ClientTrainer:
             log_event("update_not_finite", base_round=header.round, cause=repr(error))
             return encode_abstention(header.layout), pack_private_state(self._job, private)
 
+    def read_private_arrays(self, private_state: bytes | None) -> Arrays:
+        """Return the parameters that only this bank has."""
+        return read_private_state(self._job, self._learner, private_state)
+
+    def export_view_model(self, view: View) -> Buffer:
+        """Return a model blob with the parameters of `view`, whose `arrays` must not be empty."""
+        header = ModelHeader(self._settings, self._schema, view.header.round, view.header.dimensions)
+        return pack_model(header, view.arrays, view.scaling, view.table_widths)
+
     def personalize_model(self, model: SharedModel, private_state: bytes | None) -> Arrays:
         """Return the parameters with which this bank scores: its own head, calibrated to its fraud rate.
 
         The head is fitted here, so a bank that never took part in a round gets one too.
         """
-        problem = self._create_problem(model.scaling)
-        private = read_private_state(self._job, private_state)
-        rng = create_rng(self._seed, "personalize", self._bank_id)
-        with self._learner.limit_threads():
-            parameters = self._learner.algorithm.personalize(model.parameters, private, problem, rng)
-            return problem.calibrate(parameters)
+        learner = self._learner.resize(model.header.dimensions)
+        problem = learner.model.create_problem(self.open_bank(model.scaling))
+        private = self.read_private_arrays(private_state)
+        rng = create_rng(self._settings.seed, "personalize", self._bank_id)
+        with learner.limit_threads():
+            return problem.calibrate(learner.algorithm.personalize(model.parameters, private, problem, rng))
 
-    def write_predictions(self, model_blob: Buffer, private_state: bytes | None, output_path: Path) -> None:
-        """Write the score of each row of the bank's test table, if it has one, to `output_path`."""
+    def write_predictions(self, model: Any, parameters: Any, output_path: Path) -> None:
+        """Score the bank's test table, if it has one, with the result of `personalize_model`."""
         # Imported here so that an idle client does not load pyarrow.
         from fallowmere.data.reader import iterate_rows, write_scores
 
         test_path = find_table(self._bank_directory, TEST)
         if test_path is None:
             return
-        model = read_model_blob(model_blob)
-        parameters = self.personalize_model(model, private_state)
+        if not isinstance(model, SharedModel):  # Transitional.
+            model = read_model_blob(model)
+            parameters = self.personalize_model(model, parameters)
+        learner = self._learner.resize(model.header.dimensions)
         batches = iterate_rows(test_path, self._schema, model.scaling)
         output_path.parent.mkdir(parents=True, exist_ok=True)
-        with self._learner.limit_threads():
-            write_scores(output_path, (self._learner.model.score(parameters, rows) for rows in batches))
+        with learner.limit_threads():
+            write_scores(output_path, (learner.model.score(parameters, rows) for rows in batches))
 
     def open_bank(self, scaling: Scaling) -> BankData:
         """Return the bank's labelled rows under `scaling`."""
         return BankData(self._bank_directory, self._schema, scaling, self._cache_directory)
 
-    def _create_problem(self, scaling: Scaling) -> BilevelProblem:
-        return self._learner.model.create_problem(self.open_bank(scaling))
-
-    def _compute_upload(self, view: View, private: Arrays) -> tuple[Arrays, Arrays]:
+    def _compute_upload(
+        self, view: View, private: Arrays, rng: np.random.Generator
+    ) -> tuple[Segments, Arrays]:
         if not view.scaling:
             histograms = compute_histograms(self._bank_directory, self._schema, self._cache_directory)
             return split_histograms(histograms), private
-        problem = self._create_problem(Scaling.from_arrays(view.scaling))
-        rng = create_rng(self._seed, "update", self._bank_id, view.header.round)
-        with self._learner.limit_threads(), np.errstate(all="ignore"):
-            return self._learner.algorithm.update_client(view.arrays, private, problem, rng)
+        learner = self._learner.resize(view.header.dimensions)
+        problem = learner.model.create_problem(self.open_bank(Scaling.from_arrays(view.scaling)))
+        with learner.limit_threads(), np.errstate(all="ignore"):
+            return learner.algorithm.update_client(view.arrays, private, problem, rng)

@@ -3,6 +3,8 @@
 import numpy as np
 
 from fallowmere.bilevel.problem import AUXILIARY, SCORED_BLOCKS, Arrays, BilevelProblem
+from fallowmere.bilevel.segments import Dense
+from fallowmere.codec.quantizer import compute_norm
 
 
 class NoopAlgorithm:
@@ -18,9 +20,12 @@ class NoopAlgorithm:
         """Return the whole state."""
         return state
 
-    def get_upload_sizes(self, state: Arrays) -> dict[str, int]:
-        """Return the size of each block."""
-        return {name: block.size for name, block in state.items()}
+    def get_upload_sizes(self, state: Arrays) -> dict[str, Dense]:
+        """Declare each block as dense, with room for the quantization noise in its norm."""
+        return {
+            name: Dense(block.size, norm_limit=2 * compute_norm(block) or 1.0)
+            for name, block in state.items()
+        }
 
     def update_client(
         self, view: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator

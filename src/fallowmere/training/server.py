@@ -1,189 +1,263 @@
-"""Turns the sum of a round's uploads into the next state."""
+"""Turns the sum of a round's uploads into the changes of the state and of the view."""
 
+import dataclasses
 import math
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
-from fallowmere.bilevel.algorithm import STATISTICS
-from fallowmere.bilevel.problem import ENCODER, Arrays
-from fallowmere.codec.container import pack_container, unpack_container
-from fallowmere.codec.downloads import choose_formats
+from fallowmere.bilevel.algorithm import CONVERGED, Algorithm, DownloadDeclarations, VersionOneConversions
+from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.segments import Changes, Dense, SparseRows
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.layout import MAX_SMALL_SIZE, UNCOMPRESSED_BITS, Segment, UploadLayout, choose_bits
-from fallowmere.codec.norm_limits import assess_segment, get_initial_limit
-from fallowmere.codec.payload import ABSTENTION_BUCKET
+from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.quantizer import derive_seed
-from fallowmere.codec.row_capacities import (
-    choose_encoding,
-    estimate_row_count,
-    guess_row_count,
-    has_enough_rows,
-)
+from fallowmere.codec.row_indices import Indices, are_valid_indices
 from fallowmere.data.scaling import create_identity_scaling, fit_scaling
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.training.blobs import ModelHeader, StateHeader, check_job, is_finite
+from fallowmere.protocol.settings import CONVERGED_METRIC
+from fallowmere.row_values import RowValues
+from fallowmere.training.blobs import JobDigests, ModelHeader, is_finite, pack_model
 from fallowmere.training.histograms import create_histogram_segments, join_histograms
 from fallowmere.training.job import NUMERICAL_ERRORS, Learner, create_learner, create_rng
-from fallowmere.training.settings import TrainingSettings, compute_job_digest
-from fallowmere.training.views import View, ViewHeader, encode_view
-from fallowmere.training.warm_start import load_warm_start
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.state import RoundResult, ServerState
+from fallowmere.training.state_deltas import (
+    StateDelta,
+    StateHeader,
+    compact_chain,
+    decode_delta,
+    encode_delta,
+)
+from fallowmere.training.upload_layouts import assess_sum, create_segments
+from fallowmere.training.views import View, ViewHeader
+from fallowmere.training.warm_start import load_warm_start, read_warm_start_dimensions
 
-
-@dataclass(frozen=True)
-class Snapshot:
-    """The result of one round.
-
-    Attributes:
-        state: Everything that the next merge needs.
-        view: What a bank downloads for the next round.
-        layout: The shape of the next round's uploads.
-        metrics: Finite values for monitoring. `skipped` is 1 if the sum was not applied.
-    """
-
-    state: Buffer
-    view: Buffer
-    layout: UploadLayout
-    metrics: dict[str, float]
-
-
-@dataclass(frozen=True)
-class _State:
-    round: int
-    norm_limits: dict[str, float]
-    row_counts: dict[str, int]
-    algorithm: Arrays
-    scaling: Arrays  # Empty until a round has summed the banks' histograms.
-
-
-def _adapt_layout(state: _State, total: IntegerSum) -> tuple[_State, bool, int]:
-    """Return the state with new limits and row counts, whether `total` is usable, and the clipped count."""
-    norm_limits, row_counts = dict(state.norm_limits), dict(state.row_counts)
-    norm_histograms, row_histograms = total.get_norm_histograms(), total.get_row_histograms()
-    is_usable, clipped_count = True, 0
-    for segment in total.layout.segments:
-        name = segment.name
-        assessment = assess_segment(segment, norm_histograms[name], is_new=name not in norm_limits)
-        norm_limits[name] = assessment.norm_limit
-        if (row_count := estimate_row_count(row_histograms[name])) is not None:
-            row_counts[name] = row_count
-        is_usable &= assessment.is_usable and has_enough_rows(segment, row_count)
-        clipped_count = max(clipped_count, assessment.clipped_count)
-    return replace(state, norm_limits=norm_limits, row_counts=row_counts), is_usable, clipped_count
-
-
-def _get_row_count(state: _State, segment: Segment) -> int:
-    """Return the rows that the banks reported for `segment`, or a guess before its first upload."""
-    is_dense = segment.name.endswith(ENCODER) and segment.size < MAX_SMALL_SIZE
-    return state.row_counts.get(segment.name, segment.row_count if is_dense else guess_row_count(segment))
+_Metrics = dict[str, float]
+Snapshot = RoundResult
 
 
 class ServerTrainer:
-    """The coordinator's side of training. It holds no state: results depend only on the arguments."""
+    """The coordinator's side of training. No method changes a `ServerState` that it is given."""
 
     def __init__(self, settings: TrainingSettings, schema: Schema, learner: Learner | None = None) -> None:
         """Train `learner`, or by default the model and the algorithm that `settings` names."""
         self._settings = settings
         self._schema = schema
-        self._job = compute_job_digest(settings, schema)
+        self._job = JobDigests(settings, schema)
         self._learner = learner or create_learner(settings, schema)
 
-    def initialize(self) -> Snapshot:
-        """Return round 0."""
-        with self._learner.limit_threads():
-            parameters = self._learner.model.initialize(create_rng(self._settings.seed, "initialize"))
-            scaling: Arrays = {}
-            if self._settings.warm_start is not None:
-                parameters, scaling = load_warm_start(self._settings.warm_start, parameters, self._schema)
-            return self._create_snapshot(
-                _State(0, {}, {}, self._learner.algorithm.initialize(parameters), scaling), {}
-            )
+    def initialize(self) -> RoundResult:
+        """Transitional."""
+        return self.create_initial_round()
 
-    def merge(self, state_blob: Buffer, total: IntegerSum, contributor_count: int) -> Snapshot:
-        """Return the round after `state_blob`, given the sum of `contributor_count` uploads.
+    def merge(self, state_blob: Buffer, total: IntegerSum, contributor_count: int) -> RoundResult:
+        """Transitional."""
+        result = self.merge_round(self.load_state([state_blob]), total, contributor_count)
+        blob = result.state if result.is_snapshot else compact_chain([state_blob, result.state])
+        return dataclasses.replace(result, state=blob, is_snapshot=True)
+
+    def get_model_blob(self, state_blob: Buffer) -> Buffer:
+        """Transitional."""
+        return self.export_model(self.load_state([state_blob]))
+
+    def check_job(self, job: str) -> None:
+        """Raise `InputError` unless the digest `job` describes this trainer's settings and schema."""
+        self._job.check_digest("stored run", job)
+
+    def create_initial_round(self) -> RoundResult:
+        """Return round 0."""
+        path = self._settings.warm_start
+        learner = self._learner if path is None else self._learner.resize(read_warm_start_dimensions(path))
+        with learner.limit_threads():
+            parameters = learner.model.initialize(create_rng(self._settings.seed, "initialize"))
+            scaling: Arrays = {}
+            if path is not None:
+                parameters, scaling = load_warm_start(path, parameters, self._schema)
+            state = ServerState()
+            header = replace(self._create_next_header(state), dimensions=learner.dimensions)
+            delta = _create_snapshot(header, learner.algorithm.initialize(parameters), scaling)
+            return self._create_result(state, delta, {})
+
+    def load_state(
+        self,
+        chain: Iterable[Buffer],
+        view_blob: Buffer | None = None,
+        parts: Mapping[str, Buffer] | None = None,
+    ) -> ServerState:
+        """Return the state after a snapshot and the later deltas. `export_model` needs no view."""
+        state = ServerState()
+        state.apply_chain(chain, view_blob, parts or {})
+        self._job.check_digest("committed state", state.header.job)
+        return state
+
+    def merge_round(self, state: ServerState, total: IntegerSum, contributor_count: int) -> RoundResult:
+        """Return the round after `state`, given the sum of `contributor_count` uploads.
 
         If the sum is unusable or leads to a non-finite state, only the round number and the layout
         advance. The result is reproducible bit for bit: BLAS is limited to one thread.
         """
-        header, state = self._read_state(state_blob)
-        if total.layout != header.layout or total.payload_count != contributor_count:
-            raise ValueError(f"total is not a sum of {contributor_count} uploads for round {state.round + 1}")
-        with self._learner.limit_threads(), np.errstate(all="ignore"):
+        with state.lock, self._learner.limit_threads(), np.errstate(all="ignore"):
+            self._job.check_digest("committed state", state.header.job)
+            if total.layout != state.header.layout or total.payload_count != contributor_count:
+                raise ValueError(
+                    f"total is not a sum of {contributor_count} uploads for round {state.round + 1}"
+                )
+            if state.header.needs_conversion:
+                arrays = self._convert_arrays(state.header, state.get_arrays())
+                header = replace(self._create_next_header(state), norm_limits={}, row_counts={})
+                return self._create_result(
+                    state, _create_snapshot(header, arrays, state.scaling), {"skipped": 1.0}
+                )
             merge_sum = self._merge_updates if state.scaling else self._merge_histograms
-            state, metrics = merge_sum(state, total)
-            return self._create_snapshot(replace(state, round=state.round + 1), metrics)
+            return self._create_result(state, *merge_sum(state, total))
 
-    def get_model_blob(self, state_blob: Buffer) -> Buffer:
-        """Return the scored model and the scaling, uncompressed, for `blobs.read_model_blob`."""
-        _, state = self._read_state(state_blob)
-        return pack_container(
-            ModelHeader(self._settings, self._schema, state.round),
-            parameters=self._learner.algorithm.get_model(state.algorithm),
-            scaling=state.scaling or create_identity_scaling(self._schema).to_arrays(),
+    def export_model(self, state: ServerState, result: RoundResult | None = None) -> Buffer:
+        """Return the blob for `blobs.read_model_blob` of `state`, or of a `result` merged from it."""
+        with state.lock:
+            if result is None:
+                return self._pack_model(state.header, state.get_arrays(), state.scaling)
+            delta = decode_delta(result.state)
+            with state.preview_arrays(delta) as arrays:
+                return self._pack_model(delta.header, arrays, delta.scaling or state.scaling)
+
+    def _get_algorithm(self, header: StateHeader) -> Algorithm:
+        return self._learner.resize(header.dimensions).algorithm
+
+    def _convert_arrays(self, header: StateHeader, arrays: Arrays) -> Arrays:
+        algorithm = self._get_algorithm(header)
+        if header.needs_conversion and isinstance(algorithm, VersionOneConversions):
+            return algorithm.convert_state(arrays)
+        return arrays
+
+    def _pack_model(self, header: StateHeader, arrays: Arrays, scaling: Arrays) -> Buffer:
+        algorithm, arrays = self._get_algorithm(header), self._convert_arrays(header, arrays)
+        # Version 1 gave the banks exact tables, so its rounds are exported exactly.
+        declarations = {} if header.needs_conversion else _get_download_segments(algorithm, arrays)
+        return pack_model(
+            ModelHeader(self._settings, self._schema, header.round, header.dimensions),
+            algorithm.get_model(arrays),
+            scaling or create_identity_scaling(self._schema).to_arrays(),
+            {name: entry.width for name, entry in declarations.items() if isinstance(entry, SparseRows)},
         )
 
-    def _read_state(self, state_blob: Buffer) -> tuple[StateHeader, _State]:
-        header, groups = unpack_container(state_blob, StateHeader)
-        check_job("committed state", header.job, self._job)
-        return header, _State(
-            header.round, header.norm_limits, header.row_counts, groups["algorithm"], groups["scaling"]
+    def _create_next_header(self, state: ServerState) -> StateHeader:
+        return replace(
+            state.header,
+            job=self._job.current,
+            round=state.round + 1,
+            is_snapshot=False,
+            needs_conversion=False,
+            zero_sizes={},
         )
 
-    def _merge_histograms(self, state: _State, total: IntegerSum) -> tuple[_State, dict[str, float]]:
+    def _merge_histograms(self, state: ServerState, total: IntegerSum) -> tuple[StateDelta, _Metrics]:
+        header = self._create_next_header(state)
         scaling = fit_scaling(join_histograms(total.decode())).to_arrays()
         if not is_finite(scaling):
-            return state, {"skipped": 1.0}
-        return replace(state, scaling=scaling), {"skipped": 0.0}
+            return StateDelta(header), {"skipped": 1.0}
+        return StateDelta(header, scaling=scaling), {"skipped": 0.0}
 
-    def _merge_updates(self, state: _State, total: IntegerSum) -> tuple[_State, dict[str, float]]:
-        state, is_usable, clipped_count = _adapt_layout(state, total)
-        abstention_count = max(
-            int(histogram[ABSTENTION_BUCKET]) for histogram in total.get_norm_histograms().values()
-        )
-        metrics = {
-            "skipped": 1.0,
-            "abstention_count": float(abstention_count),
-            "clipped_count": float(clipped_count),
-        }
-        update_count = total.payload_count - abstention_count
-        if update_count == 0 or not is_usable:
-            return state, metrics
+    def _merge_updates(self, state: ServerState, total: IntegerSum) -> tuple[StateDelta, _Metrics]:
+        algorithm, arrays = self._get_algorithm(state.header), state.get_arrays()
+        declarations = algorithm.get_upload_sizes(arrays)
+        header, is_usable, clipped_count = assess_sum(declarations, self._create_next_header(state), total)
+        metrics = {"skipped": 1.0, "clipped_count": float(clipped_count)}
+        if not is_usable or not total.payload_count:
+            return StateDelta(header), metrics
         try:
-            arrays, algorithm_metrics = self._learner.algorithm.update_server(
-                state.algorithm, total.decode(), update_count
-            )
-            if not is_finite(arrays):
-                raise FloatingPointError("the merged state contains NaN or infinity")
+            changes, algorithm_metrics = algorithm.update_server(arrays, total.decode(), total.payload_count)
+            delta = _create_delta(header, arrays, state.scaling, changes)
         except NUMERICAL_ERRORS as error:
             log_event("merge_not_finite", base_round=state.round, cause=repr(error))
-            return state, metrics
+            return StateDelta(header), metrics
         metrics |= {name: float(value) for name, value in algorithm_metrics.items() if math.isfinite(value)}
-        return replace(state, algorithm=arrays), metrics | {"skipped": 0.0}
+        return delta, metrics | {"skipped": 0.0}
 
-    def _create_layout(self, state: _State) -> UploadLayout:
-        rotation_seed = derive_seed(self._settings.seed, "rotation", state.round)
-        if not state.scaling:
-            return UploadLayout(create_histogram_segments(self._schema), rotation_seed)
-        segments = []
-        sizes = self._learner.algorithm.get_upload_sizes(state.algorithm)
-        widths = choose_bits(sizes, self._settings.upload_bits, self._settings.small_upload_bits)
-        for name, size in sizes.items():
-            bits = UNCOMPRESSED_BITS if name == STATISTICS else widths[name]
-            norm_limit = state.norm_limits.get(name, get_initial_limit(bits != UNCOMPRESSED_BITS))
-            dense = Segment(name, size, bits, norm_limit)
-            segments.append(choose_encoding(dense, _get_row_count(state, dense), self._settings.upload_bits))
-        return UploadLayout(tuple(segments), rotation_seed)
-
-    def _create_snapshot(self, state: _State, metrics: dict[str, float]) -> Snapshot:
-        layout = self._create_layout(state)
-        arrays = self._learner.algorithm.get_view(state.algorithm) if state.scaling else {}
-        seed = derive_seed(self._settings.seed, "view", state.round)
-        formats = choose_formats(arrays, self._settings.download_bits, seed)
-        view_blob = encode_view(
-            View(ViewHeader(self._job, state.round, layout, formats), arrays, state.scaling)
+    def _create_result(self, state: ServerState, delta: StateDelta, metrics: _Metrics) -> RoundResult:
+        """Complete `delta` with the next round's layout and view."""
+        header, scaling = delta.header, delta.scaling or state.scaling
+        algorithm = self._get_algorithm(header)
+        with state.preview_arrays(delta) as arrays:
+            if scaling:
+                segments = create_segments(algorithm.get_upload_sizes(arrays), header, self._settings)
+            else:
+                segments = create_histogram_segments(self._schema)
+            layout = UploadLayout(segments, derive_seed(self._settings.seed, "rotation", header.round))
+            view_header = ViewHeader(
+                header.job, header.round, layout, header.dimensions, needs_conversion=False
+            )
+            publication = state.publisher.create_publication(
+                View(view_header, algorithm.get_view(arrays) if scaling else {}, scaling),
+                _get_download_segments(algorithm, arrays),
+                self._settings.download_bits,
+                state.header.view_digests,
+                _list_candidate_rows(state, delta),
+            )
+            if CONVERGED in arrays:
+                metrics = metrics | {CONVERGED_METRIC: float(arrays[CONVERGED][0] != 0)}
+        header = replace(header, layout=layout, view_digests=publication.array_digests)
+        blob = encode_delta(dataclasses.replace(delta, header=header, backlogs=publication.backlogs))
+        return RoundResult(
+            blob,
+            header.is_snapshot,
+            publication.blob,
+            publication.parts,
+            publication.new_parts,
+            layout,
+            metrics,
         )
-        header = StateHeader(self._job, state.round, layout, state.norm_limits, state.row_counts)
-        state_blob = pack_container(header, algorithm=state.algorithm, scaling=state.scaling)
-        return Snapshot(state_blob, view_blob, layout, metrics)
+
+
+def _get_download_segments(algorithm: Algorithm, arrays: Arrays) -> Mapping[str, Dense | SparseRows]:
+    return algorithm.get_download_segments(arrays) if isinstance(algorithm, DownloadDeclarations) else {}
+
+
+def _list_candidate_rows(state: ServerState, delta: StateDelta) -> dict[str, Indices]:
+    """Return the rows of each published table that may differ from the view, where that is known."""
+    candidates = {}
+    for name in state.backlogs.keys() - delta.arrays.keys():
+        changed = delta.rows[name].indices if name in delta.rows else np.zeros(0, np.intp)
+        indices = np.sort(np.concatenate([state.backlogs[name], changed.astype(np.uint32)])).astype(np.intp)
+        candidates[name] = indices[np.diff(indices, append=-1) != 0]
+    return candidates
+
+
+def _create_snapshot(header: StateHeader, arrays: Arrays, scaling: Arrays) -> StateDelta:
+    zero_sizes = {
+        name: array.size for name, array in arrays.items() if array.dtype == np.float32 and not array.any()
+    }
+    others = {name: array for name, array in arrays.items() if name not in zero_sizes}
+    return StateDelta(replace(header, is_snapshot=True, zero_sizes=zero_sizes), others, scaling=scaling)
+
+
+def _create_delta(header: StateHeader, arrays: Arrays, scaling: Arrays, changes: Changes) -> StateDelta:
+    """Validate `changes` of `arrays`. If they replace most of the state, return a snapshot."""
+    rows = {name: change for name, change in changes.items() if isinstance(change, RowValues)}
+    replaced = {
+        name: change
+        for name, change in changes.items()
+        if not isinstance(change, RowValues) and change is not arrays.get(name)
+    }
+    for name, change in rows.items():
+        row_count, remainder = divmod(arrays[name].size, change.width)
+        if (
+            remainder
+            or len(change.values) != len(change.indices)
+            or not are_valid_indices(change.indices, row_count)
+        ):
+            raise ValueError(
+                f"update_server returned rows of {name!r} that are not ascending rows of that array"
+            )
+        rows[name] = RowValues(np.asarray(change.indices, np.intp), np.asarray(change.values, np.float32))
+    if not is_finite(replaced | {name: change.values for name, change in rows.items()}):
+        raise FloatingPointError("the merged state contains NaN or infinity")
+    unchanged = [*scaling.values(), *(array for name, array in arrays.items() if name not in replaced)]
+    if not rows and sum(array.nbytes for array in replaced.values()) > sum(
+        array.nbytes for array in unchanged
+    ):
+        return StateDelta(replace(header, is_snapshot=True), arrays | replaced, scaling=scaling)
+    return StateDelta(header, replaced, rows)

@@ -6,6 +6,7 @@ for _ in range(100):
 print(simulator.evaluate().mean_average_precision, max(simulator.uploaded_bytes.values()))
 """
 
+import random
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
@@ -13,18 +14,22 @@ from pathlib import Path
 import numpy as np
 
 from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.payload import is_abstention
+from fallowmere.codec.view_parts import select_parts
 from fallowmere.data.layout import TEST, find_table, list_banks
 from fallowmere.data.reader import has_labels, iterate_rows
 from fallowmere.data.rows import Rows
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
+from fallowmere.protocol.selection import Selector
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.job import Learner, create_learner, create_rng
 from fallowmere.training.quality import Quality, compute_bank_quality, has_both_classes, summarize_quality
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.views import decode_view
+from fallowmere.training.state import RoundResult, ServerState
+from fallowmere.training.views import View
 
 
 class Simulator:
@@ -32,7 +37,8 @@ class Simulator:
 
     Attributes:
         round: The number of committed rounds.
-        snapshot: The result of the last round.
+        result: What the last round committed.
+        state: The state after it.
         private_states: The private state of each bank that has contributed.
         selection_counts: How often `draw_cohort` has selected each bank, dropouts included.
         uploaded_bytes: The payload bytes that each bank has sent, without protocol overhead.
@@ -63,57 +69,84 @@ class Simulator:
             for bank_id in self.bank_ids
         }
         self.round = 0
-        self.snapshot = self.server.initialize()
+        self.result = self.server.create_initial_round()
+        self.state = ServerState()
+        self.state.apply_result(self.result)
         self.private_states: dict[str, bytes] = {}
         self.selection_counts: Counter[str] = Counter()
         self.uploaded_bytes: Counter[str] = Counter()
         self.downloaded_bytes: Counter[str] = Counter()
         self._data_directory = data_directory
         self._rng = create_rng(settings.seed, "cohorts")
+        self._selector = Selector(random.Random(settings.seed), self.bank_ids)
+        self._cached_rounds: dict[str, int] = {}
         self._test_rows: dict[str, list[Rows]] = {}
 
     def draw_cohort(self, size: int, dropout_rate: float = 0, absent: Collection[str] = ()) -> list[str]:
-        """Select `size` banks that are not `absent`, and return those that do not drop out.
+        """Select `size` banks that are not `absent`, as a leader does, and return those that do not drop out.
 
-        The banks selected least often go first, in random order. At least one bank remains.
+        At least one bank remains.
         """
-        shuffled = [self.bank_ids[index] for index in self._rng.permutation(len(self.bank_ids))]
-        present = [bank_id for bank_id in shuffled if bank_id not in absent]
-        selected = sorted(present, key=self.selection_counts.__getitem__)[:size]
+        selected = self._selector.select_cohort(size, lambda bank_id: bank_id not in absent)
         self.selection_counts.update(selected)
         return [bank_id for bank_id in selected if self._rng.random() >= dropout_rate] or selected[:1]
 
+    def get_view(self) -> View:
+        """Return the view on which the next round trains. Its tables change with that round's commit."""
+        return self.state.publisher.get_view()
+
     def run_round(self, cohort: Sequence[str]) -> dict[str, float]:
-        """Commit one round with a contribution from each bank of `cohort`, and return its metrics."""
-        view = decode_view(self.snapshot.view)
-        total = IntegerSum(self.snapshot.layout)
+        """Commit one round with each bank of `cohort` that does not abstain, and return its metrics."""
+        view, parts = self.get_view(), self.state.publisher.get_part_blobs()
+        total = IntegerSum(self.result.layout)
+        private_states = {}
         for bank_id in cohort:
-            payload, self.private_states[bank_id] = self.clients[bank_id].train_on_view(
+            digests = select_parts(self.result.view_parts, self._cached_rounds.get(bank_id, -1))
+            self.downloaded_bytes[bank_id] += len(self.result.view) + sum(
+                len(parts[digest]) for digest in digests
+            )
+            self._cached_rounds[bank_id] = self.round
+            payload, private_state = self.clients[bank_id].train_on_view(
                 view, self.private_states.get(bank_id)
             )
-            total.add_payload(payload)
-            self.uploaded_bytes[bank_id] += len(payload)
-            self.downloaded_bytes[bank_id] += len(self.snapshot.view)
-        self.snapshot = self.server.merge(self.snapshot.state, total, len(cohort))
-        self.round += 1
-        if not view.scaling:
+            if not is_abstention(payload):
+                total.add_payload(payload)
+                private_states[bank_id] = private_state
+                self.uploaded_bytes[bank_id] += len(payload)
+        metrics = self.commit_sum(total)
+        if self.result.is_applied:
+            self.private_states |= private_states
+        if not view.arrays:
             self._test_rows.clear()
-        return self.snapshot.metrics
+        return metrics
+
+    def commit_sum(self, total: IntegerSum) -> dict[str, float]:
+        """Commit the round that merges `total`, and return its metrics."""
+        self.result = self.server.merge_round(self.state, total, total.payload_count)
+        self.state.apply_result(self.result)
+        self.round += 1
+        return self.result.metrics
+
+    @property
+    def snapshot(self) -> RoundResult:
+        """Transitional."""
+        return self.result
 
     def get_model(self) -> SharedModel:
         """Return the shared model of the last round."""
-        return read_model_blob(self.server.get_model_blob(self.snapshot.state))
+        return read_model_blob(self.server.export_model(self.state))
 
     def evaluate(self, bank_ids: Iterable[str] | None = None) -> Quality:
         """Score the labelled test rows of `bank_ids`, by default of all banks. The rows stay in memory."""
         model = self.get_model()
+        learner = self.learner.resize(model.header.dimensions)
         banks = {}
         for bank_id in self.bank_ids if bank_ids is None else bank_ids:
             batches = self._get_test_rows(bank_id, model.scaling)
             if batches and has_both_classes(labels := np.concatenate([rows.label > 0 for rows in batches])):
                 parameters = self.clients[bank_id].personalize_model(model, self.private_states.get(bank_id))
-                with self.learner.limit_threads():
-                    scores = np.concatenate([self.learner.model.score(parameters, rows) for rows in batches])
+                with learner.limit_threads():
+                    scores = np.concatenate([learner.model.score(parameters, rows) for rows in batches])
                 banks[bank_id] = compute_bank_quality(labels, scores)
         return summarize_quality(banks)
 

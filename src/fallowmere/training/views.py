@@ -1,41 +1,190 @@
-"""What a bank downloads for a round: one compressed snapshot (journal/download-compression.md)."""
+"""What a bank downloads, and its cache of it (journal/view-deltas.md).
 
-from dataclasses import dataclass
+A round's view blob has what that round changed, and names the parts that have all earlier changes.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Literal, TypeVar
 
 import msgspec
 
-from fallowmere.bilevel.problem import Arrays
-from fallowmere.codec.container import pack_container, unpack_container
-from fallowmere.codec.downloads import ArrayFormat, compress_arrays, decompress_arrays
+from fallowmere.bilevel.arrays import get_group
+from fallowmere.bilevel.problem import Arrays, Vector
+from fallowmere.codec.container import ContainerError, has_version_one, unpack_container
+from fallowmere.codec.downloads import (
+    CompressedArray,
+    CompressedRows,
+    compress_rows,
+    decompress_array,
+    decompress_rows,
+    expand_table,
+)
 from fallowmere.codec.layout import UploadLayout
-from fallowmere.hashing import Buffer
+from fallowmere.codec.view_parts import ViewPart, select_parts
+from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.models.dimensions import Dimensions
+from fallowmere.row_values import find_nonzero_rows, read_rows
+
+ALGORITHM_GROUP, SCALING_GROUP = "algorithm", "scaling"
+
+_Decoded = TypeVar("_Decoded")
 
 
 class ViewHeader(msgspec.Struct, frozen=True):
-    """The header of the view of committed round `round`. `layout` describes the next round's uploads."""
+    """The header of the view of committed round `round`. The defaults describe a blob of format version 1.
+
+    Attributes:
+        layout: The uploads of the next round.
+        needs_conversion: Whether the next round only converts the state, and ignores its uploads.
+    """
 
     job: str
     round: int
     layout: UploadLayout
-    formats: list[ArrayFormat]
+    dimensions: Dimensions | None = None
+    needs_conversion: bool = True
+
+
+class ViewChanges(msgspec.Struct, frozen=True):
+    """New values of whole arrays, and of the rows that `round_count` rounds published. This is a part."""
+
+    arrays: dict[str, CompressedArray] = {}
+    tables: dict[str, CompressedRows] = {}
+    round_count: int = 0
+
+
+class ViewDelta(msgspec.Struct, frozen=True):
+    """A view blob. The view has the arrays `names`, after `parts` in their order and then `changes`."""
+
+    header: ViewHeader
+    names: tuple[str, ...]
+    parts: tuple[ViewPart, ...]
+    changes: ViewChanges
+    format_version: Literal[2] = 2
 
 
 @dataclass(frozen=True)
 class View:
-    """A decoded view. `scaling` and `arrays` are empty until a round has summed the banks' histograms."""
+    """A decoded view. `arrays` is empty until the first round has fitted the scaling.
+
+    `table_widths` has the row width of each of `arrays` that is sent as rows.
+    """
 
     header: ViewHeader
     arrays: Arrays
     scaling: Arrays
+    table_widths: Mapping[str, int] = field(default_factory=dict)
 
 
-def encode_view(view: View) -> Buffer:
-    """Serialize `view`, with its arrays compressed as its header says."""
-    arrays = compress_arrays(view.arrays, view.header.formats)
-    return pack_container(view.header, arrays=arrays, scaling=view.scaling)
+def decode_view_blob(blob: Buffer, blob_type: type[_Decoded]) -> _Decoded:
+    """Return a `ViewDelta` or `ViewChanges`, or raise `ContainerError`."""
+    try:
+        return msgspec.msgpack.decode(blob, type=blob_type)
+    except msgspec.DecodeError as error:
+        raise ContainerError(f"cannot read blob as {blob_type.__name__}: {error}") from error
 
 
-def decode_view(blob: Buffer) -> View:
-    """Invert `encode_view`, up to the quantization error."""
-    header, groups = unpack_container(blob, ViewHeader)
-    return View(header, decompress_arrays(groups["arrays"], header.formats), groups["scaling"])
+class _Table:
+    """A table that is expanded only while it is in use."""
+
+    def __init__(self, rows: CompressedRows) -> None:
+        self.width = rows.width
+        self._rows = rows
+        self._values: Vector | None = None
+
+    def expand_values(self) -> Vector:
+        if self._values is None:
+            self._values = expand_table(self._rows)
+        return self._values
+
+    def compress_values(self) -> None:
+        if self._values is not None:
+            indices = find_nonzero_rows(self._values, self.width)
+            self._rows = compress_rows(read_rows(self._values, indices, self.width), self._rows.row_count)
+            self._values = None
+
+
+class ViewCache:
+    """The latest view that a bank has. Not thread-safe.
+
+    Attributes:
+        round: The argument of `select_parts` that gives the parts which `update` needs.
+        delta: The last view blob, or None if there was none since `release`.
+    """
+
+    def __init__(self) -> None:
+        self.round = -1
+        self.delta: ViewDelta | None = None
+        self._latest_round = -1
+        self._arrays: dict[str, CompressedArray] = {}
+        self._tables: dict[str, _Table] = {}
+
+    def update(self, view_blob: Buffer, parts: Mapping[str, Buffer]) -> None:
+        """Advance to the view of `view_blob`, in a time proportional to the changes.
+
+        Raises:
+            ContainerError: The view is older than the last one, or a required part is not in `parts` under
+                its digest. The cache is then unchanged.
+        """
+        if has_version_one(view_blob):
+            self.delta = ViewDelta(unpack_container(view_blob, ViewHeader)[0], (), (), ViewChanges())
+            return
+        delta = decode_view_blob(view_blob, ViewDelta)
+        if delta.header.round < self._latest_round:
+            raise ContainerError(
+                f"the view of round {delta.header.round} cannot follow round {self._latest_round}"
+            )
+        missed = [read_part(parts, digest) for digest in select_parts(delta.parts, self.round)]
+        for changes in (*missed, delta.changes):
+            self._arrays |= changes.arrays
+            for name, rows in changes.tables.items():
+                if name in self._tables:
+                    decompress_rows(rows).write_to(self._tables[name].expand_values())
+                else:
+                    self._tables[name] = _Table(rows)
+        self._arrays = {name: self._arrays[name] for name in delta.names if name in self._arrays}
+        self.delta, self.round, self._latest_round = delta, delta.header.round, delta.header.round
+
+    def get_view(self) -> View:
+        """Return the view of the last `update`. Its arrays are read-only, and valid until the next one."""
+        if self.delta is None:
+            raise ValueError("get_view requires an update since the last release")
+        arrays = {
+            name: self.get_table(name) if name in self._tables else decompress_array(self._arrays[name])
+            for name in self.delta.names
+        }
+        widths = {
+            name.removeprefix(f"{ALGORITHM_GROUP}/"): table.width for name, table in self._tables.items()
+        }
+        return View(
+            self.delta.header, get_group(ALGORITHM_GROUP, arrays), get_group(SCALING_GROUP, arrays), widths
+        )
+
+    def has_table(self, name: str) -> bool:
+        """Return whether any view so far had the table `name`."""
+        return name in self._tables
+
+    def get_table(self, name: str) -> Vector:
+        """Return a read-only view of the table `name`."""
+        table = self._tables[name].expand_values().view()
+        table.flags.writeable = False
+        return table
+
+    def release(self) -> None:
+        """Free the expanded tables, and the arrays that the last round changed and the next will replace."""
+        for table in self._tables.values():
+            table.compress_values()
+        if self.delta is not None and self.round >= 0:
+            for name in self.delta.changes.arrays:
+                del self._arrays[name]
+            # Any of those arrays that stays current moves to a part of this round, which is then required.
+            self.round -= 1
+        self.delta = None
+
+
+def read_part(parts: Mapping[str, Buffer], digest: str) -> ViewChanges:
+    """Return the verified part `digest`, or raise `ContainerError`."""
+    if digest not in parts or compute_digest(parts[digest]) != digest:
+        raise ContainerError(f"part {digest} of the view is missing or has another digest")
+    return decode_view_blob(parts[digest], ViewChanges)

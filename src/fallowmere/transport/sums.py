@@ -1,21 +1,18 @@
 """Streams partial sums up the aggregator tree.
 
-Every tier adds and forwards one chunk at a time, so the tiers work at once, and a process holds one sum
+Every tier adds and forwards one frame at a time, so the tiers work at once, and a process holds one sum
 however many children it has (journal/fan-in.md).
 """
 
 import asyncio
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import AsyncExitStack, aclosing, contextmanager
-from typing import Any
 
 import aiohttp
 import msgspec
-from numpy.typing import NDArray
 
-from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.integer_sum import FRAME_LENGTH, IntegerSum
 from fallowmere.codec.layout import PayloadError, UploadLayout
-from fallowmere.codec.sum_frames import FRAME_HEADER, add_frame, get_body_size
 from fallowmere.concurrency import open_task_group
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.messages import SumRequest
@@ -44,16 +41,16 @@ async def fetch_total(
 ) -> IntegerSum:
     """Return the total of the answers to `requests`; `urls` maps aggregators to base URLs."""
     total = await asyncio.to_thread(IntegerSum, layout)
-    async with aclosing(add_partial_sums(session, urls, requests, total)) as chunks:
-        async for _ in chunks:
+    async with aclosing(add_partial_sums(session, urls, requests, total)) as frames:
+        async for _ in frames:
             pass
     return total
 
 
 async def add_partial_sums(
     session: aiohttp.ClientSession, urls: Mapping[str, str], requests: Sequence[SumRequest], total: IntegerSum
-) -> AsyncGenerator[NDArray[Any]]:
-    """Add the answers to `requests` to `total`, and yield each chunk of `total` once it is complete.
+) -> AsyncGenerator[tuple[IntegerSum, int]]:
+    """Add the answers to `requests` to `total`, and yield the index of each frame once it is complete.
 
     Raises:
         SumUnavailableError: An answer is refused, invalid or cut off. `total` is then unusable.
@@ -61,7 +58,7 @@ async def add_partial_sums(
     async with AsyncExitStack() as stack:
 
         async def open_answer(request: SumRequest) -> aiohttp.StreamReader:
-            with _blame_aggregator(request):
+            with _attribute_errors(request):
                 url, body = urls[request.aggregator] + SUMS_PATH, msgspec.msgpack.encode(request)
                 response = await stack.enter_async_context(session.post(url, data=body, timeout=_TIMEOUT))
                 await raise_for_refusal(response)
@@ -71,29 +68,31 @@ async def add_partial_sums(
         async with open_task_group() as group:
             answers = [group.create_task(open_answer(request)) for request in requests]
         payload_count = total.payload_count
-        for index, chunk in enumerate(total.list_chunks()):
+        for index in range(total.frame_count):
             for request, answer in zip(requests, answers, strict=True):
-                with _blame_aggregator(request):
-                    await _add_chunk(answer.result(), chunk)
+                with _attribute_errors(request):
+                    await _add_frame(answer.result(), total, index)
                     if index == 0:
                         payload_count += len(list_contributions(request))
                         total.check_counts(payload_count)
-            yield chunk
-            # Buffered chunks need no waiting, and must not hold the event loop.
+            yield total, index
+            # Buffered frames need no waiting, and must not hold the event loop.
             await asyncio.sleep(0)
         for request, answer in zip(requests, answers, strict=True):
-            with _blame_aggregator(request):
+            with _attribute_errors(request):
                 if await answer.result().read(1):
                     raise PayloadError("malformed", "the sum continues after its last frame")
 
 
-async def _add_chunk(answer: aiohttp.StreamReader, chunk: NDArray[Any]) -> None:
-    (row_count,) = FRAME_HEADER.unpack(await answer.readexactly(FRAME_HEADER.size))
-    add_frame(chunk, row_count, await answer.readexactly(get_body_size(chunk, row_count)))
+async def _add_frame(answer: aiohttp.StreamReader, total: IntegerSum, index: int) -> None:
+    (length,) = FRAME_LENGTH.unpack(await answer.readexactly(FRAME_LENGTH.size))
+    if length > (max_length := total.get_max_frame_size(index)):
+        raise PayloadError("malformed", f"frame {index} has {length} bytes, above the limit {max_length}")
+    total.add_frame(index, await answer.readexactly(length))
 
 
 @contextmanager
-def _blame_aggregator(request: SumRequest) -> Iterator[None]:
+def _attribute_errors(request: SumRequest) -> Iterator[None]:
     try:
         yield
     except (*CONNECTION_ERRORS, asyncio.IncompleteReadError, FallowmereError) as error:

@@ -1,0 +1,126 @@
+"""The stored form of the server state: one delta of results for each round (journal/state-deltas.md).
+
+A snapshot is a delta from the empty state. Nothing here does arithmetic, so all replicas get equal bytes.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fallowmere.bilevel.problem import Arrays
+from fallowmere.codec.container import ContainerError, NamedArrays, pack_container, unpack_container
+from fallowmere.codec.layout import UploadLayout
+from fallowmere.hashing import Buffer
+from fallowmere.models.dimensions import Dimensions
+from fallowmere.row_values import RowValues, overlay_rows
+
+# Bounds the memory that compacting a long chain takes.
+_MAX_LAYER_COUNT = 16
+
+
+class StateHeader(msgspec.Struct, frozen=True):
+    """The header of a committed state. The defaults describe a blob of format version 1.
+
+    Attributes:
+        layout: The uploads of round `round + 1`.
+        norm_limits, row_counts: What earlier rounds measured, by segment.
+        is_snapshot: Whether the blob has the whole state, and not the changes since round `round - 1`.
+        needs_conversion: Whether the job digest and the algorithm's arrays are those of format version 1.
+        zero_sizes: The size of each array that this blob sets to zeros.
+        view_digests: The digest of each dense array of the view before its compression.
+    """
+
+    job: str
+    round: int
+    layout: UploadLayout
+    norm_limits: dict[str, float]
+    row_counts: dict[str, int]
+    dimensions: Dimensions | None = None
+    is_snapshot: bool = True
+    needs_conversion: bool = True
+    zero_sizes: dict[str, int] = {}
+    view_digests: dict[str, str] = {}
+
+
+@dataclass(frozen=True)
+class StateDelta:
+    """What one or more rounds changed.
+
+    Attributes:
+        arrays: The algorithm's arrays that are replaced.
+        rows: The rows that are overwritten after that.
+        scaling: Replaces the whole scaling, unless it is empty.
+        backlogs: For each table of the view, the rows that wait to be published.
+    """
+
+    header: StateHeader
+    arrays: Arrays = field(default_factory=dict)
+    rows: dict[str, RowValues] = field(default_factory=dict)
+    scaling: Arrays = field(default_factory=dict)
+    backlogs: NamedArrays = field(default_factory=dict)
+
+    def check_parent(self, parent_round: int | None) -> None:
+        """Raise `ContainerError` unless this delta applies to the state of `parent_round`, or to none."""
+        if not self.header.is_snapshot and self.header.round - 1 != parent_round:
+            raise ContainerError(f"the delta of round {self.header.round} cannot follow round {parent_round}")
+
+
+def encode_delta(delta: StateDelta) -> Buffer:
+    """Serialize `delta`."""
+    return pack_container(
+        delta.header,
+        algorithm=delta.arrays,
+        scaling=delta.scaling,
+        indices={name: rows.indices.astype(np.uint32) for name, rows in delta.rows.items()},
+        rows={name: rows.values for name, rows in delta.rows.items()},
+        backlogs=delta.backlogs,
+    )
+
+
+def decode_delta(blob: Buffer) -> StateDelta:
+    """Invert `encode_delta`. The values are read-only views of `blob`."""
+    header, groups = unpack_container(blob, StateHeader)
+    rows = {
+        name: RowValues(groups["indices"][name].astype(np.intp), values)
+        for name, values in groups.get("rows", {}).items()
+    }
+    return StateDelta(header, groups["algorithm"], rows, groups["scaling"], groups.get("backlogs", {}))
+
+
+def compact_chain(chain: Iterable[Buffer]) -> Buffer:
+    """Return the snapshot of the last round of `chain`: a snapshot, then the deltas of the following rounds.
+
+    A table that started as zeros is stored as the rows that were ever written.
+    """
+    delta: StateDelta | None = None
+    arrays: Arrays = {}
+    scaling: Arrays = {}
+    zero_sizes: dict[str, int] = {}
+    layers: defaultdict[str, list[RowValues]] = defaultdict(list)
+    for blob in chain:
+        parent, delta = delta, decode_delta(blob)
+        delta.check_parent(parent.header.round if parent else None)
+        removed_names = [*arrays, *zero_sizes] if delta.header.is_snapshot else []
+        for name in (*removed_names, *delta.arrays, *delta.header.zero_sizes):
+            for entries in (arrays, zero_sizes, layers):
+                entries.pop(name, None)
+        arrays |= delta.arrays
+        zero_sizes |= delta.header.zero_sizes
+        scaling = delta.scaling or scaling
+        for name, rows in delta.rows.items():
+            layers[name].append(rows)
+            if len(layers[name]) > _MAX_LAYER_COUNT:
+                layers[name] = [overlay_rows(layers[name])]
+    if delta is None:
+        raise ValueError("chain is empty")
+    written_rows = {name: overlay_rows(layers[name]) for name in sorted(layers)}
+    for name in arrays.keys() & written_rows.keys():
+        arrays[name] = written_rows.pop(name).write_to(arrays[name].copy())
+    header = replace(delta.header, is_snapshot=True, zero_sizes=dict(sorted(zero_sizes.items())))
+    return encode_delta(
+        StateDelta(header, dict(sorted(arrays.items())), written_rows, scaling, delta.backlogs)
+    )

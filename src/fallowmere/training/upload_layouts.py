@@ -1,0 +1,72 @@
+"""Turns an algorithm's declarations, and what earlier rounds measured, into the segments of an upload."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fallowmere.bilevel.algorithm import STATISTICS
+from fallowmere.bilevel.problem import ENCODER
+from fallowmere.bilevel.segments import Dense, SparseRows
+from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment, choose_bits
+from fallowmere.codec.norm_limits import INITIAL_LIMIT, assess_segment
+from fallowmere.codec.row_capacities import choose_encoding, estimate_row_count
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.state_deltas import StateHeader
+
+Declarations = Mapping[str, int | Dense | SparseRows]
+
+
+class SumAssessment(NamedTuple):
+    """The header with the next limits and row counts, and whether the sum may be applied."""
+
+    header: StateHeader
+    is_usable: bool
+    clipped_count: int
+
+
+def create_segments(
+    declarations: Declarations, header: StateHeader, settings: TrainingSettings
+) -> tuple[Segment, ...]:
+    """Return the segments of the uploads that follow the state with `header`."""
+    sizes = {name: entry if isinstance(entry, int) else entry.size for name, entry in declarations.items()}
+    widths = choose_bits(sizes, settings.upload_bits, settings.small_upload_bits) | {
+        STATISTICS: UNCOMPRESSED_BITS
+    }
+    segments = []
+    for name, entry in declarations.items():
+        limit = _get_declared_limit(entry) or header.norm_limits.get(name)
+        bits = widths[name] if isinstance(entry, int) else entry.bits or widths[name]
+        segment = Segment(
+            name, sizes[name], bits, float(limit or INITIAL_LIMIT), is_calibrating=limit is None
+        )
+        if isinstance(entry, SparseRows):
+            capacity = max(min(entry.capacity, entry.row_count), 1)
+            segment = replace(segment, row_capacity=capacity, table_width=entry.width)
+        elif isinstance(entry, int) and (name in header.row_counts or not name.endswith(ENCODER)):
+            segment = choose_encoding(segment, header.row_counts.get(name), settings.upload_bits)
+        segments.append(segment)
+    return tuple(segments)
+
+
+def assess_sum(declarations: Declarations, header: StateHeader, total: IntegerSum) -> SumAssessment:
+    """Judge `total` by the norms that its banks reported. A declared limit never makes it unusable."""
+    norm_limits, row_counts = dict(header.norm_limits), dict(header.row_counts)
+    norm_histograms, row_histograms = total.get_norm_histograms(), total.get_row_histograms()
+    is_usable, clipped_count = True, 0
+    for segment in total.layout.segments:
+        assessment = assess_segment(segment, norm_histograms[segment.name])
+        clipped_count = max(clipped_count, assessment.clipped_count)
+        if _get_declared_limit(declarations[segment.name]) is None:
+            norm_limits[segment.name] = assessment.norm_limit
+            is_usable &= assessment.is_usable
+        if (row_count := estimate_row_count(row_histograms[segment.name])) is not None:
+            row_counts[segment.name] = row_count
+    return SumAssessment(
+        replace(header, norm_limits=norm_limits, row_counts=row_counts), is_usable, clipped_count
+    )
+
+
+def _get_declared_limit(entry: int | Dense | SparseRows) -> float | None:
+    return None if isinstance(entry, int) else entry.norm_limit
