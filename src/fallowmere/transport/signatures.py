@@ -33,21 +33,20 @@ class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
     """What a coordinator signs about a committed round. It names no bank.
 
     Attributes:
-        blobs: The digests of the round's blobs that a bank may download.
-        contribution_tags: A short hash of the bank and the payload digest of each merged contribution.
+        contribution_tags: A short hash of the bank and the payload digest of each applied contribution.
         revoked_serials: The certificates that were revoked when the statement was signed.
     """
 
     job: str
     round: int
     state: str
-    blobs: tuple[str, ...]
+    view: str
     model: str | None
     contribution_tags: frozenset[bytes]
     revoked_serials: frozenset[int]
 
     def includes(self, bank: str, digest: str) -> bool:
-        """Return whether this round merged the payload `digest` of `bank`."""
+        """Return whether this round applied the payload `digest` of `bank`."""
         return _compute_tag(bank, digest) in self.contribution_tags
 
 
@@ -118,9 +117,10 @@ def load_certificate(path: Path) -> x509.Certificate:
 
 
 def _create_statement(record: CommitRecord, revoked_serials: frozenset[int]) -> RoundStatement:
-    tags = frozenset(_compute_tag(entry.bank, entry.digest) for entry in record.contributions)
+    applied = () if record.is_skipped else record.contributions
+    tags = frozenset(_compute_tag(entry.bank, entry.digest) for entry in applied)
     return RoundStatement(
-        record.job, record.round, record.state, record.client_blobs, record.model, tags, revoked_serials
+        record.job, record.round, record.state, record.view, record.model, tags, revoked_serials
     )
 
 
