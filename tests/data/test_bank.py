@@ -8,6 +8,7 @@ import pytest
 
 from fallowmere.data import cache_builder
 from fallowmere.data.bank import BankData, compute_histograms
+from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.scaling import create_identity_scaling, fit_scaling
 from fallowmere.errors import FallowmereError, InputError
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
@@ -17,8 +18,9 @@ def open_bank(directory):
     return BankData(directory, SCHEMA, create_identity_scaling(SCHEMA), directory.parent / "cache")
 
 
-def get_row_ids(records):
-    return records.read_records(0, records.record_count)["numeric"][:, 1].astype(int)
+def get_row_ids(table, label=0):
+    counts = [int(table.cache.count_records(other).sum()) * (other == label) for other in (1, 0)]
+    return table.cache.sample_classes(np.random.default_rng(0), *counts)["numeric"][:, 1].astype(int)
 
 
 def decode_row_ids(rows):
@@ -54,21 +56,54 @@ def test_bank_without_rows(tmp_path):
     assert scaling.deviation.tolist() == [1, 1]
 
 
-def test_held_out_rows_are_a_disjoint_tenth_of_each_class(tmp_path):
-    bank = open_bank(write_bank(tmp_path / "bank", validation=create_table(500, 50)))
-    assert (bank.held_out.positive_count, bank.held_out.negative_count) == (5, 45)
-    row_ids = [decode_row_ids(table.read(10_000)) for table in (bank.trusted, bank.held_out)]
-    assert sorted(np.concatenate(row_ids)) == list(range(500))
+def test_strata_have_exact_counts_and_are_sampled_separately(tmp_path):
+    sources = np.array(["review"] * 3 + ["chargeback"] * 17 + ["review"] * 180)
+    train = open_bank(
+        write_bank(tmp_path / "bank", replace_column(create_table(200, 20), "origin", sources))
+    ).train
+    review, chargeback = map(train.scaling.get_source_rank, ("review", "chargeback"))
+    expected = {(1, review): range(3), (1, chargeback): range(3, 20), (0, review): range(20, 200)}
+    keys = [(stratum.label, stratum.source) for stratum in train.strata]
+    counts = [stratum.row_count for stratum in train.strata]
+    assert dict(zip(keys, counts, strict=True)) == {key: len(ids) for key, ids in expected.items()}
+    rows = train.sample_strata(np.random.default_rng(0), [2 * count for count in counts])
+    for key, end, count in zip(keys, 2 * np.cumsum(counts), counts, strict=True):
+        part = rows[end - 2 * count : end]
+        assert set(zip(part.label, part.source, strict=True)) == {key}
+        assert sorted(decode_row_ids(part)) == sorted(2 * list(expected[key]))
+
+
+def test_held_out_rows_are_a_tenth_that_training_does_not_see(tmp_path):
+    directory = write_bank(tmp_path / "bank", validation=create_table(5000, 500))
+    bank, is_held_out = open_bank(directory), find_held_out_rows(directory / "validation.parquet", SCHEMA)
+    assert is_held_out.mean() == pytest.approx(0.1, abs=0.015)
+    assert bank.held_out.positive_count == is_held_out[:500].sum()
+    for table, mask in ((bank.held_out, is_held_out), (bank.trusted, ~is_held_out)):
+        assert sorted(table.cache.read_records(10_000)["numeric"][:, 1]) == np.flatnonzero(mask).tolist()
     assert bank.trusted.read(100).label.tolist() == [1] * 10 + [0] * 90
 
 
+def test_held_out_split_survives_new_rows_another_order_new_labels_and_another_format(tmp_path):
+    table = create_table(3000, 100)
+    directory = write_bank(tmp_path / "bank", validation=table.slice(0, 2000))
+    order = np.random.default_rng(0).permutation(3000)
+    pyarrow.csv.write_csv(replace_column(table.take(order), "fraud", [0] * 3000), tmp_path / "later.csv")
+    later = find_held_out_rows(tmp_path / "later.csv", SCHEMA)[np.argsort(order)]
+    np.testing.assert_array_equal(later[:2000], find_held_out_rows(directory / "validation.parquet", SCHEMA))
+
+
+def test_equal_rows_are_split_too(tmp_path):
+    bank = open_bank(write_bank(tmp_path / "bank", validation=create_table().take([10] * 5000)))
+    assert bank.held_out.negative_count == pytest.approx(500, rel=0.15)
+
+
 def test_large_class_is_thinned_uniformly_and_shuffled(tmp_path, monkeypatch):
-    monkeypatch.setattr(cache_builder, "MAX_CLASS_RECORD_COUNT", 5000)
+    monkeypatch.setattr(cache_builder, "MAX_RECORD_COUNTS", (5000, 5000))
     monkeypatch.setattr(cache_builder, "BUCKET_BYTES", 20_000)
     train = open_bank(write_bank(tmp_path / "bank", create_table(100_000, 1000))).train
     assert (train.positive_count, train.negative_count) == (1000, 99_000)
-    assert sorted(get_row_ids(train.positives)) == list(range(1000))
-    row_ids = get_row_ids(train.negatives)
+    assert sorted(get_row_ids(train, 1)) == list(range(1000))
+    row_ids = get_row_ids(train)
     assert len(set(row_ids)) == len(row_ids) == pytest.approx(5000, rel=0.05)
     np.testing.assert_allclose(row_ids[:4500].reshape(-1, 300).mean(axis=1), 50_500, rtol=0.12)
     assert train.read(10**6).label.mean() == pytest.approx(0.01, rel=0.05)
@@ -77,12 +112,12 @@ def test_large_class_is_thinned_uniformly_and_shuffled(tmp_path, monkeypatch):
 def test_csv_and_parquet_give_the_same_samples(tmp_path):
     table = create_table(50_000, 500)
     directory = write_bank(tmp_path / "bank", table)
-    expected = get_row_ids(open_bank(directory).train.negatives)
+    expected = get_row_ids(open_bank(directory).train)
     pyarrow.csv.write_csv(table, directory / "train.csv")
     with pytest.raises(InputError, match="keep one train table"):
         open_bank(directory)
     (directory / "train.parquet").unlink()
-    np.testing.assert_array_equal(get_row_ids(open_bank(directory).train.negatives), expected)
+    np.testing.assert_array_equal(get_row_ids(open_bank(directory).train), expected)
 
 
 def test_cache_notices_a_change_that_keeps_size_and_mtime(tmp_path):
@@ -123,9 +158,9 @@ def test_failed_build_leaves_no_cache(tmp_path):
 def test_truncated_cache_is_rebuilt(tmp_path):
     directory = write_bank(tmp_path / "bank")
     train = open_bank(directory).train
-    expected = get_row_ids(train.negatives)
+    expected = get_row_ids(train)
     for size in (100, 0):
-        os.truncate(train.negatives.path, size)
+        os.truncate(train.cache.path, size)
         with pytest.raises(FallowmereError, match="truncated"):
             train.read(100)
-        np.testing.assert_array_equal(get_row_ids(open_bank(directory).train.negatives), expected)
+        np.testing.assert_array_equal(get_row_ids(open_bank(directory).train), expected)

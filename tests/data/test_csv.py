@@ -77,7 +77,7 @@ def test_leading_zeros_distinguish_ids(tmp_path):
         (HEADER + "2024-01-02,1,m,d,0,a\n2024-13-02,1,m,d,0,a\n", "row 3: expected a time"),
         (HEADER + "01/02/2024,1,m,d,0,a\n", "row 2: expected a number"),
         (HEADER + "1,1,m,d,maybe,a\n", "column 'fraud', row 2: .*'maybe'"),
-        (HEADER + "1,1,m,d,0,a\n1,1,m\n", "Row #3: Expected 6 columns, got 3"),
+        (HEADER + "1,1,m,d,0,a\n1,1,m\n", "row 3: expected 6 cells, found 3"),
         ("1,1,m,d,0,a\n", "has no header"),
         ("", "has no header"),
     ],

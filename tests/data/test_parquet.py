@@ -100,11 +100,11 @@ def test_partitioned_directory(tmp_path, partition_columns):
     assert records[np.argsort(records["numeric"][:, 1])].tobytes() == round_trip(tmp_path, TABLE).tobytes()
 
 
-def test_files_are_read_in_the_order_of_arrow(tmp_path):
+def test_files_are_read_in_numeric_order(tmp_path):
     (tmp_path / "train").mkdir()
     for index in range(12):
         pq.write_table(TABLE.slice(5 * index, 5), tmp_path / "train" / f"part-{index}.parquet")
-    expected = pq.read_table(tmp_path / "train")["row_id"]
+    expected = np.arange(60)
     np.testing.assert_array_equal(read_records(tmp_path / "train")["numeric"][:, 1], expected)
 
 

@@ -3,8 +3,9 @@ from statistics import NormalDist
 import numpy as np
 import pytest
 
+from fallowmere.data.histograms import count_records, get_histogram_size
 from fallowmere.data.rows import create_record_dtype, hash_category
-from fallowmere.data.scaling import SCALED_LIMIT, Scaling, count_records, fit_scaling, get_histogram_size
+from fallowmere.data.scaling import SCALED_LIMIT, Scaling, fit_scaling
 from fallowmere.data.schema import Schema
 
 SCHEMA = Schema(numeric=("x",), categorical=(), label="y", source="source", segment="segment")

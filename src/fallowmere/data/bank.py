@@ -1,61 +1,92 @@
-"""Class-stratified sampling from one bank's tables."""
+"""Stratified sampling from one bank's tables."""
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.cache import ClassRecords, join_records, open_cache
-from fallowmere.data.layout import TRAIN, VALIDATION, require_table
-from fallowmere.data.rows import Records, Rows
-from fallowmere.data.scaling import Scaling, count_records
+from fallowmere.data.cache import Counts, TableCache
+from fallowmere.data.disagreements import find_disagreements
+from fallowmere.data.histograms import count_records
+from fallowmere.data.index import BankIndex, open_index
+from fallowmere.data.layout import TRAIN, VALIDATION
+from fallowmere.data.rows import Rows
+from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 
-HELD_OUT_SHARE = 0.1
 HISTOGRAM_ROW_COUNT = 50_000
+
+
+@dataclass(frozen=True, slots=True)
+class Stratum:
+    """The training rows with one label and one source.
+
+    Attributes:
+        source: The value of `Rows.source`.
+        row_count: The rows in the table. It is an estimate until the index is complete.
+        record_count: The distinct rows that sampling can return, at least 1.
+    """
+
+    label: int
+    source: int
+    row_count: int
+    record_count: int
 
 
 @dataclass(frozen=True, slots=True)
 class StratifiedRows:
     """Labelled rows on disk. The cost of reading them does not depend on how many there are."""
 
-    positives: ClassRecords
-    negatives: ClassRecords
+    cache: TableCache
     schema: Schema
     scaling: Scaling
 
     @property
     def positive_count(self) -> int:
         """The number of rows that are labelled as fraud."""
-        return self.positives.row_count
+        return self.cache.count_rows(1)
 
     @property
     def negative_count(self) -> int:
         """The number of rows that are labelled as legitimate."""
-        return self.negatives.row_count
+        return self.cache.count_rows(0)
+
+    @property
+    def strata(self) -> tuple[Stratum, ...]:
+        """The strata that can be sampled, positives first."""
+        ranks = self.scaling.source_ranks
+        return tuple(
+            Stratum(extent.label, int(ranks[extent.group]), extent.row_count, extent.record_count)
+            for extent in self.cache.extents
+            if extent.record_count
+        )
 
     def sample(self, rng: np.random.Generator, positive_count: int, negative_count: int) -> Rows:
         """Return uniformly drawn positive rows, then negative rows.
 
         Rows repeat only if their class has too few. An empty class contributes no rows.
         """
-        positives, negatives = (
-            records.read_records(int(rng.random() * records.record_count), count)
-            for records, count in ((self.positives, positive_count), (self.negatives, negative_count))
-        )
-        return self.scaling.transform_records(join_records(positives, negatives), self.schema)
+        records = self.cache.sample_classes(rng, positive_count, negative_count)
+        return self.scaling.transform_records(records, self.schema)
+
+    def sample_strata(self, rng: np.random.Generator, counts: Counts) -> Rows:
+        """Return `counts[i]` uniformly drawn rows of each of `strata`, in that order.
+
+        Rows repeat only if their stratum has too few.
+        """
+        extent_counts = np.zeros(len(self.cache.extents), np.int64)
+        extent_counts[np.flatnonzero([extent.record_count for extent in self.cache.extents])] = counts
+        return self.scaling.transform_records(self.cache.sample_extents(rng, extent_counts), self.schema)
 
     def read(self, max_row_count: int) -> Rows:
         """Return a fixed sample of at most `max_row_count` rows in the true class ratio, positives first."""
-        records = _read_proportionally(self.positives, self.negatives, max_row_count)
-        return self.scaling.transform_records(records, self.schema)
+        return self.scaling.transform_records(self.cache.read_records(max_row_count), self.schema)
 
 
 class BankData:
     """One bank's labelled rows. It holds neither rows nor file descriptors.
-
-    `cache_directory` belongs to this bank, and processes may share it. It is rebuilt when a table changes.
 
     Attributes:
         train: The rows with noisy labels and a source.
@@ -64,38 +95,39 @@ class BankData:
     """
 
     def __init__(self, bank_directory: Path, schema: Schema, scaling: Scaling, cache_directory: Path) -> None:
-        train, validation = _open_tables(bank_directory, schema, cache_directory)
-        (held_out_positives, positives), (held_out_negatives, negatives) = (
-            records.split_records(round(records.record_count * HELD_OUT_SHARE)) for records in validation
-        )
-        self.train = StratifiedRows(*train, schema, scaling)
-        self.trusted = StratifiedRows(positives, negatives, schema, scaling)
-        self.held_out = StratifiedRows(held_out_positives, held_out_negatives, schema, scaling)
+        """Open the complete index in `cache_directory`, after building it if it is absent or stale."""
+        self._attach_index(open_index(bank_directory, schema, cache_directory), scaling)
+
+    @classmethod
+    def from_index(cls, index: BankIndex, scaling: Scaling) -> Self:
+        """Return the rows of an index that is already open, and may be provisional."""
+        bank = cls.__new__(cls)
+        bank._attach_index(index, scaling)
+        return bank
+
+    def _attach_index(self, index: BankIndex, scaling: Scaling) -> None:
+        self.train = StratifiedRows(index.train, index.schema, scaling)
+        self.trusted = StratifiedRows(index.validation.select_group(0), index.schema, scaling)
+        self.held_out = StratifiedRows(index.validation.select_group(1), index.schema, scaling)
+
+
+def compute_index_histograms(index: BankIndex) -> NDArray[np.float32]:
+    """Return the bank's term of the sum that `fit_scaling` takes. All values are in [0, 1]."""
+    source_buckets = [extent.group for extent in index.train.extents]
+    return count_records(index.train.read_records(HISTOGRAM_ROW_COUNT), index.schema, source_buckets)
 
 
 def compute_histograms(bank_directory: Path, schema: Schema, cache_directory: Path) -> NDArray[np.float32]:
-    """Return the bank's term of the sum that `fit_scaling` takes. All values are in [0, 1]."""
-    train, _ = _open_tables(bank_directory, schema, cache_directory)
-    return count_records(_read_proportionally(*train, HISTOGRAM_ROW_COUNT), schema)
+    """Return `compute_index_histograms` of the complete index."""
+    return compute_index_histograms(open_index(bank_directory, schema, cache_directory))
 
 
-def _open_tables(
-    bank_directory: Path, schema: Schema, cache_directory: Path
-) -> list[tuple[ClassRecords, ClassRecords]]:
+def find_column_disagreements(index: BankIndex, scaling: Scaling) -> list[str]:
+    """Return a message for each column of the bank's tables that disagrees with the consortium's."""
     return [
-        open_cache(require_table(bank_directory, name), schema, cache_directory, with_source=name == TRAIN)
-        for name in (TRAIN, VALIDATION)
+        f"column {column!r} of the {name} table {description}"
+        for name, cache in ((TRAIN, index.train), (VALIDATION, index.validation))
+        for column, description in find_disagreements(
+            cache.read_records(HISTOGRAM_ROW_COUNT), index.schema, scaling
+        ).items()
     ]
-
-
-def _read_proportionally(positives: ClassRecords, negatives: ClassRecords, max_row_count: int) -> Records:
-    share = min(
-        max_row_count / max(positives.row_count + negatives.row_count, 1),
-        *(
-            records.record_count / records.row_count if records.row_count else 1
-            for records in (positives, negatives)
-        ),
-    )
-    positive_count = round(positives.row_count * share)
-    negative_count = min(round(negatives.row_count * share), max_row_count - positive_count)
-    return join_records(positives.read_records(0, positive_count), negatives.read_records(0, negative_count))

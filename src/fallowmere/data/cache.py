@@ -1,135 +1,145 @@
-"""The sample cache: a table's records, split by class and shuffled once (journal/row-sampling.md).
+"""The cache file: a table's records, split into strata and shuffled once (journal/row-sampling.md).
 
-Consecutive records of a shuffled class are a uniform sample of it, so drawing a batch is one read per class,
-whatever the size of the table. A cache file is a header, the positive records, then the negative records.
+Consecutive records of a shuffled stratum are a uniform sample of it, so drawing a batch is one read per
+stratum, whatever the size of the table. A file is the records, a JSON footer, and the footer's size.
 """
 
-import fcntl
 import os
 import struct
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from fallowmere.data.layout import list_files
 from fallowmere.data.rows import Records, create_record_dtype
 from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError
-from fallowmere.hashing import compute_digest
 
-CACHE_FORMAT_VERSION = 1
-# Positive and negative rows in the table, then positive and negative records in the file.
-HEADER = struct.Struct("<4Q")
+CACHE_FORMAT_VERSION = 2
+_FOOTER_SIZE = struct.Struct("<Q")
+
+Counts = Sequence[int] | NDArray[np.integer]
 
 
-@dataclass(frozen=True, slots=True)
-class ClassRecords:
-    """A range of shuffled records in a cache file, which stands for `row_count` rows of one class."""
+class Extent(msgspec.Struct, frozen=True):
+    """The shuffled records of one stratum, which stand for `row_count` rows of the table.
 
-    path: Path
-    dtype: np.dtype[np.void]
-    offset: int
+    Attributes:
+        group: The source's hash bucket in a training table. In a validation table, 1 for held-out rows.
+        start: The index of the first record in the file.
+    """
+
+    label: int
+    group: int
+    start: int
     record_count: int
     row_count: int
 
-    def read_records(self, start: int, count: int) -> Records:
-        """Return `count` records from index `start`, wrapping around. An empty range returns none."""
-        if self.record_count == 0:
-            return np.empty(0, self.dtype)
-        if count > self.record_count:
-            indices = np.arange(start, start + count) % self.record_count
-            return self._read_range(0, self.record_count).take(indices)
-        tail_count = min(count, self.record_count - start)
-        records = self._read_range(start, tail_count)
-        if tail_count < count:
-            return join_records(records, self._read_range(0, count - tail_count))
-        return records
 
-    def split_records(self, count: int) -> tuple["ClassRecords", "ClassRecords"]:
-        """Return the first `count` records and the others."""
-        row_count = self.row_count * count // max(self.record_count, 1)
-        rest_offset = self.offset + count * self.dtype.itemsize
-        return (
-            ClassRecords(self.path, self.dtype, self.offset, count, row_count),
-            ClassRecords(
-                self.path, self.dtype, rest_offset, self.record_count - count, self.row_count - row_count
-            ),
+class Footer(msgspec.Struct, frozen=True):
+    """The extents, positives first, and the digest of the table, which a provisional cache lacks."""
+
+    extents: tuple[Extent, ...]
+    table_digest: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class TableCache:
+    """Extents of a cache file. All rows of a class had the same probability of becoming a record.
+
+    No descriptor or mapping is kept: one process may hold thousands of these objects.
+    """
+
+    path: Path
+    dtype: np.dtype[np.void]
+    extents: tuple[Extent, ...]
+    table_digest: str | None
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the row counts are exact, rather than estimated from a part of the table."""
+        return self.table_digest is not None
+
+    def count_rows(self, label: int) -> int:
+        """Return the number of the table's rows that have `label`."""
+        return sum(extent.row_count for extent in self.extents if extent.label == label)
+
+    def count_records(self, label: int) -> NDArray[np.int64]:
+        """Return the number of records with `label` in each extent."""
+        return np.array([extent.record_count * (extent.label == label) for extent in self.extents], np.int64)
+
+    def select_group(self, group: int) -> "TableCache":
+        """Return the extents of `group`."""
+        return replace(self, extents=tuple(extent for extent in self.extents if extent.group == group))
+
+    def sample_extents(self, rng: np.random.Generator, counts: Counts) -> Records:
+        """Return `counts[i]` consecutive records of each extent i, from a random start, wrapping around."""
+        size = self.dtype.itemsize
+        data = np.empty(int(sum(counts)) * size, np.uint8)
+        end = 0
+        with self.path.open("rb", buffering=0) as file:
+            for extent, count in zip(self.extents, map(int, counts), strict=True):
+                if count == 0:
+                    continue
+                target, end = data[end : end + count * size], end + count * size
+                first = int(rng.random() * extent.record_count)
+                distinct = target[: extent.record_count * size]
+                tail_size = (extent.record_count - first) * size
+                for part, index in ((distinct[:tail_size], first), (distinct[tail_size:], 0)):
+                    if os.preadv(file.fileno(), [part.data], (extent.start + index) * size) != len(part):
+                        raise FallowmereError(f"cache file {self.path} is truncated")
+                if count > extent.record_count:
+                    target[:] = np.tile(distinct, -(-count // extent.record_count))[: len(target)]
+        return data.view(self.dtype)
+
+    def sample_classes(self, rng: np.random.Generator, positive_count: int, negative_count: int) -> Records:
+        """Return uniformly drawn positive records, then negative ones, each class in random order."""
+        counts = np.zeros(len(self.extents), np.int64)
+        orders = [np.empty(0, np.int64)]
+        for label, count in ((1, positive_count), (0, negative_count)):
+            if (record_counts := self.count_records(label)).any():
+                orders.append(counts.sum() + rng.permutation(count))
+                repeat_count, remainder = divmod(count, int(record_counts.sum()))
+                counts += repeat_count * record_counts + rng.multivariate_hypergeometric(
+                    record_counts, remainder
+                )
+        return self.sample_extents(rng, counts).take(np.concatenate(orders))
+
+    def read_records(self, max_row_count: int) -> Records:
+        """Return a fixed sample of up to `max_row_count` records in the true class ratio, positives first."""
+        row_counts = {label: self.count_rows(label) for label in (1, 0)}
+        share = min(
+            [
+                max_row_count / max(sum(row_counts.values()), 1),
+                *(
+                    int(self.count_records(label).sum()) / count
+                    for label, count in row_counts.items()
+                    if count
+                ),
+            ]
         )
-
-    def _read_range(self, start: int, count: int) -> Records:
-        # No descriptor or mapping is kept: one process may hold thousands of these objects.
-        descriptor = os.open(self.path, os.O_RDONLY)
-        try:
-            data = os.pread(
-                descriptor, count * self.dtype.itemsize, self.offset + start * self.dtype.itemsize
-            )
-        finally:
-            os.close(descriptor)
-        if len(data) != count * self.dtype.itemsize:
-            raise FallowmereError(f"cache file {self.path} is truncated")
-        return np.frombuffer(data, self.dtype)
+        positive_count = round(row_counts[1] * share)
+        negative_count = min(round(row_counts[0] * share), max_row_count - positive_count)
+        return self.sample_classes(np.random.default_rng(0), positive_count, negative_count)
 
 
-def join_records(first: Records, second: Records) -> Records:
-    """Concatenate records as bytes, which is several times faster than NumPy's copy field by field."""
-    return np.frombuffer(first.tobytes() + second.tobytes(), first.dtype)
+def encode_footer(footer: Footer) -> bytes:
+    """Return the bytes that follow the records."""
+    encoded = msgspec.json.encode(footer)
+    return encoded + _FOOTER_SIZE.pack(len(encoded))
 
 
-def open_cache(
-    table_path: Path, schema: Schema, cache_directory: Path, with_source: bool
-) -> tuple[ClassRecords, ClassRecords]:
-    """Return the positive and negative records of a table, building the cache if it is absent or stale."""
-    path = cache_directory / f"{table_path.stem}.{_compute_fingerprint(table_path, schema)}.cache"
-    if not _is_complete(path, schema):
-        _replace_cache(path, table_path, schema, with_source)
-    positive_rows, negative_rows, positive_records, negative_records = _read_header(path)
-    dtype = create_record_dtype(schema)
-    negative_offset = HEADER.size + positive_records * dtype.itemsize
-    return (
-        ClassRecords(path, dtype, HEADER.size, positive_records, positive_rows),
-        ClassRecords(path, dtype, negative_offset, negative_records, negative_rows),
-    )
-
-
-def _read_header(path: Path) -> tuple[int, ...]:
-    with path.open("rb") as file:
-        return HEADER.unpack(file.read(HEADER.size))
-
-
-def _is_complete(path: Path, schema: Schema) -> bool:
-    if not path.exists() or path.stat().st_size < HEADER.size:
-        return False
-    return (
-        path.stat().st_size
-        == HEADER.size + sum(_read_header(path)[2:]) * create_record_dtype(schema).itemsize
-    )
-
-
-def _compute_fingerprint(table_path: Path, schema: Schema) -> str:
-    """Identify the table's content. Unlike mtime, ctime also changes under `cp -p` and `rsync -t`."""
-    files = [
-        (
-            str(path.relative_to(table_path)),
-            (status := path.stat()).st_size,
-            status.st_ino,
-            status.st_ctime_ns,
-        )
-        for path in list_files(table_path)
-    ]
-    return compute_digest(msgspec.json.encode((CACHE_FORMAT_VERSION, schema, files)))[:32]
-
-
-def _replace_cache(path: Path, table_path: Path, schema: Schema, with_source: bool) -> None:
-    # A process that finds its cache never loads Arrow.
-    from fallowmere.data.cache_builder import build_cache
-
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with (path.parent / "cache.lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if not _is_complete(path, schema):
-            # The pattern also matches the temporary file of a build that was killed.
-            for stale_path in path.parent.glob(f"*{table_path.stem}.*.cache*"):
-                stale_path.unlink()
-            build_cache(path, table_path, schema, with_source)
+def load_cache(path: Path, schema: Schema) -> TableCache | None:
+    """Return the cache in `path`, or None if the file is absent or truncated."""
+    try:
+        with path.open("rb") as file:
+            end = file.seek(-_FOOTER_SIZE.size, os.SEEK_END)
+            [size] = _FOOTER_SIZE.unpack(file.read())
+            file.seek(max(end - size, -1))
+            footer = msgspec.json.decode(file.read(size), type=Footer)
+    except (OSError, msgspec.DecodeError):
+        return None
+    return TableCache(path, create_record_dtype(schema), footer.extents, footer.table_digest)

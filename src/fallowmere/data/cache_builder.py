@@ -1,63 +1,204 @@
-"""Builds the sample cache of a table with an external shuffle, in bounded memory."""
+"""Builds the cache file of a table in bounded memory: count the strata, thin the classes, shuffle."""
 
 import math
 import tempfile
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
-from typing import BinaryIO
+from typing import Annotated, BinaryIO
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fallowmere.data.cache import HEADER
-from fallowmere.data.columns import convert_labels
+from fallowmere.data.cache import Extent, Footer, encode_footer
+from fallowmere.data.chunks import Chunk, ChunkedTable, select_chunks
+from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_categories
+from fallowmere.data.fingerprints import compute_table_digest
+from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.reader import encode_batch
-from fallowmere.data.rows import create_record_dtype
+from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, create_record_dtype
 from fallowmere.data.schema import Schema
-from fallowmere.data.tables import read_batches
-from fallowmere.files import open_atomically
+from fallowmere.data.tables import Batch
+from fallowmere.errors import InputError
 
-# A larger class is sampled uniformly down to about this many records, more than a bank draws in a run.
-MAX_CLASS_RECORD_COUNT = 2_000_000
+# Positive and negative records: more than a bank draws in a run. A larger class is sampled uniformly.
+MAX_RECORD_COUNTS = (250_000, 1_000_000)
+MAX_PROVISIONAL_RECORD_COUNTS = (50_000, 250_000)
+# A provisional cache reads this many Parquet values (journal/first-sample.md).
+PROVISIONAL_CELL_COUNT = 24_000_000
+MIN_PROVISIONAL_CHUNK_COUNT, MIN_CHUNK_COUNT = 12, 100
 BUCKET_BYTES = 16_000_000
+ROW_COUNTS_KEY = b"fallowmere.class_row_counts"
+
+# A stratum's index is its class (0 for positives) times HASH_BUCKET_COUNT, plus its group.
+_STRATUM_COUNT = 2 * HASH_BUCKET_COUNT
+Strata = NDArray[np.uint16]
+Vector = NDArray[np.float64]
+_RowCount = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 
 
-def build_cache(path: Path, table_path: Path, schema: Schema, with_source: bool) -> None:
-    """Write the cache file `path`. Equal tables give equal files, whatever their format."""
-    names = [*schema.feature_columns, schema.label, *([schema.source] if with_source else [])]
-    record_size = create_record_dtype(schema).itemsize
-    row_counts = _count_classes(table_path, schema)
-    keep_rates = MAX_CLASS_RECORD_COUNT / np.maximum(row_counts, MAX_CLASS_RECORD_COUNT)
-    bucket_count = math.ceil((row_counts * keep_rates).max() * record_size / BUCKET_BYTES)
-    rng = np.random.default_rng(0)
-    with ExitStack() as stack:
-        # The buckets of the positive class come first.
-        buckets: list[BinaryIO] = [
-            stack.enter_context(tempfile.TemporaryFile(dir=path.parent)) for _ in range(2 * bucket_count)
-        ]
-        for batch in read_batches(table_path, names):
-            classes = (convert_labels(batch, schema.label) == 0).astype(np.intp)
-            positions = rng.random(len(classes)) / keep_rates[classes]
+class CacheBuilder:
+    """Writes the cache of a training table, or of a validation table if not `with_source`."""
+
+    def __init__(self, table_path: Path, schema: Schema, with_source: bool) -> None:
+        self._table_path, self._schema = table_path, schema
+        self._strata_names = [schema.label, *([schema.source] if with_source else [])]
+        self._names = [*schema.feature_columns, *self._strata_names]
+        self._table = ChunkedTable(table_path, schema, self._names)
+        self._is_held_out = None if with_source else find_held_out_rows(table_path, schema)
+
+    def write_cache(self, file: BinaryIO, scratch_directory: Path, can_estimate: bool) -> Footer:
+        """Write the cache to `file`. With `can_estimate`, that of a large training table is provisional.
+
+        The result depends only on the arguments and the content of the table.
+        """
+        chunks = self._select_provisional_chunks() if can_estimate else None
+        if chunks is not None:
+            row_counts, class_counts = self._count_rows(chunks, self._strata_names)
+        # A sample without both classes is of no use, and a table that is sorted by label can give one.
+        if chunks is not None and class_counts.any(axis=0).all():
+            limits, digest = MAX_PROVISIONAL_RECORD_COUNTS, None
+        else:
+            limits, digest = MAX_RECORD_COUNTS, compute_table_digest(self._table_path)
+            names = [*self._strata_names, *sorted(self._table.fallible_names)]
+            row_counts, class_counts = self._count_rows(self._table.chunks, names)
+            chunks, class_counts = self._select_sufficient_chunks(class_counts)
+        weights = np.array([chunk.weight for chunk in chunks]).reshape(-1, 1)
+        totals = (weights * class_counts).sum(axis=0)
+        # Every row of a class gets the same probability, which no chunk's own probability may be below.
+        rates = np.minimum(limits / totals.clip(1), 1 / (weights * (class_counts > 0)).max(axis=0, initial=1))
+        record_size = create_record_dtype(self._schema).itemsize
+        bucket_count = math.ceil(rates @ totals * record_size / BUCKET_BYTES)
+        record_counts = _shuffle_records(
+            self._thin_rows(chunks, rates), file, record_size, bucket_count, scratch_directory
+        )
+        footer = Footer(_list_extents(self._apply_declared_counts(row_counts), record_counts), digest)
+        file.write(encode_footer(footer))
+        pa.default_memory_pool().release_unused()
+        return footer
+
+    def _select_provisional_chunks(self) -> list[Chunk] | None:
+        chunks = self._table.chunks
+        cell_count = sum(chunk.cost for chunk in chunks) * len(self._names)
+        if cell_count <= PROVISIONAL_CELL_COUNT or self._is_held_out is not None:
+            return None
+        share = PROVISIONAL_CELL_COUNT / cell_count
+        return select_chunks(chunks, share, MIN_PROVISIONAL_CHUNK_COUNT, can_truncate=True)
+
+    def _select_sufficient_chunks(self, class_counts: Vector) -> tuple[list[Chunk], Vector]:
+        """Return chunks that hold MAX_RECORD_COUNTS rows of each class or all, and their class counts."""
+        share = float((MAX_RECORD_COUNTS / class_counts.sum(axis=0).clip(1)).max())
+        if share >= 1 or self._is_held_out is not None:
+            return self._table.chunks, class_counts
+        counts = {
+            replace(chunk, row_count=int(row.sum()), kind=tuple(row > 0)): row
+            for chunk, row in zip(self._table.chunks, class_counts, strict=True)
+            if row.any()
+        }
+        chunks = select_chunks(list(counts), share, MIN_CHUNK_COUNT, can_truncate=False)
+        return chunks, np.array([counts[replace(chunk, weight=1.0)] for chunk in chunks])
+
+    def _read_strata(
+        self, chunks: Sequence[Chunk], names: Sequence[str]
+    ) -> Iterator[tuple[Chunk, Batch, Strata]]:
+        position = 0
+        for chunk, batch in self._table.read_chunks(chunks, names):
+            strata = (convert_labels(batch, self._schema.label) == 0) * np.uint16(HASH_BUCKET_COUNT)
+            if self._is_held_out is None:
+                strata += hash_categories(batch, self._schema.source, SOURCE_HASH_SEED) % HASH_BUCKET_COUNT
+            else:
+                strata += self._is_held_out[position : position + len(strata)]
+            position += len(strata)
+            yield chunk, batch, strata
+
+    def _count_rows(self, chunks: Sequence[Chunk], names: Sequence[str]) -> tuple[Vector, Vector]:
+        """Check the columns `names`; return the table's rows by stratum and each chunk's rows by class."""
+        row_counts, class_counts = np.zeros(_STRATUM_COUNT), {chunk: np.zeros(2) for chunk in chunks}
+        for chunk, batch, strata in self._read_strata(chunks, names):
+            for name in names:
+                if name in self._schema.numeric:
+                    convert_numbers(batch, name)
+                elif name in self._schema.categorical:
+                    encode_categories(batch, name)
+            counts = np.bincount(strata, minlength=_STRATUM_COUNT)
+            row_counts += chunk.weight * counts
+            class_counts[chunk] += counts.reshape(2, -1).sum(axis=1)
+        return row_counts, np.reshape(list(class_counts.values()), (-1, 2))
+
+    def _thin_rows(self, chunks: Sequence[Chunk], rates: Vector) -> Iterator[tuple[Records, Strata, Vector]]:
+        """Yield the share `rates` of each class, with each record's stratum and a random key in [0, 1)."""
+        rng = np.random.default_rng(0)
+        for chunk, batch, strata in self._read_strata(chunks, self._names):
+            positions = rng.random(len(strata)) / (chunk.weight * rates)[strata // HASH_BUCKET_COUNT]
             kept = np.flatnonzero(positions < 1)
-            records = encode_batch(batch.take_rows(kept), schema).view(f"V{record_size}")
-            bucket_indices = classes[kept] * bucket_count + (positions[kept] * bucket_count).astype(np.intp)
+            if len(kept):
+                yield encode_batch(batch.take_rows(kept), self._schema), strata[kept], positions[kept]
+
+    def _apply_declared_counts(self, row_counts: Vector) -> Vector:
+        """Scale each class to the row count that the footer of a down-sampled table declares."""
+        if (text := self._table.footer_metadata.get(ROW_COUNTS_KEY)) is None:
+            return row_counts
+        try:
+            declared = msgspec.json.decode(text, type=tuple[_RowCount, _RowCount])
+        except msgspec.DecodeError as error:
+            raise InputError(
+                f"{self._table_path}: {ROW_COUNTS_KEY.decode()} must be [frauds, legitimate rows]: {error}"
+            ) from error
+        by_class = row_counts.reshape(2, -1)
+        scaled: Vector = by_class * (declared / by_class.sum(axis=1).clip(1))[:, None]
+        return scaled.ravel()
+
+
+def _shuffle_records(
+    batches: Iterable[tuple[Records, Strata, Vector]],
+    file: BinaryIO,
+    record_size: int,
+    bucket_count: int,
+    scratch_directory: Path,
+) -> NDArray[np.int64]:
+    """Write the records by stratum, each stratum in random order, and return the count of each."""
+    entry_dtype = np.dtype([("record", f"V{record_size}"), ("stratum", np.uint16)])
+    record_counts, rng = np.zeros(_STRATUM_COUNT, np.int64), np.random.default_rng(1)
+    with ExitStack() as stack:
+        buckets = [
+            stack.enter_context(tempfile.TemporaryFile(dir=scratch_directory)) for _ in range(bucket_count)
+        ]
+        for records, strata, positions in batches:
+            entries = np.empty(len(records), entry_dtype)
+            entries["record"], entries["stratum"] = records.view(entry_dtype["record"]), strata
+            record_counts += np.bincount(strata, minlength=_STRATUM_COUNT)
+            bucket_indices = (positions * bucket_count).astype(np.intp)
             for index, bucket in enumerate(buckets):
-                bucket.write(records[bucket_indices == index].data)
-        record_counts = np.reshape([bucket.tell() // record_size for bucket in buckets], (2, bucket_count))
-        with open_atomically(path) as file:
-            file.write(HEADER.pack(*row_counts, *record_counts.sum(axis=1, dtype=int)))
-            for bucket in buckets:
-                bucket.seek(0)
-                records = np.frombuffer(bucket.read(), f"V{record_size}")
-                file.write(records[rng.permutation(len(records))].data)
-    pa.default_memory_pool().release_unused()
+                bucket.write(entries.compress(bucket_indices == index).view(np.uint8).data)
+        cursors = np.cumsum(record_counts) - record_counts
+        for bucket in buckets:
+            bucket.seek(0)
+            entries = np.frombuffer(bucket.read(), entry_dtype)
+            order = rng.permutation(len(entries))
+            strata = entries["stratum"][order]
+            for stratum in np.flatnonzero(record_counts):
+                indices = order[strata == stratum]
+                file.seek(int(cursors[stratum]) * record_size)
+                file.write(entries["record"][indices].data)
+                cursors[stratum] += len(indices)
+    file.seek(int(record_counts.sum()) * record_size)
+    return record_counts
 
 
-def _count_classes(table_path: Path, schema: Schema) -> NDArray[np.int64]:
-    """Return the number of positive and of negative rows."""
-    counts = np.zeros(2, np.int64)
-    for batch in read_batches(table_path, [schema.label]):
-        labels = convert_labels(batch, schema.label)
-        counts += (np.count_nonzero(labels), np.count_nonzero(labels == 0))
-    return counts
+def _list_extents(row_counts: Vector, record_counts: NDArray[np.int64]) -> tuple[Extent, ...]:
+    starts = np.cumsum(record_counts) - record_counts
+    # Rounding the cumulative counts preserves the total of each class.
+    rounded = np.maximum(np.diff(np.cumsum(row_counts).round(), prepend=0), record_counts)
+    return tuple(
+        Extent(
+            label=int(index < HASH_BUCKET_COUNT),
+            group=int(index % HASH_BUCKET_COUNT),
+            start=int(starts[index]),
+            record_count=int(record_counts[index]),
+            row_count=int(rounded[index]),
+        )
+        for index in np.flatnonzero(rounded)
+    )

@@ -1,10 +1,15 @@
 """CSV as spreadsheets and database exports write it: any separator, a title above the header, empty rows."""
 
 import csv
+import io
+import lzma
 import re
+import zipfile
+import zlib
 from collections.abc import Iterator, Sequence
-from itertools import islice
+from contextlib import contextmanager
 from pathlib import Path
+from typing import IO
 
 import numpy as np
 import pyarrow as pa
@@ -15,76 +20,186 @@ from numpy.typing import NDArray
 from fallowmere.data.schema import normalize_column_name
 from fallowmere.errors import InputError
 
+CSV_ERRORS = (csv.Error, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error)
+BLOCK_BYTES = 1 << 20
 _SEPARATORS = ",;\t|"
 _SAMPLE_LINE_COUNT = 200
-_NULL_VALUES = pa.array(["NULL", "\\N"])
-# A number with a comma that cannot be a thousands separator, unlike that of 1,234.
-_DECIMAL_COMMA = re.compile(r"[-+]?(0,\d+|\d{4,},\d+|\d+,(\d{1,2}|\d{4,}))")
-_DECIMAL_POINT = re.compile(r"[-+]?\d+\.\d+")
+_ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+_QUOTING_ADVICE = 'enclose a value that has a quote in quotes, and double that quote: "TV 55"""'
 
 
 class CsvFile:
     """A CSV file whose header is the first line with the most of `expected_names`."""
 
     def __init__(self, path: Path, expected_names: Sequence[str]) -> None:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            lines = list(islice(file, _SAMPLE_LINE_COUNT))
+        with _open_stream(path) as stream:
+            sample = stream.read(BLOCK_BYTES)
+        raw_lines = sample.splitlines(keepends=True)
+        whole_lines = raw_lines[:-1] if len(sample) == BLOCK_BYTES else raw_lines
+        lines = [line.decode("utf-8-sig") for line in whole_lines[:_SAMPLE_LINE_COUNT]]
         self._path = path
-        self._skipped_rows: list[int] = []
-        self._header_index, self._separator = _find_header(path, lines, expected_names)
-        self.column_names, *rows = csv.reader(lines[self._header_index :], delimiter=self._separator)
-        cells = [cell.strip() for row in rows for cell in row]
-        comma_count = sum(1 for cell in cells if _DECIMAL_COMMA.fullmatch(cell))
-        point_count = sum(1 for cell in cells if _DECIMAL_POINT.fullmatch(cell))
-        self.decimal_mark = "," if comma_count > point_count else "."
+        self._header_index, self.separator = _find_header(path, lines, expected_names)
+        self._header_size = sum(map(len, raw_lines[: self._header_index + 1]))
+        rows = csv.reader(lines[self._header_index :], delimiter=self.separator)
+        self.column_names = next(rows)
+        self._cell_count = len(self.column_names)
+        while not self.column_names[-1].strip():
+            self.column_names.pop()
+        # Either the header or the rows may end in separators.
+        first_row = next((row for row in rows if "".join(row).strip()), [])
+        if len(first_row) >= len(self.column_names) and not "".join(first_row[self._cell_count :]).strip():
+            self._padding_indices = range(self._cell_count, len(first_row))
+            self._cell_count = len(first_row)
+        else:
+            self._padding_indices = range(0)
+        is_compressed = path.suffix.lower() in (*_ARROW_CODECS, ".xz", ".zip")
+        sample_size = len(zlib.compress(sample, 1) if is_compressed else sample)
+        sample_count = path.stat().st_size / sample_size if len(sample) == BLOCK_BYTES else 1
+        self.estimated_row_count = round(len(raw_lines) * max(sample_count, 1))
 
     def read_columns(self, names: Sequence[str]) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         """Yield batches of the columns `names` as text, with the number of each row."""
-        next_row = self._header_index + 2
-        for batch in self._open_reader():
-            candidates = np.arange(next_row, next_row + len(batch) + len(self._skipped_rows))
-            row_numbers = np.setdiff1d(candidates, self._skipped_rows, assume_unique=True)[: len(batch)]
-            next_row = row_numbers.max(initial=next_row - 1) + 1
-            self._skipped_rows = [row for row in self._skipped_rows if row >= next_row]
-            columns = batch.select(names)
-            if (is_blank := _find_blank_rows(batch)).any():
-                columns, row_numbers = columns.filter(~is_blank), row_numbers[~is_blank]
-            yield columns, row_numbers
+        next_row, remainder, is_last = self._header_index + 2, b"", False
+        with _open_stream(self._path) as stream:
+            stream.read(self._header_size)
+            while not is_last:
+                block = stream.read(BLOCK_BYTES)
+                is_last = len(block) < BLOCK_BYTES
+                text, remainder = _split_rows(remainder + block + b"\n" * is_last, self.separator)
+                if text:
+                    cells, row_numbers, next_row = self._parse_rows(text, next_row)
+                    if len(cells):
+                        columns = {name: cells.column(self.column_names.index(name)) for name in names}
+                        yield pa.record_batch(columns), row_numbers
+                if len(remainder) > (0 if is_last else BLOCK_BYTES):
+                    raise InputError(
+                        f"{self._path}, row {next_row}: a quoted value does not end before a separator or a "
+                        f"line break; {_QUOTING_ADVICE}"
+                    )
 
-    def _open_reader(self) -> pa.RecordBatchReader:
-        return pyarrow.csv.open_csv(
-            self._path,
-            pyarrow.csv.ReadOptions(
-                use_threads=False, skip_rows=self._header_index + 1, column_names=self.column_names
-            ),
+    def _parse_rows(self, text: bytes, first_row: int) -> tuple[pa.RecordBatch, NDArray[np.int64], int]:
+        """Return the rows of `text` that are not blank, their numbers, and the number of the next row."""
+        text.decode()
+        irregular_rows: list[pyarrow.csv.InvalidRow] = []
+
+        def skip_row(row: pyarrow.csv.InvalidRow) -> str:
+            irregular_rows.append(row)
+            return "skip"
+
+        names = list(map(str, range(self._cell_count)))
+        table = pyarrow.csv.read_csv(
+            pa.py_buffer(text),
+            pyarrow.csv.ReadOptions(use_threads=False, column_names=names, block_size=len(text) + 1),
             pyarrow.csv.ParseOptions(
-                delimiter=self._separator,
+                delimiter=self.separator,
                 newlines_in_values=True,
                 ignore_empty_lines=False,
-                invalid_row_handler=self._skip_blank_row,
+                invalid_row_handler=skip_row,
             ),
             # Inferred types would drop the leading zeros of ids and could change from batch to batch.
-            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(self.column_names, pa.string())),
+            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string()), check_utf8=False),
         )
+        for row in irregular_rows:
+            if row.text.replace(self.separator, "").strip():
+                raise InputError(
+                    f"{self._path}, row {first_row + row.number - 1}: expected {row.expected_columns} cells, "
+                    f"found {row.actual_columns}"
+                )
+        next_row = first_row + len(table) + len(irregular_rows)
+        row_numbers = np.delete(np.arange(first_row, next_row), [row.number - 1 for row in irregular_rows])
+        cells = pa.record_batch([column.combine_chunks() for column in table.columns], names)
+        if not (is_padding := _find_blank_rows(cells, self._padding_indices)).all():
+            raise InputError(f"{self._path}, row {row_numbers[is_padding.argmin()]}: a value has no header")
+        if b'"' in text and len(text.splitlines()) > next_row - first_row:
+            self._check_line_breaks(cells, row_numbers)
+        if (is_blank := _find_blank_rows(cells, range(self._cell_count))).any():
+            cells, row_numbers = cells.filter(~is_blank), row_numbers[~is_blank]
+        return cells, row_numbers, next_row
 
-    def _skip_blank_row(self, row: pyarrow.csv.InvalidRow) -> str:
-        """Tell Arrow what to do with a row whose cell count differs from the header's."""
-        if row.text.replace(self._separator, "").strip():
-            return "error"
-        self._skipped_rows.append(row.number)
-        return "skip"
+    def _check_line_breaks(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
+        """Refuse a value that holds the end of its row and the start of the next, after a stray quote."""
+        cell = f"([^{self.separator}\r\n]*[{self.separator}])"
+        for index, column in enumerate(cells.columns):
+            pattern = re.compile(f"{cell}{{{self._cell_count - 1 - index}}}[^\r\n]*[\r\n]+{cell}{{{index}}}")
+            for row_index in pc.indices_nonzero(pc.match_substring_regex(column, "[\r\n]")).to_pylist():
+                if pattern.match(column[row_index].as_py()):
+                    raise InputError(
+                        f"{self._path}, row {row_numbers[row_index]}: the quote that opens cell {index + 1} "
+                        f"encloses the following rows; {_QUOTING_ADVICE}"
+                    )
+
+
+@contextmanager
+def _open_stream(path: Path) -> Iterator[IO[bytes] | io.BufferedIOBase]:
+    """Yield the decompressed content of `path`."""
+    suffix = path.suffix.lower()
+    if suffix != ".zip":
+        with (
+            lzma.open(path) if suffix == ".xz" else pa.input_stream(path, _ARROW_CODECS.get(suffix)) as stream
+        ):
+            yield stream
+        return
+    with zipfile.ZipFile(path) as archive:
+        names = [name for name in archive.namelist() if not re.match(r"__MACOSX/|.*/$", name)]
+        if len(names) != 1:
+            raise InputError(f"{path} holds {len(names)} files, expected one CSV file")
+        try:
+            member = archive.open(names[0])
+        except RuntimeError as error:  # The archive is encrypted, or its compression method is unknown.
+            raise InputError(f"cannot read {path}: {error}") from error
+        with member:
+            yield member
+
+
+def _split_rows(text: bytes, separator: str) -> tuple[bytes, bytes]:
+    """Return the longest prefix of `text` that consists of correctly quoted rows, and the remainder.
+
+    Arrow accepts any quoting, and then merges rows. A row that is valid only with backslash escapes, which
+    Spark and MySQL write, is returned with doubled quotes.
+    """
+    end = max(text.rfind(b"\n"), text.rfind(b"\r", 0, -1)) + 1
+    if b'"' not in text:
+        return text[:end], text[end:]
+
+    def compile_pattern(pattern: str) -> re.Pattern[bytes]:
+        return re.compile(pattern.replace(",", re.escape(separator)).encode(), re.DOTALL)
+
+    escaped = r'"(?:[^"\\]++|\\.)*+"'
+    standard_cell, escaped_cell = (
+        rf'(?:{quoted} *+|(?!")[^,\r\n]*+)' for quoted in (r'(?:"[^"]*+")++', escaped)
+    )
+    # `"a\",b"` is also two standard cells, of which the second ends in a stray quote.
+    standard_cell = (
+        rf'(?!"[^"\\]*+\\",[^"\r\n]*+(?<!,)"[,\r\n]){standard_cell}' if b'\\"' in text else standard_cell
+    )
+    standard_rows = compile_pattern(rf"(?>{standard_cell}(?:,{standard_cell})*(?:\r\n?|\n))*")
+    escaped_row = compile_pattern(rf"{escaped_cell}(?:,{escaped_cell})*(?:\r\n?|\n)")
+    escaped_value = compile_pattern(rf"(?<![^,]){escaped}")
+    parts, position = [], 0
+    while rows := standard_rows.match(text, position, end):
+        parts.append(rows[0])
+        position = rows.end()
+        if not (row := escaped_row.match(text, position, end)):
+            break
+        parts.append(escaped_value.sub(_replace_escapes, row[0]))
+        position = row.end()
+    return b"".join(parts), text[position:]
+
+
+def _replace_escapes(value: re.Match[bytes]) -> bytes:
+    return re.sub(rb'\\(["\\])', lambda escape: escape[1].replace(b'"', b'""'), value[0])
 
 
 def _find_header(path: Path, lines: Sequence[str], expected_names: Sequence[str]) -> tuple[int, str]:
     """Return the index of the header line and the separator."""
     expected = set(map(normalize_column_name, expected_names))
-    match_counts = {
-        (index, separator): len(
-            expected.intersection(map(normalize_column_name, next(csv.reader([line], delimiter=separator))))
-        )
-        for index, line in enumerate(lines)
-        for separator in _SEPARATORS
-    }
+    match_counts = {}
+    for index, line in enumerate(lines):
+        for separator in _SEPARATORS:
+            cells = next(csv.reader([line], delimiter=separator), [])
+            match_counts[index, separator] = len(expected.intersection(map(normalize_column_name, cells)))
+            if match_counts[index, separator] == len(expected):
+                return index, separator
     if not any(match_counts.values()):
         raise InputError(
             f"{path} has no header: none of its first {_SAMPLE_LINE_COUNT} lines names one of "
@@ -93,15 +208,9 @@ def _find_header(path: Path, lines: Sequence[str], expected_names: Sequence[str]
     return max(match_counts, key=match_counts.__getitem__)
 
 
-def _find_blank_rows(batch: pa.RecordBatch) -> NDArray[np.bool_]:
-    is_blank = np.ones(len(batch), np.bool_)
-    for column in batch.columns:
+def _find_blank_rows(cells: pa.RecordBatch, column_indices: range) -> NDArray[np.bool_]:
+    is_blank = np.ones(len(cells), np.bool_)
+    for index in column_indices:
         if is_blank.any():
-            is_blank &= pc.equal(pc.utf8_trim_whitespace(column), "").to_numpy(zero_copy_only=False)
+            is_blank &= pc.equal(pc.utf8_trim_whitespace(cells[index]), "").to_numpy(zero_copy_only=False)
     return is_blank
-
-
-def normalize_cells(values: pa.Array) -> pa.Array:
-    """Spell padded text, nulls, accents and whole numbers (`17.0`) as a Parquet file would."""
-    values = pc.replace_substring_regex(pc.utf8_trim_whitespace(values), r"^(-?\d+)\.0$", r"\1")
-    return pc.if_else(pc.is_in(values, _NULL_VALUES), None, pc.utf8_normalize(values, "NFC"))

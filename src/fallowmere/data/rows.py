@@ -12,6 +12,8 @@ from fallowmere.data.schema import Schema
 Records = NDArray[np.void]
 
 SOURCE_HASH_SEED = 0
+# Sources and segments are identified by their hash modulo this number.
+HASH_BUCKET_COUNT = 1024
 
 
 def hash_category(text: str, seed: int) -> int:

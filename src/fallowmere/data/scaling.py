@@ -6,29 +6,40 @@ two-sided heavy-tailed columns.
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 from statistics import NormalDist
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.rows import SOURCE_HASH_SEED, Records, Rows, hash_category
+from fallowmere.data.histograms import (
+    BIN_COUNT,
+    BIN_WIDTH,
+    BINS_PER_SIGN,
+    MIN_BIN_DEVIATION,
+    MIN_EXPONENT,
+    MOMENT_COUNT,
+    SUMMARY_WIDTH,
+    VOTE_SHARES,
+    VOTE_WEIGHT,
+    Vector,
+    split_counts,
+)
+from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, Rows, hash_category
 from fallowmere.data.schema import Schema
-
-Vector = NDArray[np.float64]
+from fallowmere.data.vocabulary import Vocabulary
 
 SCALED_LIMIT = 8.0
-HASH_BUCKET_COUNT = 1024
-# A bin with fewer rows reports the moments of a uniform distribution, so that it reveals no raw value.
-MIN_BIN_ROW_COUNT = 10
+PROFILES = "profiles"
 
-# Bins are powers of 4 from 2^-40 to 2^64 for each sign, followed by one bin for zero.
-_MIN_EXPONENT, _BINS_PER_SIGN = -20, 52
-BIN_COUNT = 2 * _BINS_PER_SIGN + 1
-MOMENT_COUNT = 3
-# The smallest spread within a bin that float32 moments resolve.
-_MIN_BIN_DEVIATION = 3e-4
+_REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
+# The intermediate results for this many values fit in the processor's cache.
+_BLOCK_VALUE_COUNT = 32_768
+# If the majority of the banks agrees on less than this share of a column, all banks' values count.
+_MIN_AGREED_SHARE = 0.3
+# A value with this weight becomes 0, and the 99% quantile of the others at most _MAX_SPARSE_VALUE.
+_SPARSE_MODE_SHARE, _MAX_SPARSE_VALUE = 0.65, 6.0
 _NORMAL_QUANTILE = np.vectorize(NormalDist().inv_cdf, otypes=[np.float64])
 _BIN_NODES = _NORMAL_QUANTILE((np.arange(8) + 0.5) / 8)
 _WIDTH_FACTORS = 2.0 ** np.arange(4, -15, -1)
@@ -36,6 +47,22 @@ _WIDTH_FACTORS = 2.0 ** np.arange(4, -15, -1)
 _CORRELATION_TOLERANCE = 0.003
 # Outliers, or one bank's false histogram, count as at most this many typical distances from the median.
 _WINSOR_SPREADS = 6
+
+
+class ColumnProfile(NamedTuple):
+    """What a numeric column is like in the consortium. It does not affect the scaled values.
+
+    Attributes:
+        magnitude: See `compute_magnitude`.
+        null_share: The mean over the banks.
+        sentinel_share: The share of the banks that write a number for null.
+        varied_share: The share of the banks at which no value fills 90% of the rows.
+    """
+
+    magnitude: float
+    null_share: float
+    sentinel_share: float
+    varied_share: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,35 +75,61 @@ class Scaling:
     deviation: NDArray[np.float32]
     segment_ranks: NDArray[np.int64]
     source_ranks: NDArray[np.int64]
+    vocabulary: Vocabulary | None = None
+    profiles: NDArray[np.float32] | None = None
 
     def transform_records(self, records: Records, schema: Schema) -> Rows:
         """Return `records` as model input."""
-        with np.errstate(over="ignore"):
-            scaled = (
-                np.arcsinh((records["numeric"] - self.center) / self.width) - self.mean
-            ) / self.deviation
-        is_null = np.isnan(scaled)
-        # Unlike clip, fmin and fmax replace NaN, and unlike where, a product has no branch to mispredict.
-        scaled = np.fmax(np.fmin(scaled, SCALED_LIMIT), -SCALED_LIMIT) * ~is_null
-        categorical = records["categorical"].copy()
+        hashes = records["categorical"].copy()
         return Rows(
-            numeric=np.concatenate([scaled, is_null], axis=1, dtype=np.float32),
-            categorical=categorical,
-            segment=self.segment_ranks[categorical[:, schema.segment_index] % HASH_BUCKET_COUNT],
-            source=self.source_ranks[records["source"] % HASH_BUCKET_COUNT],
+            numeric=self.scale_numbers(records["numeric"]),
+            categorical=hashes if self.vocabulary is None else self.vocabulary.encode_hashes(hashes),
+            segment=self.segment_ranks.take(hashes[:, schema.segment_index] % HASH_BUCKET_COUNT),
+            source=self.source_ranks.take(records["source"] % HASH_BUCKET_COUNT),
             label=records["label"].copy(),
         )
+
+    def scale_numbers(self, numbers: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Return `Rows.numeric` for the raw `numbers`, which is [row_count, column_count]."""
+        row_count, column_count = numbers.shape
+        result = np.empty((row_count, 2 * column_count), np.float32)
+        block_size = max(_BLOCK_VALUE_COUNT // max(column_count, 1), 1)
+        for start in range(0, row_count, block_size):
+            # With a column in each row, NumPy's inner loops are long enough for vector instructions.
+            block = numbers[start : start + block_size].T.copy()
+            with np.errstate(over="ignore"):
+                block -= self.center[:, None]
+                block /= self.width[:, None]
+                np.arcsinh(block, out=block)
+                block -= self.mean[:, None]
+                block /= self.deviation[:, None]
+            is_null = np.isnan(block)
+            block.clip(-SCALED_LIMIT, SCALED_LIMIT, out=block)
+            # A product of the bits zeroes NaN without the branch that `where` would mispredict.
+            block.view(np.int32)[:] *= ~is_null
+            result[start : start + block_size, :column_count] = block.T
+            result[start : start + block_size, column_count:] = is_null.T
+        return result
+
+    def get_profile(self, column_index: int) -> ColumnProfile | None:
+        """Return the profile of a numeric column. A model of release 0.1.0 has none."""
+        if self.profiles is None:
+            return None
+        return ColumnProfile(*self.profiles.reshape(-1, len(ColumnProfile._fields))[column_index].tolist())
 
     def get_source_rank(self, source: str) -> int:
         """Return the `Rows.source` of rows whose source has the text `source`."""
         return int(self.source_ranks[hash_category(source, SOURCE_HASH_SEED) % HASH_BUCKET_COUNT])
 
-    def to_arrays(self) -> dict[str, NDArray[np.float32]]:
-        """Return the parameters as float32 vectors, which hold the ranks exactly."""
-        return {field.name: getattr(self, field.name).astype(np.float32) for field in fields(self)}
+    def to_arrays(self) -> dict[str, NDArray[Any]]:
+        """Return float32 vectors, which hold the ranks exactly, and the vocabulary's uint32 vectors."""
+        arrays = {name: getattr(self, name).astype(np.float32) for name in _REQUIRED_ARRAYS}
+        if self.profiles is not None:
+            arrays[PROFILES] = self.profiles
+        return arrays if self.vocabulary is None else arrays | self.vocabulary.to_arrays()
 
     @classmethod
-    def from_arrays(cls, arrays: Mapping[str, NDArray[np.float32]]) -> "Scaling":
+    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> "Scaling":
         """Invert `to_arrays`."""
         return cls(
             center=arrays["center"].copy(),
@@ -85,53 +138,50 @@ class Scaling:
             deviation=arrays["deviation"].copy(),
             segment_ranks=arrays["segment_ranks"].astype(np.int64),
             source_ranks=arrays["source_ranks"].astype(np.int64),
+            vocabulary=Vocabulary.from_arrays(arrays),
+            profiles=arrays[PROFILES].copy() if PROFILES in arrays else None,
         )
-
-
-def get_histogram_size(schema: Schema) -> int:
-    """Return the length of the vector that `count_records` returns."""
-    return len(schema.numeric) * MOMENT_COUNT * BIN_COUNT + 2 * HASH_BUCKET_COUNT
-
-
-def count_records(records: Records, schema: Schema) -> NDArray[np.float32]:
-    """Return the histograms of `records` as shares of their count, so that all banks weigh the same."""
-    hashes = (records["categorical"][:, schema.segment_index], records["source"])
-    parts: list[NDArray[np.number]] = [_count_column(column).T.ravel() for column in records["numeric"].T]
-    parts += [np.bincount(column % HASH_BUCKET_COUNT, minlength=HASH_BUCKET_COUNT) for column in hashes]
-    return (np.concatenate(parts) / max(len(records), 1)).astype(np.float32)
-
-
-def split_counts(histograms: NDArray[np.floating]) -> list[NDArray[Any]]:
-    """Return the numeric, the segment and the source part of a result of `count_records`."""
-    return np.split(histograms, [-2 * HASH_BUCKET_COUNT, -HASH_BUCKET_COUNT])
 
 
 def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     """Fit the scaling to the sum of any number of results of `count_records`."""
-    moments, segment_shares, source_shares = split_counts(histograms.astype(np.float64))
-    columns = [_fit_column(column.T) for column in moments.reshape(-1, BIN_COUNT, MOMENT_COUNT)]
-    center, width, mean, deviation = np.array(columns, np.float32).reshape(-1, 4).T.copy()
-    return Scaling(
-        center, width, mean, deviation, _rank_buckets(segment_shares), _rank_buckets(source_shares)
+    bins, summaries, segment_shares, source_shares = split_counts(histograms.astype(np.float64))
+    columns = [_expand_bins(_limit_minorities(column.T)) for column in bins.reshape(-1, BIN_COUNT, BIN_WIDTH)]
+    parameters = [_fit_column(*column) for column in columns]
+    center, width, mean, deviation = np.array(parameters, np.float32).reshape(-1, 4).T.copy()
+    bank_counts, shares = np.split(summaries.reshape(-1, SUMMARY_WIDTH), [1], axis=1)
+    profiles = np.column_stack(
+        [[compute_magnitude(*column) for column in columns], shares / bank_counts.clip(1)]
     )
+    ranks = _rank_buckets(segment_shares), _rank_buckets(source_shares)
+    return Scaling(center, width, mean, deviation, *ranks, profiles=profiles.astype(np.float32).ravel())
 
 
 def create_identity_scaling(schema: Schema) -> Scaling:
     """Return the scaling that applies before any histogram is known: plain `asinh`."""
-    return fit_scaling(np.zeros(get_histogram_size(schema)))
+    zeros, ones = np.zeros(len(schema.numeric), np.float32), np.ones(len(schema.numeric), np.float32)
+    ranks = np.arange(HASH_BUCKET_COUNT, dtype=np.int64)
+    return Scaling(zeros, ones, zeros, ones, ranks, ranks)
 
 
-def _count_column(values: NDArray[np.float32]) -> Vector:
-    """Return each bin's row count, and the sums of the rows' logarithmic offsets in it and their squares."""
-    values = values[np.isfinite(values)]
-    magnitude = np.abs(values, dtype=np.float64)
-    smallest = 4.0**_MIN_EXPONENT
-    position = np.log2(np.maximum(magnitude, smallest)) / 2 - _MIN_EXPONENT
-    offset, index = np.modf(np.minimum(position, _BINS_PER_SIGN - 1e-9))
-    bins = np.where(magnitude < smallest, BIN_COUNT - 1, index + _BINS_PER_SIGN * (values < 0)).astype(int)
-    moments = np.stack([np.bincount(bins, offset**power, BIN_COUNT) for power in range(MOMENT_COUNT)])
-    uniform_moments = moments[0] / np.arange(1, MOMENT_COUNT + 1)[:, None]
-    return np.where(moments[0] < MIN_BIN_ROW_COUNT, uniform_moments, moments)
+def compute_magnitude(values: Vector, weights: Vector) -> float:
+    """Return the weighted geometric mean of the absolute values other than zero, or 0 if there are none."""
+    if not (is_nonzero := values != 0).any():
+        return 0.0
+    return float(np.exp(np.average(np.log(np.abs(values[is_nonzero])), weights=weights[is_nonzero])))
+
+
+def _limit_minorities(bins: Vector) -> Vector:
+    """Return the moments, with each bin's share limited to the first of VOTE_SHARES that few banks exceed."""
+    moments, votes = np.split(bins, [MOMENT_COUNT])
+    bank_count = moments[0].sum()
+    # The margin keeps rounding from breaking a tie.
+    level = (votes / VOTE_WEIGHT > bank_count / 2 - 0.25).sum(axis=0)
+    mass = np.minimum(moments[0], np.append(VOTE_SHARES, 1)[level] * bank_count)
+    if mass.sum() < _MIN_AGREED_SHARE * bank_count:
+        return moments
+    limited: Vector = moments * mass / moments[0].clip(1e-300)
+    return limited
 
 
 def _expand_bins(moments: Vector) -> tuple[Vector, Vector]:
@@ -139,21 +189,23 @@ def _expand_bins(moments: Vector) -> tuple[Vector, Vector]:
     bins = np.flatnonzero(moments[0] > 0)
     mass, first, second = moments[:, bins]
     variance = second / mass - (first / mass) ** 2
-    deviation = np.sqrt(np.where(variance > _MIN_BIN_DEVIATION**2, variance, 0))
+    deviation = np.sqrt(np.where(variance > MIN_BIN_DEVIATION**2, variance, 0))
     offset = ((first / mass)[:, None] + deviation[:, None] * _BIN_NODES / _BIN_NODES.std()).clip(0, 1)
-    sign = np.array([1, -1, 0])[bins // _BINS_PER_SIGN]
-    values = sign[:, None] * 4.0 ** (offset + (bins % _BINS_PER_SIGN + _MIN_EXPONENT)[:, None])
+    sign = np.array([1, -1, 0])[bins // BINS_PER_SIGN]
+    values = sign[:, None] * 4.0 ** (offset + (bins % BINS_PER_SIGN + MIN_EXPONENT)[:, None])
     unique_values, inverse = np.unique(values.ravel(), return_inverse=True)
     weights = np.bincount(inverse, np.repeat(mass, len(_BIN_NODES)))
     return unique_values, weights / weights.sum()
 
 
-def _fit_column(moments: Vector) -> tuple[float, float, float, float]:
+def _fit_column(values: Vector, weights: Vector) -> tuple[float, float, float, float]:
     """Return the center, width, mean and deviation that make the column most nearly standard normal."""
-    values, weights = _expand_bins(moments)
     if len(values) < 2:
+        # The scale of any other value is unknown, so seven orders of magnitude stay distinct.
         center = float(values.sum())
-        return center, abs(center) * _MIN_BIN_DEVIATION or 1.0, 0.0, 1.0
+        return center, abs(center) * MIN_BIN_DEVIATION or 1.0, 0.0, 1.0 + len(values)
+    if weights.max() >= _SPARSE_MODE_SHARE:
+        return _fit_sparse_column(values, weights)
     median, low, high = np.quantile(values, [0.5, 0.001, 0.999], weights=weights, method="inverted_cdf")
     differs = values != median
     spread = np.quantile(
@@ -176,6 +228,17 @@ def _fit_column(moments: Vector) -> tuple[float, float, float, float]:
     correlations = centered @ (weights * _compute_normal_scores(weights)) / deviations
     best = np.argmax(correlations >= correlations.max() - _CORRELATION_TOLERANCE)
     return centers[best, 0], widths[best, 0], means[best], deviations[best]
+
+
+def _fit_sparse_column(values: Vector, weights: Vector) -> tuple[float, float, float, float]:
+    """Map the mode to 0, and the other values to the logarithm of their distance from it."""
+    mode = values[weights.argmax()]
+    distances, other_weights = np.abs(values - mode)[values != mode], weights[values != mode]
+    median, high = np.quantile(distances, [0.5, 0.99], weights=other_weights, method="inverted_cdf")
+    width = median / 4
+    transformed = np.arcsinh((values - mode) / width)
+    deviation = np.sqrt((transformed - transformed @ weights) ** 2 @ weights)
+    return mode, width, 0.0, max(deviation, np.arcsinh(high / width) / _MAX_SPARSE_VALUE)
 
 
 def _compute_normal_scores(weights: Vector) -> Vector:

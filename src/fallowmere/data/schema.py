@@ -1,6 +1,7 @@
 """The column roles that all banks share, as declared in `schema.json`."""
 
 import re
+import unicodedata
 from collections import Counter
 from itertools import product
 from pathlib import Path
@@ -14,7 +15,7 @@ SCHEMA_FILE_NAME = "schema.json"
 
 def normalize_column_name(name: str) -> str:
     """Return the form in which `Card Type` and `card_type` are the same column."""
-    return re.sub(r"[\s_-]+", "_", name.strip().casefold())
+    return re.sub(r"[\s_-]+", "_", unicodedata.normalize("NFC", name).strip().casefold())
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):

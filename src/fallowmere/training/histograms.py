@@ -9,12 +9,18 @@ import numpy as np
 
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
-from fallowmere.data.scaling import BIN_COUNT, HASH_BUCKET_COUNT, MOMENT_COUNT, split_counts
+from fallowmere.data.histograms import BIN_COUNT, BIN_WIDTH, SUMMARY_WIDTH, split_counts
+from fallowmere.data.rows import HASH_BUCKET_COUNT
 from fallowmere.data.schema import Schema
 
-_NAMES = _NUMERIC, _SEGMENT, _SOURCE = "numeric_histograms", "segment_histogram", "source_histogram"
+_NAMES = _NUMERIC, _SUMMARY, _SEGMENT, _SOURCE = (
+    "numeric_histograms",
+    "numeric_summaries",
+    "segment_histogram",
+    "source_histogram",
+)
 # The columns share their capacity. The spare bins are for a schema with a few columns of a wide range.
-_BINS_PER_COLUMN, _SPARE_BIN_COUNT = 14, 24
+_BINS_PER_COLUMN, _SPARE_BIN_COUNT = 20, 24
 _BUCKET_CAPACITY = 64
 # Each histogram holds shares of the bank's rows, so no bank can weigh more than another.
 _MAX_MASS = 1.01
@@ -29,7 +35,8 @@ def create_histogram_segments(schema: Schema) -> tuple[Segment, ...]:
     column_count = len(schema.numeric)
     bin_capacity = _BINS_PER_COLUMN * column_count + _SPARE_BIN_COUNT
     return (
-        create_segment(_NUMERIC, column_count, (BIN_COUNT, MOMENT_COUNT), bin_capacity),
+        create_segment(_NUMERIC, column_count, (BIN_COUNT, BIN_WIDTH), bin_capacity),
+        create_segment(_SUMMARY, column_count, (1, SUMMARY_WIDTH), max(column_count, 1)),
         create_segment(_SEGMENT, 1, (HASH_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
         create_segment(_SOURCE, 1, (HASH_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
     )

@@ -1,0 +1,122 @@
+"""Reads a part of a large training table that represents all of it (journal/first-sample.md)."""
+
+import math
+from collections.abc import Hashable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import lru_cache, partial
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from fallowmere.data.layout import list_files
+from fallowmere.data.schema import Schema
+from fallowmere.data.tables import Batch, ParquetFile, TableFile
+
+# Parsing a row of CSV takes about this many times as long as decoding it from Parquet.
+_CSV_ROW_COST = 8
+# A small kind, such as the frauds of a table that is sorted by label, may take this part of the budget.
+_MIN_KIND_SHARE = 0.25
+
+
+@dataclass(frozen=True, slots=True)
+class Chunk:
+    """A row group of a Parquet file, or a CSV file.
+
+    Attributes:
+        row_count: Estimated for a CSV file.
+        kind: The labels and sources that the chunk holds, as far as its metadata tells.
+        weight: The number of the table's rows that each row read from this chunk stands for.
+        row_limit: If set, only this many rows are read.
+    """
+
+    path: Path
+    row_group: int | None
+    row_count: int
+    kind: Hashable
+    weight: float = 1.0
+    row_limit: int | None = None
+
+    @property
+    def cost(self) -> int:
+        """The time to read the chunk, in rows of Parquet."""
+        return self.row_count * (_CSV_ROW_COST if self.row_group is None else 1)
+
+
+class ChunkedTable:
+    """The chunks of a table. Opening it checks that every file has the columns `names`.
+
+    Attributes:
+        fallible_names: The feature columns whose type allows an invalid value, such as numbers as text.
+        footer_metadata: The key-value metadata of a table that is one Parquet file.
+    """
+
+    def __init__(self, table_path: Path, schema: Schema, names: Sequence[str]) -> None:
+        self._schema = schema
+        self._open_file = lru_cache(1)(partial(TableFile, table_path, column_names=names))
+        self.fallible_names: set[str] = set()
+        self.footer_metadata: dict[bytes, bytes] = {}
+        self.chunks = [chunk for path in list_files(table_path) for chunk in self._list_chunks(path)]
+        if table_path.is_file() and isinstance(reader := self._open_file(table_path).reader, ParquetFile):
+            self.footer_metadata = reader.metadata.metadata or {}
+
+    def read_chunks(self, chunks: Sequence[Chunk], names: Sequence[str]) -> Iterator[tuple[Chunk, Batch]]:
+        """Yield the columns `names` of `chunks`."""
+        for chunk in chunks:
+            remaining_count = chunk.row_limit or math.inf
+            for batch in self._open_file(chunk.path).read_batches(names, chunk.row_group):
+                if len(batch.row_numbers) >= remaining_count:
+                    yield chunk, batch.take_rows(np.arange(int(remaining_count)))
+                    break
+                yield chunk, batch
+                remaining_count -= len(batch.row_numbers)
+
+    def _list_chunks(self, path: Path) -> Iterator[Chunk]:
+        file, schema = self._open_file(path), self._schema
+        reader = file.reader
+        strata_names = [file.stored_names.get(name, "") for name in (schema.label, schema.source)]
+        partition = tuple(map(file.partition.get, strata_names))
+        if not isinstance(reader, ParquetFile):
+            self.fallible_names.update(schema.feature_columns)
+            yield Chunk(path, None, reader.estimated_row_count, partition)
+            return
+        types = dict(zip(reader.column_names, reader.arrow_schema.types, strict=True))
+        for name in schema.feature_columns:
+            column_type = types.get(file.stored_names[name], pa.string())
+            is_number = pa.types.is_primitive(column_type) or pa.types.is_decimal(column_type)
+            if not is_number if name in schema.numeric else pa.types.is_floating(column_type):
+                self.fallible_names.add(name)
+        leaves = reader.metadata.schema
+        leaf_indices = [index for index in range(len(leaves)) if leaves.column(index).path in strata_names]
+        for index, row_count in enumerate(reader.row_counts):
+            statistics = (reader.metadata.row_group(index).column(leaf).statistics for leaf in leaf_indices)
+            ranges = tuple((entry.min, entry.max) for entry in statistics if entry and entry.has_min_max)
+            if row_count:
+                yield Chunk(path, index, row_count, (partition, ranges))
+
+
+def select_chunks(chunks: Sequence[Chunk], share: float, min_count: int, can_truncate: bool) -> list[Chunk]:
+    """Return about `share` of the chunks of each kind, at least `min_count`, spread over the table.
+
+    With `can_truncate`, only the first rows of each are selected if the chunks hold more than `share`.
+    """
+    kinds: dict[Hashable, list[int]] = {}
+    for index, chunk in enumerate(chunks):
+        kinds.setdefault(chunk.kind, []).append(index)
+    selected, rng = {}, np.random.default_rng(0)
+    min_row_count = (
+        share * sum(chunk.row_count for chunk in chunks) * min(_MIN_KIND_SHARE, 1 / max(len(kinds), 1))
+    )
+    for indices in kinds.values():
+        row_count = sum(chunks[index].row_count for index in indices)
+        kind_share = max(share, min_row_count / row_count)
+        count = min(math.ceil(len(indices) * max(kind_share, min_count / len(chunks))), len(indices))
+        # A fixed stride could coincide with a period of the table, such as the day of the week.
+        drawn = [int(rng.choice(interval)) for interval in np.array_split(indices, count)]
+        drawn_row_count = sum(chunks[index].row_count for index in drawn)
+        read_share = min(kind_share * row_count / drawn_row_count, 1) if can_truncate else 1
+        for index in drawn:
+            row_limit = math.ceil(read_share * chunks[index].row_count) if read_share < 1 else None
+            weight = row_count / drawn_row_count / read_share
+            selected[index] = replace(chunks[index], weight=weight, row_limit=row_limit)
+    return [selected[index] for index in sorted(selected)]

@@ -1,0 +1,88 @@
+"""Tells how the columns of a table differ from those that a scaling was fitted to."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.data.histograms import count_values
+from fallowmere.data.rows import Records, hash_category
+from fallowmere.data.scaling import ColumnProfile, Scaling, compute_magnitude
+from fallowmere.data.schema import Schema
+
+# Fewer rows say nothing about a column.
+MIN_ROW_COUNT = 20
+ALL_NULL = "is null in every row"
+_MIN_CONSTANT_ROW_COUNT = 500
+_MAX_MAGNITUDE_RATIO = 15
+_MAX_NULL_SHARE_INCREASE = 0.6
+_OUTLIER_DEVIATIONS = 5
+# The magnitudes of the years 1990 to 2060.
+_TIME_ENCODINGS = {
+    "days since 1970": (7.3e3, 3.28e4),
+    "spreadsheet date serials": (3.28e4, 5.9e4),
+    "dates as YYYYMMDD": (1.9e7, 2.1e7),
+    "seconds since 1970": (6.3e8, 2.9e9),
+    "milliseconds since 1970": (6.3e11, 2.9e12),
+    "microseconds since 1970": (6.3e14, 2.9e15),
+    "nanoseconds since 1970": (6.3e17, 2.9e18),
+}
+
+
+def find_disagreements(records: Records, schema: Schema, scaling: Scaling) -> dict[str, str]:
+    """Return a description, such as "is null in every row", for each column of `records` that disagrees."""
+    if len(records) < MIN_ROW_COUNT:
+        return {}
+    scaled = scaling.scale_numbers(records["numeric"])
+    descriptions = {
+        name: _describe_numbers(records["numeric"][:, index], scaled[:, index], scaling.get_profile(index))
+        for index, name in enumerate(schema.numeric)
+    }
+    for index, name in enumerate(schema.categorical):
+        if (records["categorical"][:, index] == hash_category("", index)).all():
+            descriptions[name] = ALL_NULL
+    return {name: description for name, description in descriptions.items() if description}
+
+
+def _describe_numbers(
+    column: NDArray[np.float32], scaled: NDArray[np.float32], profile: ColumnProfile | None
+) -> str | None:
+    is_null = np.isnan(column)
+    if is_null.all():
+        is_plausible = profile is not None and profile.null_share ** len(column) > 1e-3
+        return None if is_plausible else ALL_NULL
+    if profile is not None and (description := _compare_with_profile(column, profile)):
+        return description
+    values, _, is_sentinel = count_values(column)
+    is_regular = ~is_null & ~np.isin(column, values[is_sentinel])
+    if is_regular.sum() >= MIN_ROW_COUNT and np.median(np.abs(scaled[is_regular])) > _OUTLIER_DEVIATIONS:
+        return f"has values around {np.median(column[is_regular]):.4g}, far outside the consortium's range"
+    return None
+
+
+def _compare_with_profile(column: NDArray[np.float32], profile: ColumnProfile) -> str | None:
+    values, counts, is_sentinel = count_values(column)
+    if (null_share := np.isnan(column).mean()) > profile.null_share + _MAX_NULL_SHARE_INCREASE:
+        return f"is null in {null_share:.0%} of the rows, against {profile.null_share:.0%} in the consortium"
+    if is_sentinel.any() and profile.sentinel_share <= 0.5:
+        index = np.argmax(counts * is_sentinel)
+        return (
+            f"has the value {values[index]:.10g} in {counts[index] / len(column):.1%} of the rows, unlike "
+            "the consortium; if it means that the value is missing, write null"
+        )
+    if len(values) == 1 and counts[0] >= _MIN_CONSTANT_ROW_COUNT and profile.varied_share >= 0.5:
+        return f"is always {values[0]:.10g}, but varies in the consortium"
+    is_measured = ~is_sentinel & (values != 0)
+    if counts[is_measured].sum() < MIN_ROW_COUNT or profile.magnitude == 0:
+        return None
+    magnitude = compute_magnitude(values[is_measured], counts[is_measured].astype(np.float64))
+    if 1 / _MAX_MAGNITUDE_RATIO < magnitude / profile.magnitude < _MAX_MAGNITUDE_RATIO:
+        return None
+    actual, expected = _find_time_encoding(magnitude), _find_time_encoding(profile.magnitude)
+    advice = f"these look like {actual} instead of {expected}" if actual and expected else "check its unit"
+    return (
+        f"has a typical magnitude of {magnitude:.3g}, against {profile.magnitude:.3g} in the consortium; "
+        + advice
+    )
+
+
+def _find_time_encoding(magnitude: float) -> str | None:
+    return next((name for name, (low, high) in _TIME_ENCODINGS.items() if low <= magnitude < high), None)

@@ -1,0 +1,34 @@
+"""Two identities of a table: a signature of its files' metadata, and a digest of their content."""
+
+from pathlib import Path
+
+from blake3 import blake3
+
+from fallowmere.data.layout import list_files
+from fallowmere.errors import InputError
+from fallowmere.hashing import compute_digest
+
+
+def compute_table_signature(table_path: Path) -> str:
+    """Return a value that every write changes. Unlike mtime, ctime also changes under `cp -p`."""
+    try:
+        statuses = {str(path.relative_to(table_path)): path.stat() for path in list_files(table_path)}
+    except OSError as error:
+        raise InputError(f"cannot read {error.filename}: {error.strerror}") from error
+    files = [(name, status.st_size, status.st_ino, status.st_ctime_ns) for name, status in statuses.items()]
+    return compute_digest(ascii(files).encode())
+
+
+def compute_table_digest(table_path: Path) -> str:
+    """Return the digest of every byte of a table and of its partition names. A copy has the same digest."""
+    files = []
+    for path in list_files(table_path):
+        hasher = blake3()
+        try:
+            with path.open("rb") as file:
+                while block := file.read(1 << 20):
+                    hasher.update(block)
+        except OSError as error:
+            raise InputError(f"cannot read {path}: {error.strerror}") from error
+        files.append((path.relative_to(table_path).parts[:-1], hasher.hexdigest()))
+    return compute_digest(ascii(files).encode())

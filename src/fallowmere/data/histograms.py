@@ -1,0 +1,142 @@
+"""The statistics that a bank contributes to the scaling (journal/feature-scaling.md).
+
+They are coarse by design: no value of a single row, no row count and no share of a source can be read
+from them. Every bank has the same total weight.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.data.rows import HASH_BUCKET_COUNT, Records
+from fallowmere.data.schema import Schema
+
+Vector = NDArray[np.float64]
+
+# Bins are powers of 4 from 2^-40 to 2^64 for each sign, followed by one bin for zero.
+MIN_EXPONENT, BINS_PER_SIGN = -20, 52
+BIN_COUNT = 2 * BINS_PER_SIGN + 1
+# A bin has three moments of its values' logarithmic offsets, then a vote for each share that it exceeds.
+MOMENT_COUNT = 3
+VOTE_SHARES = np.array([0, 0.01, 0.1])
+BIN_WIDTH = MOMENT_COUNT + len(VOTE_SHARES)
+VOTE_WEIGHT = 1 / 128
+# A column's summary: 1, its share of nulls, whether it has a sentinel, and whether its values vary.
+SUMMARY_WIDTH = 4
+# A bin with fewer rows reports the moments of a uniform distribution.
+MIN_BIN_ROW_COUNT = 10
+# The smallest spread within a bin that float32 moments resolve.
+MIN_BIN_DEVIATION = 3e-4
+
+# Offsets have this resolution, except in a bin that holds the bulk of a narrow column.
+_COARSE_STEP = 1 / 16
+_BULK_ROW_COUNT, _BULK_SHARE = 50, 0.2
+# Each of the two most frequent values weighs at most this many times as much as all rarer ones.
+_MAX_MODE_RATIO = 3
+_MIN_SENTINEL_SHARE, _SENTINEL_GAP_FACTOR, _MIN_DISTINCT_COUNT = 0.005, 8, 8
+
+
+def get_histogram_size(schema: Schema) -> int:
+    """Return the length of the vector that `count_records` returns."""
+    return len(schema.numeric) * (BIN_COUNT * BIN_WIDTH + SUMMARY_WIDTH) + 2 * HASH_BUCKET_COUNT
+
+
+def count_records(
+    records: Records, schema: Schema, source_buckets: Sequence[int] = ()
+) -> NDArray[np.float32]:
+    """Return the statistics of `records`. `source_buckets` adds sources too rare to be among them."""
+    columns = [_count_column(column) for column in records["numeric"].T]
+    segments = records["categorical"][:, schema.segment_index] % HASH_BUCKET_COUNT
+    # Only presence: where chargebacks are a source, their share would be the fraud rate.
+    has_source = np.bincount(records["source"] % HASH_BUCKET_COUNT, minlength=HASH_BUCKET_COUNT) > 0
+    has_source[list(source_buckets)] = True
+    parts = [
+        *(bins.ravel() for bins, _ in columns),
+        *(summary for _, summary in columns),
+        _compute_shares(np.bincount(segments, minlength=HASH_BUCKET_COUNT)),
+        _compute_shares(has_source),
+    ]
+    return np.concatenate(parts).astype(np.float32)
+
+
+def split_counts(histograms: NDArray[np.floating]) -> list[NDArray[Any]]:
+    """Return the bins, the summaries, the segment shares and the sources in a result of `count_records`."""
+    column_count = (len(histograms) - 2 * HASH_BUCKET_COUNT) // (BIN_COUNT * BIN_WIDTH + SUMMARY_WIDTH)
+    return np.split(
+        histograms, [column_count * BIN_COUNT * BIN_WIDTH, -2 * HASH_BUCKET_COUNT, -HASH_BUCKET_COUNT]
+    )
+
+
+def count_values(column: NDArray[np.float32]) -> tuple[Vector, NDArray[np.intp], NDArray[np.bool_]]:
+    """Return the sorted distinct finite values, their counts, and which of them are sentinels.
+
+    A sentinel stands for null: a frequent extreme far from all other values, or the only negative one.
+    """
+    distinct, counts = np.unique(column[np.isfinite(column)], return_counts=True)
+    values, is_sentinel = distinct.astype(np.float64), np.zeros(len(distinct), np.bool_)
+    for end in (0, -1, 0, -1):
+        indices = np.flatnonzero(~is_sentinel)
+        if len(indices) < 3 or counts[indices[end]] < max(_MIN_SENTINEL_SHARE * counts.sum(), 3):
+            continue
+        value, others = values[indices[end]], values[np.delete(indices, end)]
+        low, high = others[len(others) // 20], others[-1 - len(others) // 20]
+        # Among few values, such as price tiers, only a much larger gap is unusual.
+        has_few_values = len(others) < _MIN_DISTINCT_COUNT
+        is_distant = abs(value - others[end]) > _SENTINEL_GAP_FACTOR ** (1 + has_few_values) * (high - low)
+        is_sentinel[indices[end]] = is_distant or (value < 0 <= others[0] and not has_few_values)
+    return values, counts, is_sentinel
+
+
+def _count_column(column: NDArray[np.float32]) -> tuple[Vector, Vector]:
+    """Return the bins and the summary of a numeric column."""
+    values, counts, is_sentinel = count_values(column)
+    null_share = np.round(32 * np.isnan(column).sum() / max(len(column), 1)) / 32
+    is_varied = counts.max(initial=0) < 0.9 * counts.sum()
+    summary = np.array([len(column) > 0, null_share, is_sentinel.any(), is_varied], np.float64)
+    return _fill_bins(values[~is_sentinel], counts[~is_sentinel]), summary
+
+
+def _fill_bins(values: Vector, counts: NDArray[np.intp]) -> Vector:
+    smallest = 4.0**MIN_EXPONENT
+    position = np.log2(np.maximum(np.abs(values), smallest)) / 2 - MIN_EXPONENT
+    offset, index = np.modf(np.minimum(position, BINS_PER_SIGN - 1e-9))
+    bins = np.where(np.abs(values) < smallest, BIN_COUNT - 1, index + BINS_PER_SIGN * (values < 0)).astype(
+        int
+    )
+    row_counts, weights = np.bincount(bins, counts, BIN_COUNT), _limit_modes(counts)
+    mass, first, second = (np.bincount(bins, weights * offset**power, BIN_COUNT) for power in range(3))
+    # The few rows of each tail count towards the last bin before them.
+    interior = np.flatnonzero(np.minimum(counts.cumsum(), counts[::-1].cumsum()[::-1]) >= MIN_BIN_ROW_COUNT)
+    if len(interior) == 0:
+        return np.zeros((BIN_COUNT, BIN_WIDTH))
+    clipped_bins = bins[np.arange(len(bins)).clip(interior[0], interior[-1])]
+    shares = _compute_shares(np.bincount(clipped_bins, weights, BIN_COUNT))
+    mean = first / mass.clip(1)
+    deviation = np.sqrt((second / mass.clip(1) - mean**2).clip(0))
+    mean[row_counts < MIN_BIN_ROW_COUNT], deviation[row_counts < MIN_BIN_ROW_COUNT] = 0.5, 12**-0.5
+    is_bulk = (row_counts >= _BULK_ROW_COUNT) & (shares >= _BULK_SHARE)
+    fine_step = 2 ** np.floor(np.log2(deviation.clip(MIN_BIN_DEVIATION) / 4))
+    step = np.where(is_bulk, fine_step, _COARSE_STEP)
+    mean, deviation = (np.round(moment / step) * step for moment in (mean, deviation))
+    deviation = np.where(is_bulk, deviation, deviation.clip(_COARSE_STEP))
+    moments = shares * [np.ones(BIN_COUNT), mean, mean**2 + deviation**2]
+    return np.column_stack([*moments.clip(0, 1), VOTE_WEIGHT * (shares[:, None] > VOTE_SHARES)])
+
+
+def _limit_modes(counts: NDArray[np.intp]) -> Vector:
+    """Return the weight of each distinct value, such that 99% zeros do not hide the other values."""
+    weights = counts.astype(np.float64)
+    # At least two values keep their counts, so a flag stays as it is.
+    order = np.argsort(counts, kind="stable")
+    for rank in range(max(len(counts) - 2, 2), len(counts)):
+        weights[order[rank]] = min(weights[order[rank]], _MAX_MODE_RATIO * weights[order[:rank]].sum())
+    return weights
+
+
+def _compute_shares(counts: NDArray[Any]) -> Vector:
+    """Return shares whose ratios have three significant bits, so that no row count is their denominator."""
+    mantissas, exponents = np.frexp(counts / max(counts.sum(), 1))
+    rounded: Vector = np.ldexp(np.round(mantissas * 8) / 8, exponents)
+    return rounded / (rounded.sum() or 1.0)

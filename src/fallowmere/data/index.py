@@ -1,0 +1,108 @@
+"""A bank's index: the cache files of its train and validation tables, which are built on demand."""
+
+import fcntl
+import os
+from collections.abc import Collection
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fallowmere.data.cache import CACHE_FORMAT_VERSION, TableCache, load_cache
+from fallowmere.data.fingerprints import compute_table_signature
+from fallowmere.data.layout import TRAIN, VALIDATION, require_table
+from fallowmere.data.schema import Schema
+from fallowmere.errors import FallowmereError
+from fallowmere.hashing import compute_digest
+
+INDEXED_TABLES = (TRAIN, VALIDATION)
+
+
+class TableChangedError(FallowmereError):
+    """A table was written while it was read. Another attempt may succeed."""
+
+
+@dataclass(frozen=True, slots=True)
+class BankIndex:
+    """The records of one bank. `train` may be provisional."""
+
+    schema: Schema
+    train: TableCache
+    validation: TableCache
+
+
+class CacheEntry:
+    """The cache files of the current version of one table. Processes may share `cache_directory`."""
+
+    def __init__(self, bank_directory: Path, name: str, schema: Schema, cache_directory: Path) -> None:
+        self._name, self._schema, self._directory = name, schema, cache_directory
+        self.table_path = require_table(bank_directory, name)
+        self.signature = compute_table_signature(self.table_path)
+        key = compute_digest(msgspec.json.encode((CACHE_FORMAT_VERSION, schema, self.signature)))[:32]
+        self._complete_path = cache_directory / f"{name}.{key}.cache"
+        self._provisional_path = cache_directory / f"{name}.{key}.provisional.cache"
+
+    def find_cache(self, can_estimate: bool = False) -> TableCache | None:
+        """Return the complete cache or, with `can_estimate`, the provisional one, if it exists."""
+        cache = load_cache(self._complete_path, self._schema)
+        return cache or (load_cache(self._provisional_path, self._schema) if can_estimate else None)
+
+    def open_cache(self, can_estimate: bool = False, is_background: bool = False) -> TableCache:
+        """Return the result of `find_cache`, after building it if necessary.
+
+        A background build has its own lock, so that no process waits for one of idle priority, and keeps
+        the caches of earlier versions, which its client is still reading.
+        """
+        while (cache := self.find_cache(can_estimate)) is None:
+            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            lock_path = self._directory / ("background.lock" if is_background else "cache.lock")
+            with lock_path.open("w") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
+                if self.find_cache(can_estimate) is None:
+                    self._build_cache(lock_path.with_suffix(".tmp"), can_estimate)
+                    if not is_background:
+                        self.delete_other_caches([self._provisional_path])
+        return cache
+
+    def delete_other_caches(self, kept_paths: Collection[Path]) -> None:
+        """Delete the table's cache files, except for the current complete one and `kept_paths`."""
+        for path in self._directory.glob(f"*{self._name}.*.cache*"):
+            if path != self._complete_path and path not in kept_paths:
+                path.unlink(missing_ok=True)
+
+    def _build_cache(self, temporary_path: Path, can_estimate: bool) -> None:
+        # Imported here so that a process that finds its cache never loads Arrow.
+        from fallowmere.data.cache_builder import CacheBuilder
+
+        try:
+            temporary_path.touch(mode=0o600)
+            with temporary_path.open("wb") as file:
+                try:
+                    builder = CacheBuilder(self.table_path, self._schema, with_source=self._name == TRAIN)
+                    footer = builder.write_cache(file, self._directory, can_estimate)
+                finally:
+                    # A concurrent write is the cause of whatever else went wrong.
+                    if compute_table_signature(self.table_path) != self.signature:
+                        raise TableChangedError(f"{self.table_path} changed while it was read")
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(self._complete_path if footer.table_digest else self._provisional_path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
+
+def list_entries(bank_directory: Path, schema: Schema, cache_directory: Path) -> list[CacheEntry]:
+    """Return the entries of the train and the validation table."""
+    return [CacheEntry(bank_directory, name, schema, cache_directory) for name in INDEXED_TABLES]
+
+
+def open_index(bank_directory: Path, schema: Schema, cache_directory: Path) -> BankIndex:
+    """Return the complete index, which depends only on the content of the tables."""
+    entries = list_entries(bank_directory, schema, cache_directory)
+    return BankIndex(schema, *(entry.open_cache() for entry in entries))
+
+
+def open_first_index(bank_directory: Path, schema: Schema, cache_directory: Path) -> BankIndex:
+    """Return the complete index if it exists or is quick to build, and otherwise a provisional one."""
+    entries = list_entries(bank_directory, schema, cache_directory)
+    return BankIndex(schema, *(entry.open_cache(can_estimate=True) for entry in entries))

@@ -1,0 +1,166 @@
+"""Keeps the index of a running client current. As a program, this is the background build."""
+
+import logging
+import os
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from fallowmere.data.index import BankIndex, CacheEntry, list_entries
+from fallowmere.data.schema import Schema
+from fallowmere.errors import INPUT_ERROR_EXIT_CODE, FallowmereError, InputError
+from fallowmere.events import log_event
+
+# A changed table is indexed once it has not been written for this long, since half a CSV file is valid too.
+DEBOUNCE_SECONDS = 5.0
+RETRY_SECONDS = 60.0
+
+_logger = logging.getLogger(__name__)
+
+
+class BankIndexer:
+    """Serves the best index that exists, while a process of idle priority builds a better one.
+
+    A thread would not do: at idle priority it could be descheduled while it holds the interpreter lock.
+    """
+
+    def __init__(self, bank_directory: Path, schema: Schema, cache_directory: Path) -> None:
+        self._bank_directory, self._schema, self._cache_directory = bank_directory, schema, cache_directory
+        self._lock = threading.Lock()
+        self._index: BankIndex | None = None
+        self._indexed_signatures: list[str] = []
+        self._observed_signatures: list[str] = []
+        self._next_build_time = 0.0
+        self._process: subprocess.Popen[bytes] | None = None
+        self._reported_cause = ""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._lock:
+            self._next_build_time = float("inf")
+            self._stop_build()
+
+    def get_index(self) -> BankIndex:
+        """Return the latest index. Only the first call reads rows, and only a bounded number of them.
+
+        While a table is being replaced, or if its replacement is invalid, the result is the previous index.
+
+        Raises:
+            InputError: The tables that the first call found are invalid, which a later call may be the
+                first to know.
+        """
+        with self._lock:
+            index = self._index
+            try:
+                entries = list_entries(self._bank_directory, self._schema, self._cache_directory)
+                if index is None or not (index.train.path.exists() and index.validation.path.exists()):
+                    index = BankIndex(
+                        self._schema, *(entry.open_cache(can_estimate=True) for entry in entries)
+                    )
+                    self._adopt_index(index, entries)
+            except InputError as error:
+                if index is not None and index.train.path.exists() and index.validation.path.exists():
+                    self._report_failure(str(error))
+                    return index
+                if index is not None or any(self._cache_directory.glob("validation.*.cache")):
+                    # A supervisor restarts the client after any error but InputError.
+                    raise FallowmereError(
+                        f"{error} (it was valid earlier, so it may be being rewritten)"
+                    ) from error
+                raise
+            return self._update_index(index, entries)
+
+    def _update_index(self, index: BankIndex, entries: list[CacheEntry]) -> BankIndex:
+        signatures = [entry.signature for entry in entries]
+        if signatures == self._indexed_signatures and index.train.is_complete:
+            return index
+        if signatures != self._observed_signatures:
+            self._stop_build()
+            self._observed_signatures, self._next_build_time = signatures, time.monotonic() + DEBOUNCE_SECONDS
+        has_exited = self._process is not None and self._process.poll() is not None
+        train, validation = (entry.find_cache() for entry in entries)
+        if train and validation:
+            index = BankIndex(self._schema, train, validation)
+            self._adopt_index(index, entries)
+        elif has_exited:
+            exit_code, message = self._stop_build()
+            if exit_code == INPUT_ERROR_EXIT_CODE and signatures == self._indexed_signatures:
+                raise InputError(message)
+            self._report_failure(message or f"the indexing process ended with exit code {exit_code}")
+            is_invalid = exit_code == INPUT_ERROR_EXIT_CODE
+            self._next_build_time = float("inf") if is_invalid else time.monotonic() + RETRY_SECONDS
+        elif self._process is None and time.monotonic() >= self._next_build_time:
+            self._start_build()
+        return index
+
+    def _adopt_index(self, index: BankIndex, entries: list[CacheEntry]) -> None:
+        self._stop_build()
+        previous, self._index = self._index or index, index
+        self._indexed_signatures = self._observed_signatures = [entry.signature for entry in entries]
+        self._next_build_time, self._reported_cause = 0.0, ""
+        pairs = (previous.train, index.train), (previous.validation, index.validation)
+        for entry, (old, new) in zip(entries, pairs, strict=True):
+            # Another thread may still be reading the previous index.
+            entry.delete_other_caches([old.path, new.path])
+            if old.is_complete and old.table_digest != new.table_digest:
+                _logger.warning("%r has changed; training continues on its new rows", str(entry.table_path))
+        log_event(
+            "index_loaded",
+            is_complete=index.train.is_complete,
+            train_digest=index.train.table_digest,
+            validation_digest=index.validation.table_digest,
+        )
+
+    def _report_failure(self, cause: str) -> None:
+        if cause != self._reported_cause:
+            self._reported_cause = cause
+            log_event("index_failed", cause=cause)
+            _logger.warning("training continues on the rows that were indexed earlier: %r", cause)
+
+    def _start_build(self) -> None:
+        arguments = [self._bank_directory, self._cache_directory]
+        self._process = subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__, *arguments, msgspec.json.encode(self._schema)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        )
+        os.sched_setscheduler(self._process.pid, os.SCHED_IDLE, os.sched_param(0))
+
+    def _stop_build(self) -> tuple[int, str]:
+        """End the build, if any, and return its exit code and its error message."""
+        process, self._process = self._process, None
+        if process is None:
+            return 0, ""
+        process.kill()
+        message, _ = process.communicate()
+        return process.returncode, message.decode()
+
+
+def _exit_with_parent() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(1)
+
+
+def _run_build(bank_directory: str, cache_directory: str, encoded_schema: str) -> int:
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    schema = msgspec.json.decode(encoded_schema, type=Schema)
+    try:
+        for entry in list_entries(Path(bank_directory), schema, Path(cache_directory)):
+            entry.open_cache(is_background=True)
+    except (FallowmereError, OSError) as error:
+        # A longer message could fill the pipe, which the parent reads only after the exit.
+        sys.stdout.buffer.write(str(error)[:4000].encode(errors="backslashreplace"))
+        return INPUT_ERROR_EXIT_CODE if isinstance(error, InputError) else 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(_run_build(*sys.argv[1:]))

@@ -1,0 +1,57 @@
+"""Tells whether a bank's labelled data has changed. Touching or copying a table is no change."""
+
+from pathlib import Path
+
+import msgspec
+
+from fallowmere.data.fingerprints import compute_table_digest, compute_table_signature
+from fallowmere.data.index import INDEXED_TABLES, CacheEntry, list_entries
+from fallowmere.data.layout import list_files, require_table
+from fallowmere.data.schema import Schema
+from fallowmere.hashing import compute_digest
+
+MAX_HASHED_BYTES = 32_000_000
+
+
+class DataVersion(msgspec.Struct, frozen=True):
+    """The signature and, if it is known, the digest of the train and of the validation table."""
+
+    signatures: tuple[str, ...]
+    digests: tuple[str | None, ...]
+
+
+def identify_data(bank_directory: Path, schema: Schema, cache_directory: Path) -> DataVersion:
+    """Return the current version. A table above MAX_HASHED_BYTES has a digest once its index is complete."""
+    entries = list_entries(bank_directory, schema, cache_directory)
+    digests = (
+        _get_digest(entry)
+        if entry.find_cache() or _count_bytes(entry.table_path) <= MAX_HASHED_BYTES
+        else None
+        for entry in entries
+    )
+    return DataVersion(tuple(entry.signature for entry in entries), tuple(digests))
+
+
+def has_changed(bank_directory: Path, version: DataVersion) -> bool:
+    """Return whether the content differs from `version`. A touched table without a digest has changed."""
+    paths = (require_table(bank_directory, name) for name in INDEXED_TABLES)
+    return any(
+        compute_table_signature(path) != signature
+        and (digest is None or compute_table_digest(path) != digest)
+        for path, signature, digest in zip(paths, version.signatures, version.digests, strict=True)
+    )
+
+
+def compute_data_digest(bank_directory: Path, schema: Schema, cache_directory: Path) -> str:
+    """Return the digest of both tables. It reads only a table that has no complete index."""
+    entries = list_entries(bank_directory, schema, cache_directory)
+    return compute_digest(*(_get_digest(entry).encode() for entry in entries))
+
+
+def _get_digest(entry: CacheEntry) -> str:
+    cache = entry.find_cache()
+    return (cache.table_digest if cache else None) or compute_table_digest(entry.table_path)
+
+
+def _count_bytes(table_path: Path) -> int:
+    return sum(path.stat().st_size for path in list_files(table_path))
