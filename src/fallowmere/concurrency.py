@@ -13,6 +13,11 @@ def count_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
+def get_loop_time() -> float:
+    """Return the monotonic clock of the running event loop, which a simulation can replace."""
+    return asyncio.get_running_loop().time()
+
+
 class Signal:
     """Wakes every task that waits for the next change. Take `next_change` before reading the state."""
 

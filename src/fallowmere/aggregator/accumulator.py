@@ -5,8 +5,10 @@ import tempfile
 import threading
 from collections.abc import Iterable, Set
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from functools import cached_property
 from pathlib import Path
+from typing import IO
 
 from fallowmere.codec.integer_sum import IntegerSum, ParsedPayload
 from fallowmere.codec.layout import PayloadError, UploadLayout
@@ -31,6 +33,12 @@ _MAX_THREAD_COUNT = 4
 _PayloadKey = tuple[str, str]
 
 
+def probe_spool(spool_directory: Path, byte_count: int) -> None:
+    """Raise `OSError` unless `spool_directory` has room for `byte_count` bytes."""
+    with tempfile.TemporaryFile(dir=spool_directory) as spool:
+        os.posix_fallocate(spool.fileno(), 0, byte_count)
+
+
 class Accumulator:
     """Adds payloads as they arrive, and can later correct the sum to any subset of them.
 
@@ -48,7 +56,9 @@ class Accumulator:
         # Half of the cores stay free for the event loop and the network.
         self._executor = ThreadPoolExecutor(min(max(count_cores() // 2, 1), _MAX_THREAD_COUNT), "adder")
         self._offsets: dict[_PayloadKey, int] = {}
-        self._spool = tempfile.TemporaryFile(dir=spool_directory)  # noqa: SIM115 (closed by `close`)
+        self._spool_directory = spool_directory
+        self._resources = ExitStack()
+        self._is_closed = False
 
     def store_payload(self, offer: Offer, payload: Buffer) -> None:
         """Keep a copy of `payload`, or refuse it and change nothing. It stays in memory until it is added."""
@@ -76,22 +86,37 @@ class Accumulator:
 
     def copy_sum(self, contributions: Iterable[Contribution]) -> IntegerSum:
         """Return the sum of exactly `contributions`."""
-        expected = {(contribution.bank, contribution.digest) for contribution in contributions}
         with self._lock:
-            self._check_open()
-            if missing := expected - self._offsets.keys():
-                raise RefusalError(Reason.NOT_FOUND, f"{len(missing)} requested contributions are not held")
-            for key in self._included - expected:
-                self._sum.subtract_payload(self._read_payload(key))
-                self._included.remove(key)
-            self._include_payloads(expected)
-            return self._sum.copy()
+            return self._correct_sum(contributions).copy()
+
+    def encode_sum(self, contributions: Iterable[Contribution]) -> bytes:
+        """Return the encoded sum of exactly `contributions`."""
+        with self._lock:
+            return self._correct_sum(contributions).to_bytes()
 
     def close(self) -> None:
         """Release the threads and the copies of the payloads."""
-        with self._lock:
+        # Closing flushes what a failed write has left in the buffer.
+        with self._lock, suppress(OSError):
+            self._is_closed = True
             self._executor.shutdown()
-            self._spool.close()
+            self._resources.close()
+
+    def _correct_sum(self, contributions: Iterable[Contribution]) -> IntegerSum:
+        expected = {(contribution.bank, contribution.digest) for contribution in contributions}
+        self._check_open()
+        if missing := expected - self._offsets.keys():
+            raise RefusalError(Reason.NOT_FOUND, f"{len(missing)} requested contributions are not held")
+        for key in self._included - expected:
+            self._sum.subtract_payload(self._read_payload(key))
+            self._included.remove(key)
+        self._include_payloads(expected)
+        return self._sum
+
+    @cached_property
+    def _spool(self) -> IO[bytes]:
+        # Not in the constructor, so that a full disk raises `OSError` only from `store_payload`.
+        return self._resources.enter_context(tempfile.TemporaryFile(dir=self._spool_directory))
 
     @cached_property
     def _sum(self) -> IntegerSum:
@@ -106,7 +131,7 @@ class Accumulator:
             self._included.update(batch)
 
     def _check_open(self) -> None:
-        if self._spool.closed:
+        if self._is_closed:
             raise RefusalError(Reason.WRONG_BASE, f"round {self.round} is already committed")
 
     def _take_payload(self, key: _PayloadKey) -> ParsedPayload:

@@ -1,23 +1,75 @@
 """The aggregator's end of the link to the leader."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 
 import aiohttp
+from msgspec.structs import replace
 
+from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.state import AggregatorState
-from fallowmere.config import ServerConfig
+from fallowmere.concurrency import get_loop_time, open_task_group
+from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.events import log_event
-from fallowmere.protocol.messages import Directive
+from fallowmere.protocol.messages import Directive, Report
+from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import Reason
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import CONNECTION_ERRORS
-from fallowmere.transport.link import CLOSE_TIMEOUT_SECONDS, LINK_TIMEOUT_SECONDS, exchange_messages
-from fallowmere.transport.routes import LINK_PATH, MAX_SERVER_MESSAGE_BYTES
+from fallowmere.transport.link import (
+    CLOSE_TIMEOUT_SECONDS,
+    LINK_TIMEOUT_SECONDS,
+    MAX_LINK_MESSAGE_BYTES,
+    exchange_messages,
+)
+from fallowmere.transport.routes import LINK_PATH
+
+
+class _Reporter:
+    """Creates the reports of one link, with the sum of each new batch in the first report that names it.
+
+    A batch from before this link is not pushed, in case its size ended the previous link.
+    """
+
+    def __init__(self, state: AggregatorState) -> None:
+        self._state = state
+        self._sent_batch: tuple[Contribution, ...] | None = state.core.batch
+
+    def create_report(self) -> Report:
+        report = self._state.core.create_report(get_loop_time())
+        if report.batch is None or report.batch is self._sent_batch:
+            return report
+        self._sent_batch = report.batch
+        return replace(report, batch_sum=self._state.batch_sum)
+
+
+async def follow_leaders(
+    state: AggregatorState, node: NodeConfig, proofs: ProofCache, session: aiohttp.ClientSession
+) -> None:
+    """Report to whichever coordinator leads, and follow its directives, until cancelled."""
+
+    def receive_directive(coordinator: str, directive: Directive) -> None:
+        # Both come before `state` wakes the banks' handlers.
+        node.revocations.add(directive.revoked_serials)
+        node.revocations.mark_current()
+        if directive.proof:
+            proofs.publish_proof(directive.proof)
+        state.receive_directive(coordinator, directive)
+
+    async with open_task_group() as group:
+        group.create_task(state.run())
+        for coordinator in node.run.coordinators:
+            group.create_task(
+                follow_coordinator(state, session, coordinator, partial(receive_directive, coordinator.name))
+            )
 
 
 async def follow_coordinator(
-    state: AggregatorState, session: aiohttp.ClientSession, coordinator: ServerConfig
+    state: AggregatorState,
+    session: aiohttp.ClientSession,
+    coordinator: ServerConfig,
+    receive_directive: Callable[[Directive], None] | None = None,
 ) -> None:
     """Hold a link to `coordinator` whenever it leads.
 
@@ -32,12 +84,12 @@ async def follow_coordinator(
                 socket = await session.ws_connect(
                     coordinator.url + LINK_PATH,
                     timeout=aiohttp.ClientWSTimeout(ws_close=CLOSE_TIMEOUT_SECONDS),
-                    max_msg_size=MAX_SERVER_MESSAGE_BYTES,
+                    max_msg_size=MAX_LINK_MESSAGE_BYTES,
                 )
             async with socket:
-                receive_directive = partial(state.receive_directive, coordinator.name)
+                receive_directive = receive_directive or partial(state.receive_directive, coordinator.name)
                 await exchange_messages(
-                    socket, state.changes, state.create_report, Directive, receive_directive
+                    socket, state.changes, _Reporter(state).create_report, Directive, receive_directive
                 )
         except CONNECTION_ERRORS as error:
             if (

@@ -1,70 +1,110 @@
 """What the link to the leader and the request handlers of one aggregator share."""
 
 import asyncio
+import math
 import secrets
-import time
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
-from fallowmere.aggregator.accumulator import Accumulator
+from fallowmere.aggregator.accumulator import Accumulator, probe_spool
 from fallowmere.aggregator.status import AggregatorStatus
 from fallowmere.aggregator.upstream import Upstream
-from fallowmere.concurrency import Signal
+from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
 from fallowmere.events import log_event
 from fallowmere.protocol.leaf import Leaf
-from fallowmere.protocol.messages import Directive, Report
+from fallowmere.protocol.membership import HEARTBEAT_SECONDS
+from fallowmere.protocol.messages import BankState, Directive
+from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.tree import is_sum_pushed
 from fallowmere.transport.identity import Identity, Role
+
+BANK_STATE_TIMEOUT_SECONDS = 2.0
+# After a failed write, the spool is probed at this interval, with room for this many payloads.
+PROBE_INTERVAL_SECONDS = 5.0
+PROBE_PAYLOAD_COUNT = 8
 
 
 class AggregatorState:
-    """The `Leaf` state machine with the caches and the sum that follow its head.
+    """The `AggregatorCore` with the caches and the sum that follow its head.
 
     Attributes:
         changes: Notified when the leader should get a new report.
-        poll_wakeups: For each polling bank, the event that makes its handler look for news.
+        directive_listeners: Called after each directive that is followed, and when the spool fails.
         directive_time: When a leader that can use this aggregator was last heard from.
+        batch_sum: The encoded sum of `core.batch`.
     """
 
     def __init__(self, policy: Policy, upstream: Upstream, spool_directory: Path) -> None:
-        self.leaf = Leaf(policy, incarnation=secrets.token_hex(8))
+        self.core = self.leaf = Leaf(policy, incarnation=secrets.token_hex(8))
         self.upstream = upstream
-        self.changes = Signal()
-        self.poll_wakeups: dict[str, asyncio.Event] = {}
         self.revoked_serials: set[int] = set()
-        self.directive_time = time.monotonic()
-        self._poll_turn = asyncio.Lock()
-        self._metered_bytes = 0
+        self.changes = Signal()
+        self.directive_listeners: list[Callable[[], None]] = [self._wake_polls]
+        self.poll_wakeups: dict[str, asyncio.Event] = {}
+        self.directive_time = get_loop_time()
+        self.batch_sum = b""
         self._spool_directory = spool_directory
+        self._poll_turn = asyncio.Lock()
+        self._directives = Signal()
+        self._metered_bytes = 0
         self._accumulator: Accumulator | None = None
 
-    def create_report(self) -> Report:
-        """Return the current report for the leader."""
-        return self.leaf.create_report(time.monotonic())
+    async def run(self) -> None:
+        """Close batches and recover from spool failures until cancelled."""
+        async with open_task_group() as group:
+            group.create_task(self._close_batches())
+            group.create_task(self._probe_failed_spool())
 
     def receive_directive(self, coordinator: str, directive: Directive) -> None:
-        """Follow `directive` from `coordinator`, and wake the polls that it concerns."""
-        previous_head, previous = self.leaf.head, self.leaf.directive
-        self.leaf.receive_directive(directive)
-        if self.leaf.directive is not directive:
+        """Follow `directive` from `coordinator`."""
+        previous_head, previous = self.core.head, self.core.directive
+        self.core.receive_directive(directive, get_loop_time())
+        if self.core.directive is not directive:
             return
-        now = time.monotonic()
-        if not directive.is_suspended:
-            self.directive_time = now
+        if not self.core.is_suspended:
+            self.directive_time = get_loop_time()
         self.upstream.leader, self.upstream.parent = coordinator, directive.parent
-        self.revoked_serials |= directive.revoked_serials
         if previous is None or previous.epoch != directive.epoch:
             log_event("leader_followed", leader=coordinator, epoch=directive.epoch)
-        head = self.leaf.head
+        head = self.core.head
         if head is not None and head is not previous_head:
-            self.upstream.publish(head)
+            self.upstream.publish(head, directive.blobs)
             if self._accumulator is not None:
                 asyncio.get_running_loop().run_in_executor(None, self._accumulator.close)
             self._accumulator = Accumulator(head.round + 1, head.layout, self._spool_directory)
+        self._directives.notify()
+        self._announce_change()
+
+    def report_failure(self, cause: str) -> None:
+        """Send the banks to other aggregators until the spool, which failed with `cause`, works again."""
+        if self.core.failure is None:
+            self.core.failure = f"cannot store uploads: {cause}"
+            log_event("spool_failed", cause=cause)
+            self._announce_change()
+
+    async def fetch_bank_state(self, bank: str) -> BankState:
+        """Return what a leader knew of `bank` at some time after this call, or raise `RefusalError`."""
+        query_id = self.core.open_query(bank)
+        try:
+            self.changes.notify()
+            await self._directives.wait_until(
+                lambda: self.core.get_bank_state(query_id), BANK_STATE_TIMEOUT_SECONDS
+            )
+            if bank_state := self.core.get_bank_state(query_id):
+                return bank_state
+        finally:
+            self.core.close_query(query_id)
+        raise RefusalError(
+            Reason.UNAVAILABLE, f"no leader answered in {BANK_STATE_TIMEOUT_SECONDS:g} seconds"
+        )
+
+    def _wake_polls(self) -> None:
         for bank, wakeup in self.poll_wakeups.items():
-            if self.leaf.has_outcome(bank) or self.leaf.get_work(bank, now):
+            if self.leaf.has_outcome(bank) or self.leaf.get_work(bank, get_loop_time()):
                 wakeup.set()
-        self.changes.notify()
 
     async def wait_for_poll_turn(self) -> None:
         """Let the woken polls continue one at a time: all in one iteration would block the event loop."""
@@ -82,13 +122,49 @@ class AggregatorState:
         if peer.role is not Role.CLIENT:
             return True
         self._metered_bytes += byte_count
-        return self.leaf.meter_bytes(peer.name, byte_count, time.monotonic())
+        return self.core.meter_bytes(peer.name, byte_count, get_loop_time())
 
     def get_status(self) -> AggregatorStatus:
         """Return this aggregator's health."""
         return AggregatorStatus(
-            head_round=self.leaf.head.round if self.leaf.head else -1,
-            leader_silence_seconds=time.monotonic() - self.directive_time,
-            polling_bank_count=len(self.poll_wakeups),
+            head_round=self.core.head.round if self.core.head else -1,
+            leader_silence_seconds=get_loop_time() - self.directive_time,
+            polling_bank_count=self.core.candidate_count,
             metered_bytes=self._metered_bytes,
+            suspension=self.core.suspension,
         )
+
+    def _announce_change(self) -> None:
+        for listener in self.directive_listeners:
+            listener()
+        self.changes.notify()
+
+    async def _close_batches(self) -> None:
+        while True:
+            change, now, head = self.changes.next_change, get_loop_time(), self.core.head
+            is_pushed = head is not None and is_sum_pushed(head.layout, self.core.policy.cohort_size)
+            deadline = self.core.get_batch_deadline(now) if is_pushed else math.inf
+            if now < deadline:
+                await wait_for_event(change, min(deadline - now, HEARTBEAT_SECONDS))
+            else:
+                # The accumulator refuses if the round is committed meanwhile.
+                with suppress(RefusalError):
+                    await self._close_batch(self.core.list_contributions())
+
+    async def _close_batch(self, batch: tuple[Contribution, ...]) -> None:
+        accumulator = self._accumulator
+        assert accumulator is not None
+        encoded = await asyncio.to_thread(accumulator.encode_sum, batch)
+        if accumulator is self._accumulator and self.core.close_batch(batch, get_loop_time()):
+            self.batch_sum = encoded
+            self.changes.notify()
+
+    async def _probe_failed_spool(self) -> None:
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            if self.core.failure and self.core.head:
+                byte_count = PROBE_PAYLOAD_COUNT * self.core.head.layout.payload_size
+                with suppress(OSError):
+                    await asyncio.to_thread(probe_spool, self._spool_directory, byte_count)
+                    self.core.failure = None
+                    log_event("spool_recovered")

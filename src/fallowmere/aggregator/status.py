@@ -16,12 +16,14 @@ class AggregatorStatus(Struct, frozen=True, kw_only=True):
         head_round: The latest committed round that it knows, or -1.
         leader_silence_seconds: The time since its latest directive, or since its start.
         metered_bytes: All bytes that banks have sent to this process.
+        suspension: Why it sends its banks to other aggregators, if it does.
     """
 
     head_round: int
     leader_silence_seconds: float
     polling_bank_count: int
     metered_bytes: int
+    suspension: str | None
 
 
 def list_aggregator_metrics(status: AggregatorStatus) -> Iterator[Metric]:
@@ -31,4 +33,5 @@ def list_aggregator_metrics(status: AggregatorStatus) -> Iterator[Metric]:
         "leader_silence_seconds", "Time since the last directive.", status.leader_silence_seconds
     )
     yield create_gauge("polling_banks", "Banks that wait for work.", status.polling_bank_count)
+    yield create_gauge("is_suspended", "1 if banks are sent elsewhere.", status.suspension is not None)
     yield CounterMetricFamily("fallowmere_metered_bytes", "Bytes received from banks.", status.metered_bytes)

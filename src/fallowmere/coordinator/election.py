@@ -1,17 +1,18 @@
-"""Starts a `Term` each time this replica becomes the leader."""
+"""Starts an `EpochRunner` each time this replica becomes the leader."""
 
 import asyncio
 import random
-import time
+from contextlib import suppress
+from functools import partial
 
 import aiohttp
 
-from fallowmere.concurrency import Signal, wait_for_event
-from fallowmere.config import RunConfig
+from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
+from fallowmere.config import NodeConfig, RunConfig
 from fallowmere.coordinator.committer import Committer
-from fallowmere.coordinator.keys import read_ledger, read_revoked_serials
+from fallowmere.coordinator.epoch import EpochRunner, create_leader
 from fallowmere.coordinator.status import CoordinatorStatus
-from fallowmere.coordinator.term import Term
+from fallowmere.coordinator.sums import collect_total
 from fallowmere.events import log_event
 from fallowmere.protocol.leader import Leader
 from fallowmere.protocol.refusals import RefusalError
@@ -19,36 +20,38 @@ from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Leadership, LeadershipLostError
 from fallowmere.replication.replica import Replica
 from fallowmere.training.server import ServerTrainer
+from fallowmere.transport.signatures import RoundSigner
 
 TAKEOVER_RETRY_SECONDS = 1.0
+# A new leader looks for each bank's last merged round in this many latest rounds.
+MAX_SCANNED_ROUND_COUNT = 1000
 
 
 class Election:
-    """Holds the current term, if this replica leads."""
+    """Holds the runner of the current epoch, if this replica leads."""
 
     def __init__(
-        self,
-        run: RunConfig,
-        policy: Policy,
-        replica: Replica,
-        session: aiohttp.ClientSession,
+        self, node: NodeConfig | RunConfig, policy: Policy, replica: Replica, session: aiohttp.ClientSession
     ) -> None:
-        self.term: Term | None = None
-        self._run = run
+        self.node = node = replica._node
+        self.runner: EpochRunner | None = None
         self._policy = policy
         self._replica = replica
-        self._session = session
-        self._trainer = ServerTrainer(run.training, run.schema)
-        self._term_starts = Signal()
+        self._fetch_total = partial(collect_total, session, node.run.aggregator_urls)
+        self._signer = RoundSigner(node.credentials)
+        self._trainer = ServerTrainer(node.run.training, node.run.schema)
+        self._epoch_starts = Signal()
 
     async def run(self) -> None:
         """Lead whenever elected, until cancelled."""
         while True:
             leadership = await self._replica.wait_for_leadership()
             try:
-                self.term = await self._create_term(leadership)
-                self._term_starts.notify()
-                await self.term.run()
+                self.runner = await self._create_runner(leadership)
+                self._epoch_starts.notify()
+                async with open_task_group() as group:
+                    group.create_task(self._load_last_merged_rounds(self.runner.leader))
+                    await self.runner.run()
             except LeadershipLostError as error:
                 log_event("term_ended", epoch=leadership.epoch, cause=str(error))
             except RefusalError as error:
@@ -56,36 +59,38 @@ class Election:
                 log_event("takeover_failed", epoch=leadership.epoch, cause=str(error))
                 await asyncio.sleep(TAKEOVER_RETRY_SECONDS)
             finally:
-                self.term = None
+                self.runner = None
 
-    async def wait_for_term(self, timeout_seconds: float) -> Term | None:
-        """Return the current term, or `None` if none starts within `timeout_seconds`."""
-        if self.term is None:
-            await wait_for_event(self._term_starts.next_change, timeout_seconds)
-        return self.term
+    async def wait_for_runner(self, timeout_seconds: float) -> EpochRunner | None:
+        """Return the current runner, or `None` if no epoch starts here within `timeout_seconds`."""
+        if self.runner is None:
+            await wait_for_event(self._epoch_starts.next_change, timeout_seconds)
+        return self.runner
 
     def get_status(self) -> CoordinatorStatus:
         """Return this coordinator's health."""
         head = self._replica.head
-        leader = self.term.leader.get_status(time.monotonic()) if self.term else None
+        leader = self.runner.leader.get_status(get_loop_time(), self.node.run.banks) if self.runner else None
         return CoordinatorStatus(self._replica.get_status(), leader, head.metrics if head else {})
 
-    async def _create_term(self, leadership: Leadership) -> Term:
+    async def _create_runner(self, leadership: Leadership) -> EpochRunner:
         committer = Committer(self._policy, self._trainer, self._replica, leadership)
-        head = await committer.load_head()
-        entries = await read_ledger(leadership)
-        revoked_serials = await read_revoked_serials(leadership)
-        # Replaying a long ledger would block the event loop.
-        leader = await asyncio.to_thread(
-            Leader,
-            self._policy,
-            epoch=leadership.epoch,
-            head=head,
-            entries=entries,
-            parents=self._run.parents,
-            rng=random.Random(),
-            now=time.monotonic(),
+        revocations = self.node.revocations
+        leader = await create_leader(
+            self._policy, self.node.run.parents, leadership, committer, revocations.serials, random.Random()
         )
-        leader.revoked_serials = frozenset(revoked_serials)
+        revocations.add(leader.revoked_serials)
+        # Event format 1 calls an epoch a term.
         log_event("term_started", epoch=leadership.epoch, round=leader.round)
-        return Term(leader, leadership, committer, self._session, self._run.aggregator_urls)
+        return EpochRunner(leader, leadership, committer, self._fetch_total, self._signer.sign_record)
+
+    async def _load_last_merged_rounds(self, leader: Leader) -> None:
+        """Complete `leader.last_merged_rounds`, which only the status shows, from earlier epochs' records."""
+        with suppress(RefusalError):
+            for round_number in range(leader.head.round, 0, -1)[:MAX_SCANNED_ROUND_COUNT]:
+                if len(leader.last_merged_rounds) >= self._policy.bank_count:
+                    return
+                record = await self._replica.get_record(round_number)
+                for contribution in () if record.is_skipped else record.contributions:
+                    leader.last_merged_rounds.setdefault(contribution.bank, round_number)
+                await asyncio.sleep(0)

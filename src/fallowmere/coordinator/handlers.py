@@ -16,6 +16,7 @@ from fallowmere.transport.identity import Role
 from fallowmere.transport.link import (
     CLOSE_TIMEOUT_SECONDS,
     LINK_TIMEOUT_SECONDS,
+    MAX_LINK_MESSAGE_BYTES,
     exchange_messages,
     receive_message,
 )
@@ -25,25 +26,29 @@ from fallowmere.transport.server import get_peer, read_body, send_blob
 
 async def handle_link(election: Election, request: web.Request) -> web.StreamResponse:
     """Exchange reports and directives with an aggregator for as long as this replica leads."""
-    aggregator = get_peer(request, Role.AGGREGATOR).name
-    term = await election.wait_for_term(LINK_TIMEOUT_SECONDS / 2)
-    if term is None:
+    peer = get_peer(request, Role.AGGREGATOR)
+    runner = await election.wait_for_runner(LINK_TIMEOUT_SECONDS / 2)
+    if runner is None:
         # Every follower answers this every few seconds, so it is not logged as a refusal.
         return web.Response(status=Reason.NOT_LEADER.http_status)
     socket = web.WebSocketResponse(
-        timeout=CLOSE_TIMEOUT_SECONDS, compress=False, max_msg_size=MAX_SERVER_MESSAGE_BYTES
+        timeout=CLOSE_TIMEOUT_SECONDS, compress=False, max_msg_size=MAX_LINK_MESSAGE_BYTES
     )
     await socket.prepare(request)
-    receive_report = partial(term.receive_report, aggregator)
+    link = None
     try:
-        receive_report(await receive_message(socket, Report))
+        report = await receive_message(socket, Report)
+        link = runner.open_link(peer.name, peer.serial)
+        receive_report = partial(runner.receive_report, link)
+        receive_report(report)
         await exchange_messages(
-            socket, term.changes, partial(term.create_directive, aggregator), Report, receive_report
+            socket, runner.changes, partial(runner.create_directive, link), Report, receive_report
         )
     except (ConnectionError, TimeoutError, RefusalError) as error:
-        log_event("link_ended", aggregator=aggregator, error=repr(error))
+        log_event("link_ended", aggregator=peer.name, error=repr(error))
     finally:
-        term.leader.lose_link(aggregator)
+        if link is not None:
+            runner.close_link(link)
     return socket
 
 
@@ -69,10 +74,12 @@ async def handle_revocation(election: Election, request: web.Request) -> web.Res
         revocation = msgspec.json.decode(await read_body(request, MAX_SERVER_MESSAGE_BYTES), type=Revocation)
     except msgspec.DecodeError as error:
         raise RefusalError(Reason.MALFORMED, f"invalid revocation: {error}") from error
-    if election.term is None:
+    # A follower stops talking to a revoked leader, which would never tell it.
+    election.node.revocations.add(revocation.serials)
+    if election.runner is None:
         raise RefusalError(Reason.NOT_LEADER, "this coordinator is not the leader")
     try:
-        await election.term.revoke_certificates(revocation.serials)
+        await election.runner.revoke_certificates(revocation.serials)
     except LeadershipLostError as error:
         raise RefusalError(Reason.NOT_LEADER, str(error)) from error
     return web.Response(status=web.HTTPNoContent.status_code)

@@ -10,6 +10,8 @@ from fallowmere.replication.replica import Replica
 
 _LEDGER_PREFIX = "ledger/"
 _REVOKED_PREFIX = "revoked/"
+# etcd accepts 128 operations in a transaction.
+_MAX_PUTS_PER_WRITE = 64
 
 
 def _format_ledger_key(sequence: int) -> str:
@@ -22,12 +24,10 @@ async def read_ledger(leadership: Leadership) -> list[LedgerEntry]:
     return [msgspec.msgpack.decode(values[key], type=LedgerEntry) for key in sorted(values)]
 
 
-async def write_ledger_entry(leadership: Leadership, entry: LedgerEntry, obsolete: Sequence[int]) -> None:
-    """Durably add `entry`, and delete the entries with the sequence numbers `obsolete`."""
-    await leadership.write(
-        {_format_ledger_key(entry.sequence): msgspec.msgpack.encode(entry)},
-        [_format_ledger_key(sequence) for sequence in obsolete],
-    )
+def encode_ledger_write(entry: LedgerEntry, obsolete: Sequence[int]) -> tuple[dict[str, bytes], list[str]]:
+    """Return the puts that add `entry`, and the deletes of the entries with the numbers `obsolete`."""
+    puts = {_format_ledger_key(entry.sequence): msgspec.msgpack.encode(entry)}
+    return puts, [_format_ledger_key(sequence) for sequence in obsolete]
 
 
 async def read_revoked_serials(source: Leadership | Replica) -> set[int]:
@@ -36,6 +36,7 @@ async def read_revoked_serials(source: Leadership | Replica) -> set[int]:
 
 
 async def write_revoked_serials(leadership: Leadership, serials: Iterable[int]) -> None:
-    """Durably revoke the certificates with the serial numbers `serials`."""
-    for serial in serials:
-        await leadership.write({f"{_REVOKED_PREFIX}{serial}": b""}, ())
+    """Durably revoke the certificates with the serial numbers `serials`, in at least one write."""
+    keys = [f"{_REVOKED_PREFIX}{serial}" for serial in sorted(serials)]
+    for start in range(0, max(len(keys), 1), _MAX_PUTS_PER_WRITE):
+        await leadership.write(dict.fromkeys(keys[start : start + _MAX_PUTS_PER_WRITE], b""), ())

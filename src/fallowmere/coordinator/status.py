@@ -6,7 +6,7 @@ from msgspec import Struct
 from prometheus_client import Metric
 from prometheus_client.core import GaugeMetricFamily
 
-from fallowmere.protocol.leader import LeaderStatus
+from fallowmere.protocol.status import LeaderStatus
 from fallowmere.replication.replica import ReplicaStatus
 from fallowmere.replication.reports import Phase
 from fallowmere.transport.telemetry import create_gauge

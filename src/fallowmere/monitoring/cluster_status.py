@@ -13,10 +13,10 @@ from fallowmere.aggregator.status import AggregatorStatus
 from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.coordinator.status import CoordinatorStatus
 from fallowmere.plurals import format_count
-from fallowmere.protocol.leader import LeaderStatus, Phase
 from fallowmere.protocol.membership import LIVENESS_TIMEOUT_SECONDS
 from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.status import LeaderStatus, Phase
 from fallowmere.replication.reports import Phase as ReplicaPhase
 from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
 from fallowmere.transport.diagnosis import diagnose_failure
@@ -152,7 +152,11 @@ class Monitor:
             if is_linked
             else f"no leader for {details.leader_silence_seconds:.0f} s"
         )
-        health = ServerHealth(server.name, Role.AGGREGATOR, is_linked, details.head_round, note)
+        if details.suspension:
+            note = f"suspended: {details.suspension}"
+        health = ServerHealth(
+            server.name, Role.AGGREGATOR, is_linked and not details.suspension, details.head_round, note
+        )
         return health, Counter(status.refusals)
 
 

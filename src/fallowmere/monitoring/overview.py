@@ -12,6 +12,7 @@ from fallowmere.events import read_events
 from fallowmere.monitoring.cluster_status import Monitor, ServerHealth
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.settings import is_final_round
 from fallowmere.protocol.window import SlidingWindow
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.run_layout import RunLayout
@@ -111,8 +112,10 @@ def read_overview(layout: RunLayout) -> Overview:
         for server in run.coordinators
     }
     history = History()
+    is_finished = False
     for record in max(logs.values(), key=len):
         history.append(record)
+        is_finished = is_final_round(run.rounds.count, record.round, record.metrics)
     head_round = len(history.rounds) - 1
     refusals = Counter(
         event["reason"]
@@ -120,7 +123,7 @@ def read_overview(layout: RunLayout) -> Overview:
         for event in read_events(layout.get_state_directory(Role.AGGREGATOR, server.name))
         if event["event"] == "request_refused"
     )
-    ending = "Finished with" if head_round >= run.rounds.count else "Stopped after"
+    ending = "Finished with" if is_finished else "Stopped after"
     return Overview(
         run=run,
         is_live=False,

@@ -58,7 +58,8 @@ def write_report(target: Path, output_path: Path) -> None:
 def _list_figures(overview: Overview) -> dict[str, str]:
     rounds = overview.history.rounds
     figures = {
-        "Committed rounds": f"{max(len(rounds) - 1, 0)} of {overview.run.rounds.count}",
+        "Committed rounds": str(max(len(rounds) - 1, 0))
+        + (f" of {count}" if (count := overview.run.rounds.count) else ""),
         "Aborted attempts": str(sum(point.aborted_count for point in rounds)),
         "Contributing banks": str(len(overview.history.participation)),
     }

@@ -2,53 +2,53 @@
 
     COLLECTING --quorum--> SUMMING --all sums arrived--> MERGING --commit--> COLLECTING or FINISHED
        ^    |                 |
-       +----+ abort           | an aggregator is lost
+       +----+ abort           | an aggregator is lost, revoked or too slow
        +----------------------+
 
-Only the ledger and the commit records are durable. A new leader continues the open attempt, and learns
-from the aggregators' reports which contributions they hold.
+Only the ledger and the commit records are durable. Each commit carries the ledger entry with the next round's
+grants. A new leader continues the open attempt, and learns from the reports which contributions exist.
 """
 
+import math
 import random
-from collections.abc import Iterable
-from dataclasses import dataclass
-from enum import StrEnum
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
 
-from msgspec import Struct
-
+from fallowmere.codec.layout import MAX_CONTRIBUTORS, UploadLayout
 from fallowmere.errors import InputError
-from fallowmere.protocol.deadlines import SLOW_BANK_ALLOWANCE, AttemptTimer
+from fallowmere.protocol.cohorts import CohortPlanner
+from fallowmere.protocol.deadlines import GRACE_FRACTION, CollectionTimer, RecentDurations
 from fallowmere.protocol.ledger import Ledger, LedgerEntry
-from fallowmere.protocol.membership import LIVENESS_TIMEOUT_SECONDS, Membership
-from fallowmere.protocol.messages import Directive, Grant, Report, Statement, SumRequest
-from fallowmere.protocol.ranking import (
-    ArrivalTracker,
-    DeliveryRate,
-    is_catch_up_round,
-    is_slow,
-    rank_candidates,
-    select_candidates,
-)
+from fallowmere.protocol.membership import HEARTBEAT_SECONDS, LIVENESS_TIMEOUT_SECONDS, Member, Membership
+from fallowmere.protocol.messages import BankState, Directive, Grant, Report, Statement, SumRequest
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.selection import Predicate
 from fallowmere.protocol.settings import Policy
-from fallowmere.protocol.tally import RoundTracker, Tally
-from fallowmere.protocol.tree import Parents, build_sum_requests, find_live_ancestor, walk_requests
+from fallowmere.protocol.status import BankStatus, LeaderStatus, Participation, Phase
+from fallowmere.protocol.tally import LatencyTracker, Tally, is_unresolved
+from fallowmere.protocol.tree import (
+    Parents,
+    build_sum_requests,
+    find_live_ancestor,
+    is_sum_pushed,
+    walk_requests,
+)
 from fallowmere.protocol.window import get_request_bound
 
-# Statements are recorded with the next grants, and otherwise after this long.
-STATEMENT_DELAY_SECONDS = 0.5
-# An idle leader still records its ledger time this often, as a fraction of the window.
-TIME_RECORD_FRACTION = 1 / 20
-
-
-class Phase(StrEnum):
-    """What the leader does for the open round."""
-
-    COLLECTING = "collecting"
-    SUMMING = "summing"
-    MERGING = "merging"
-    FINISHED = "finished"
+# A leader without commits records statements and its ledger time this often. A failover loses that time.
+ENTRY_INTERVAL_SECONDS = 1.0
+# After the cutoff, batches are awaited for as long as the quorum took, within these bounds.
+MIN_BATCH_WAIT_SECONDS = 0.25
+MAX_BATCH_WAIT_SECONDS = 2.0
+# Sums may take this multiple of their typical time. The timeout doubles each time it expires in a round.
+SUM_TIMEOUT_FACTOR = 4
+MIN_SUM_TIMEOUT_SECONDS = 2.0
+INITIAL_TREE_TIMEOUT_SECONDS = 20.0
+# If the banks of a suspended aggregator have not made a quorum elsewhere after this long, it is used again.
+MAX_SUSPENDED_STALL_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
@@ -62,7 +62,7 @@ class WriteEntry:
 
 @dataclass(frozen=True)
 class Seal:
-    """Fetch the sums `requests`, then call `Leader.begin_merge` or `Leader.fail_sum`."""
+    """Get the sums `requests`, then call `Leader.begin_merge` or `Leader.fail_sum`."""
 
     round: int
     attempt: int
@@ -74,38 +74,62 @@ class Seal:
 class Unseal:
     """Stop fetching the sums of the latest `Seal`."""
 
+    cause: str
 
-Action = WriteEntry | Seal | Unseal
+
+@dataclass(frozen=True)
+class Suspension:
+    """Log that `aggregator` is not used for a while; with `is_relay_only`, only not for others' sums."""
+
+    aggregator: str
+    cause: str
+    is_relay_only: bool
 
 
-class LeaderStatus(Struct, frozen=True, kw_only=True):
-    """What the open round has and lacks. Counts are of banks.
+@dataclass(frozen=True)
+class SendDirectives:
+    """Send new directives. Every other action implies this."""
+
+
+Action = WriteEntry | Seal | Unseal | Suspension | SendDirectives
+
+
+@dataclass
+class _OpenRound:
+    """The leader's soft state of the open round.
 
     Attributes:
-        overdue_count: The working banks for which the leader has stopped waiting. Their grants stay valid.
+        timer: Runs while the open attempt has grants.
+        overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
+        closing_at: When the leader stopped waiting for uploads.
+        sealed_members: The aggregator processes that the latest seal needs.
+        missing_sums: The requests of that seal that are not answered yet.
     """
 
-    epoch: int
-    round: int
-    attempt: int
-    phase: Phase
-    quorum: int
-    contributed_count: int
-    working_count: int
-    overdue_count: int
-    eligible_count: int
-    over_budget_count: int
-    live_aggregators: tuple[str, ...]
-    budget_bytes: int
-    usage_by_bank: dict[str, int]
+    opened_at: float
+    upload_bytes: int
+    is_sum_pushed: bool
+    latencies: LatencyTracker
+    timer: CollectionTimer | None = None
+    overdue_sequence: int = 0
+    closing_at: float | None = None
+    seal: Seal | None = None
+    sealed_at: float = 0.0
+    sealed_members: list[Member] = field(default_factory=list)
+    missing_sums: dict[str, SumRequest] = field(default_factory=dict)
+    sum_timeout_count: int = 0
 
 
 class Leader:
-    """The decisions of one epoch. Call `advance` after every event and at least every 50 ms."""
+    """The decisions of one epoch. Call `advance` after every other call, and at `wakeup_time`.
+
+    Attributes:
+        last_merged_rounds: The latest round that merged each bank. The caller may add earlier epochs' rounds.
+    """
 
     head: CommitRecord
     phase: Phase
-    _timer: AttemptTimer | None
+    _open: _OpenRound
 
     def __init__(
         self,
@@ -117,22 +141,26 @@ class Leader:
         parents: Parents,
         rng: random.Random,
         now: float,
+        head_age_seconds: float = 0.0,
     ) -> None:
         self.epoch = epoch
+        self.wakeup_time = now
         self.revoked_serials: frozenset[int] = frozenset()
+        self.last_merged_rounds: dict[str, int] = {}
         self._policy = policy
         self._parents = parents
-        self._rng = rng
         self._ledger = Ledger(policy, entries)
         self._ledger_offset = self._ledger.time - now
-        self._arrivals = ArrivalTracker(self._ledger, policy.bank_count)
-        self._delivery_rate = DeliveryRate(self._ledger)
-        self._membership = Membership()
+        self._inherited_sequence = self._ledger.sequence
+        self._planner = CohortPlanner(policy, rng, [grant.bank for grant in self._ledger.round_grants])
+        self._membership = Membership(epoch)
+        self._tree_durations = RecentDurations()
         self._elected_at = now
+        self._suspended_at = -math.inf
         self._directive_number = 0
         self._write: WriteEntry | None = None
-        self._previous_round_seconds = 0.0
-        self._open_round(head)
+        self._actions: list[Action] = []
+        self._open_round(head, now - head_age_seconds)
 
     @property
     def round(self) -> int:
@@ -144,253 +172,509 @@ class Leader:
         """How many attempts at the open round were aborted."""
         return self._ledger.attempt if self._ledger.round == self.round else 0
 
-    def receive_report(self, aggregator: str, report: Report, now: float) -> None:
-        """Take in the state of `aggregator`."""
-        if report.job != self._policy.job:
-            raise RefusalError(
-                Reason.MODEL_MISMATCH,
-                f"aggregator {aggregator} runs job {report.job}, not {self._policy.job}",
-            )
-        head = self.head
-        if report.head_round >= head.round and (report.head_round, report.head_state) != (
-            head.round,
-            head.state,
-        ):
-            # This leader is deposed, or a forced recovery has abandoned the rounds that the aggregator knows.
-            raise RefusalError(
-                Reason.WRONG_BASE,
-                f"aggregator {aggregator} has round {report.head_round} with state {report.head_state}, "
-                f"which is not in this history; restart it if rounds were lost in a forced recovery",
-            )
-        self._membership.receive_report(aggregator, report, now)
+    @property
+    def is_writing(self) -> bool:
+        """Whether a `WriteEntry` is unconfirmed."""
+        return self._write is not None
+
+    # Events
+
+    def receive_report(self, aggregator: str, serial: int, report: Report, now: float) -> None:
+        """Take in the state of `aggregator`, whose certificate has the number `serial`."""
+        self._check_report(aggregator, serial, report)
+        member = self._membership.receive_report(aggregator, serial, report, now)
+        if member is None:
+            return
+        for bank, candidate in report.candidate_changes.candidates.items():
+            if candidate is not None:
+                self._planner.observe_bank(bank, candidate.work_seconds)
+        # Only a write that begins after a query proves that this replica still led when it was asked.
+        sequence = self._ledger.sequence + self.is_writing + 1
+        member.query_sequences = {key: member.query_sequences.get(key, sequence) for key in report.queries}
+        self._open.latencies.observe_report(aggregator, report, now)
 
     def lose_link(self, aggregator: str) -> None:
         """Treat `aggregator` as down until it reports again."""
         self._membership.mark_down(aggregator)
 
+    def revoke_serials(self, serials: Iterable[int]) -> None:
+        """Leave the certificates `serials` out of every round whose merge has not begun."""
+        self.revoked_serials |= frozenset(serials)
+        self._membership.remove_revoked(self.revoked_serials)
+        if self.phase is Phase.SUMMING:
+            self._unseal_round("certificates were revoked")
+
     def advance(self, now: float) -> list[Action]:
         """Return what must be done at `now`."""
-        live = self._membership.get_live_reports(now)
-        actions: list[Action] = []
-        if self.phase is Phase.SUMMING and not self._can_sum(live):
-            self.phase = Phase.COLLECTING
-            actions.append(Unseal())
-        action = self._collect(live, now) if self.phase is Phase.COLLECTING else None
-        if action is None and self._write is None and self._is_entry_due(now):
-            action = self._begin_write(now)
-        return [*actions, action] if action else actions
+        self.wakeup_time = now + HEARTBEAT_SECONDS
+        if self.phase is Phase.SUMMING:
+            self._check_sums(now)
+        if self.phase is Phase.COLLECTING and not (self._write and self._write.is_abort):
+            self._collect_contributions(now)
+        if self._write is None and self._is_entry_due(now):
+            self._actions.append(self._begin_write(self.round, self.attempt, (), now))
+        actions, self._actions = self._actions, []
+        return actions
 
     def confirm_entry(self) -> None:
         """Act on the entry of the latest `WriteEntry`, which is now durable."""
         assert self._write is not None
         self._ledger.apply(self._write.entry)
         if self._write.is_abort:
-            self._timer = None
-            self._write_off_grants()
+            self._open.timer = None
+            self._open.overdue_sequence = self._ledger.sequence
         self._write = None
 
-    def fail_sum(self, aggregator: str, now: float) -> None:
-        """Collect again, and do without `aggregator` for a while: its sum could not be fetched."""
-        assert self.phase is Phase.SUMMING
-        self.phase = Phase.COLLECTING
-        self._membership.suspend(aggregator, now)
+    def confirm_sums(self, aggregators: Iterable[str]) -> None:
+        """Note that the sums which the latest `Seal` requested from `aggregators` have arrived."""
+        for aggregator in aggregators:
+            del self._open.missing_sums[aggregator]
 
-    def begin_merge(self) -> None:
+    def fail_sum(self, aggregator: str, cause: str, now: float) -> None:
+        """Collect again: the sum which the latest `Seal` requested from `aggregator` is not available."""
+        assert self.phase is Phase.SUMMING
+        self._suspend_sender(self._open.missing_sums[aggregator], cause, now)
+        self._unseal_round(cause)
+
+    def begin_merge(self, now: float) -> None:
         """Make the latest `Seal` final: all its sums have arrived."""
         assert self.phase is Phase.SUMMING
         self.phase = Phase.MERGING
-        for aggregator in self._sealed_incarnations:
-            self._membership.confirm_sum(aggregator)
+        self._measure_round(now)
 
-    def confirm_commit(self, record: CommitRecord) -> None:
-        """Publish the committed `record` and open the next round."""
+    def begin_commit(self, layout: UploadLayout | None, now: float) -> WriteEntry:
+        """Return the entry to write with the commit. `layout` is the next round's, or `None` at the end."""
         assert self.phase is Phase.MERGING
+        grants: tuple[Grant, ...] = ()
+        if layout is not None:
+            tally, upload_bytes = self._tally_banks(now), get_request_bound(layout.payload_size)
+            is_available = self._create_availability_test(tally, tally.working, upload_bytes, now)
+            if _has_available_banks(tally, is_available, self._policy.quorum):
+                banks = self._planner.select_first_banks(self.round + 1, is_available)
+                grants = self._create_grants(banks, tally, self.round + 1, 0, upload_bytes)
+        return self._begin_write(self.round + 1, 0, grants, now)
+
+    def confirm_commit(self, record: CommitRecord, now: float) -> None:
+        """Publish the committed `record`, and open the next round with the entry of `begin_commit`."""
+        assert self.phase is Phase.MERGING and self._open.timer is not None
         assert record.round == self.round
-        self._delivery_rate.observe_round(len(self._selected_banks), len(record.contributions))
-        self._open_round(record)
+        if self._is_measurable():
+            self._planner.round_durations.add_sample(now - self._open.timer.started_at)
+        self.confirm_entry()
+        self._open_round(record, now)
+
+    # Queries
 
     def get_directive(self, aggregator: str, now: float) -> Directive:
         """Return what `aggregator`, which has reported, must know now."""
-        report = self._membership.get_report(aggregator)
+        member = self._membership.members.get(aggregator)
+        if member is None:
+            raise RefusalError(Reason.CERTIFICATE_REVOKED, f"aggregator {aggregator} is revoked")
+        report = member.report
+        relays = () if self._open.is_sum_pushed else self._list_relays(now)
         self._directive_number += 1
         return Directive(
             epoch=self.epoch,
             number=self._directive_number,
+            clock=now,
             incarnation=report.incarnation,
             head=self.head if report.head_round < self.head.round else None,
             attempt=self.attempt,
+            is_closing=self._open.closing_at is not None,
             is_sealed=self.phase is not Phase.COLLECTING,
             is_finished=self.phase is Phase.FINISHED,
-            is_suspended=self._membership.is_suspended(aggregator, now),
+            suspension=self._membership.get_suspension(member, now),
             sequence=self._ledger.sequence,
             grants=tuple(
                 grant
                 for grant in self._ledger.open_grants
                 if grant.incarnation == report.incarnation and grant.sequence > report.sequence
             ),
+            quorum_share=self._policy.quorum / min(self._planner.selection_count, self._policy.bank_count),
+            work_seconds=self._planner.quorum_durations.median_seconds,
+            upcoming_banks=frozenset(
+                bank for bank in self._planner.list_upcoming_banks(self.round) if bank in member.candidates
+            ),
+            candidate_version=member.candidate_version,
             recorded_statement=self._ledger.get_statement_number(report.incarnation),
-            parent=find_live_ancestor(aggregator, self._parents, self._membership.get_live_reports(now)),
+            bank_states={
+                query_id: self._get_bank_state(report.queries[query_id], now)
+                for query_id, sequence in member.query_sequences.items()
+                if sequence <= self._ledger.sequence
+            },
+            parent=find_live_ancestor(aggregator, self._parents, relays),
             revoked_serials=self.revoked_serials,
         )
 
-    def get_status(self, now: float) -> LeaderStatus:
-        """Return the progress of the open round."""
-        tally = self._tally_banks(self._membership.get_live_reports(now))
-        idle = tally.find_idle_banks()
-        eligible_count = sum(self._can_afford_upload(bank, now) for bank in idle)
+    def get_status(self, now: float, configured_banks: Iterable[str] = ()) -> LeaderStatus:
+        """Return the progress of the open round, with `configured_banks` and all banks in the ledger."""
+        tally, usages = self._tally_banks(now), self._ledger.get_usages(now + self._ledger_offset)
+        names = sorted({*configured_banks, *usages, *tally.held, *tally.iterate_candidates()})
+        banks = {bank: self._get_bank_status(bank, tally, usages.get(bank, 0), now) for bank in names}
+        counts = Counter(status.state for status in banks.values())
+        delays = sorted(
+            self._ledger.get_reservation_delay(bank, self._open.upload_bytes, now + self._ledger_offset)
+            for bank, status in banks.items()
+            if status.state is Participation.OVER_BUDGET
+        )
+        missing_count = (
+            self._policy.quorum - len(tally.held) - len(tally.working) - counts[Participation.ELIGIBLE]
+        )
+        waits_for_budget = self.phase is Phase.COLLECTING and 0 < missing_count <= len(delays)
         return LeaderStatus(
             epoch=self.epoch,
             round=self.round,
             attempt=self.attempt,
             phase=self.phase,
+            round_seconds=now - self._open.opened_at,
+            typical_round_seconds=self._planner.round_durations.median_seconds,
+            resume_seconds=delays[missing_count - 1] if waits_for_budget else None,
             quorum=self._policy.quorum,
             contributed_count=len(tally.held),
             working_count=len(tally.working),
-            overdue_count=len(tally.working) - len(self._find_awaited_banks(tally)),
-            eligible_count=eligible_count,
-            over_budget_count=len(idle) - eligible_count,
-            live_aggregators=tuple(sorted(tally.live)),
+            overdue_count=counts[Participation.OVERDUE],
+            eligible_count=counts[Participation.ELIGIBLE],
+            over_budget_count=counts[Participation.OVER_BUDGET],
+            live_aggregators=tuple(sorted(tally.members)),
+            suspended_aggregators={
+                name: cause
+                for name, member in self._membership.members.items()
+                if (cause := member.report.failure or self._membership.get_suspension(member, now))
+            },
             budget_bytes=self._policy.budget_bytes,
-            usage_by_bank=self._ledger.get_usages(now + self._ledger_offset),
+            usage_by_bank=usages,
+            banks=banks,
         )
 
-    def _open_round(self, head: CommitRecord) -> None:
+    def _get_bank_status(self, bank: str, tally: Tally, usage_bytes: int, now: float) -> BankStatus:
+        member = tally.locate_bank(bank)
+        if bank in tally.held:
+            state = Participation.CONTRIBUTED
+        elif grant := tally.working.get(bank):
+            is_overdue = grant.sequence <= self._open.overdue_sequence
+            state = Participation.OVERDUE if is_overdue else Participation.WORKING
+        elif member is None:
+            state = Participation.UNAVAILABLE
+        elif self._ledger.can_reserve(bank, self._open.upload_bytes, now + self._ledger_offset):
+            state = Participation.ELIGIBLE
+        else:
+            state = Participation.OVER_BUDGET
+        return BankStatus(
+            state=state,
+            aggregator=member.name if member else None,
+            is_slow=self._planner.is_slow(bank),
+            usage_bytes=usage_bytes,
+            last_merged_round=self.last_merged_rounds.get(bank),
+        )
+
+    def _get_bank_state(self, bank: str, now: float) -> BankState:
+        members = self._membership.members
+        grants = [grant for grant in self._list_round_grants() if grant.bank == bank]
+        # Aggregators that are down count too: they may come back with what they held.
+        holding = self._tally_members(members, ()).held.get(bank) if grants else None
+        return BankState(
+            head_round=self.head.round,
+            charges=self._ledger.list_charges(bank, now + self._ledger_offset),
+            contribution=holding.contribution if holding else None,
+            unresolved_attempt=max(
+                (grant.attempt for grant in grants if is_unresolved(grant, members)), default=None
+            ),
+        )
+
+    # The open round
+
+    def _check_report(self, aggregator: str, serial: int, report: Report) -> None:
+        if serial in self.revoked_serials:
+            raise RefusalError(Reason.CERTIFICATE_REVOKED, f"aggregator {aggregator} is revoked")
+        if report.job != self._policy.job:
+            raise RefusalError(
+                Reason.MODEL_MISMATCH,
+                f"aggregator {aggregator} runs job {report.job}, not {self._policy.job}",
+            )
+        if any(contribution.bank not in report.serials for contribution in report.contributions):
+            raise RefusalError(Reason.MALFORMED, f"aggregator {aggregator} omits a contribution's serial")
+        is_same_head = (report.head_round, report.head_state) == (self.head.round, self.head.state)
+        if report.head_round >= self.head.round and not is_same_head:
+            # This leader is deposed, or a forced recovery has abandoned the rounds that the aggregator knows.
+            raise RefusalError(
+                Reason.WRONG_BASE,
+                f"aggregator {aggregator} has round {report.head_round} with state {report.head_state}, "
+                f"which is not in this history; restart it if rounds were lost in a forced recovery",
+            )
+
+    def _open_round(self, head: CommitRecord, opened_at: float) -> None:
         self.head = head
-        is_finished = head.model is not None and head.round >= self._policy.round_count
+        is_finished = head.model is not None and self._policy.is_final_round(head.round, head.metrics)
         self.phase = Phase.FINISHED if is_finished else Phase.COLLECTING
-        self._upload_bytes = get_request_bound(head.layout.payload_size)
-        if not is_finished and self._upload_bytes > self._ledger.max_reservable_bytes:
+        if not head.is_skipped:
+            self.last_merged_rounds |= {contribution.bank: head.round for contribution in head.contributions}
+        upload_bytes = get_request_bound(head.layout.payload_size)
+        is_pushed = is_sum_pushed(head.layout, self._policy.cohort_size)
+        self._open = _OpenRound(opened_at, upload_bytes, is_pushed, LatencyTracker(self.round))
+        if not is_finished and upload_bytes > self._ledger.max_reservable_bytes:
             raise InputError(
                 f"budget.limit_bytes is {self._policy.budget_bytes}, which leaves "
                 f"{self._ledger.max_reservable_bytes} bytes for uploads, but one upload for round "
-                f"{self.round} needs {self._upload_bytes}; raise the limit"
+                f"{self.round} needs {upload_bytes}; raise the limit"
             )
-        self._timer = None
-        self._tracker = RoundTracker(self._policy, self.round)
-        self._selection_count = self._delivery_rate.compute_selection_count(self._policy.cohort_size)
-        self._selected_banks: set[str] = set()
-        self._sealed_incarnations: dict[str, str] = {}
-        self._slow_bank_deadlines: dict[str, float] = {}
-        # Grants up to this sequence number stay valid, but nothing waits for them any more.
-        self._written_off_sequence = 0
 
-    def _write_off_grants(self) -> None:
-        self._written_off_sequence = self._ledger.sequence
+    def _has_passed(self, deadline: float, now: float) -> bool:
+        """Return whether `deadline` has passed, and otherwise have `advance` called when it does."""
+        if now < deadline:
+            self.wakeup_time = min(self.wakeup_time, deadline)
+        return now >= deadline
 
-    def _collect(self, live: dict[str, Report], now: float) -> Action | None:
+    def _list_round_grants(self) -> list[Grant]:
+        """Return the durable grants of the open round that are not stale."""
+        round_number, attempt = self.round, self.attempt
+        return [
+            grant
+            for grant in self._ledger.round_grants
+            if grant.round == round_number and not self._policy.is_stale(grant.attempt, attempt)
+        ]
+
+    def _tally_members(self, members: dict[str, Member], grants: Iterable[Grant]) -> Tally:
+        oldest_attempt = self._policy.get_oldest_attempt(self.attempt)
+        return Tally(members, grants, self.round, oldest_attempt, self.revoked_serials)
+
+    def _tally_banks(self, now: float) -> Tally:
+        grants = self._list_round_grants()
+        if self._write and self._write.entry.round == self.round:
+            grants += self._write.entry.grants
+        return self._tally_members(self._membership.get_usable_members(now), grants)
+
+    def _collect_contributions(self, now: float) -> None:
         """Seal, abort or issue grants, in this order of priority, if any of them is due."""
-        if self._write is not None and self._write.is_abort:
-            return None
-        tally = self._tally_banks(live)
-        has_quorum = len(tally.held) >= self._policy.quorum
-        if self._timer is None and (tally.held or tally.working):
-            self._timer = AttemptTimer(now, self._policy.timeout_seconds)
-        if timer := self._timer:
-            timer.observe(len(tally.held), has_quorum, now)
-            if timer.take_top_up(self._previous_round_seconds, now):
-                self._write_off_grants()
-        awaited = self._find_awaited_banks(tally)
-        if timer and has_quorum:
-            is_due = self._is_seal_due(timer, awaited, now)
-            return self._seal_round(tally, now - timer.started_at) if is_due else None
+        state, tally, quorum = self._open, self._tally_banks(now), self._policy.quorum
+        if state.timer is None and (tally.held or self._list_round_grants()):
+            state.timer = CollectionTimer(now)
+        is_timed_out = False
+        if timer := state.timer:
+            timer.observe_count(len(tally.held), quorum, now)
+            is_timed_out = self._has_passed(timer.started_at + self._policy.timeout_seconds, now)
+            if len(tally.held) >= quorum:
+                self._close_round(tally, timer, is_timed_out, now)
+                return
+            if self._has_passed(timer.get_top_up_time(self._planner.quorum_durations.median_seconds), now):
+                timer.record_top_up(now)
+                state.overdue_sequence = self._ledger.sequence
+        state.closing_at = None
+        stall_seconds = now - max(self._suspended_at, state.opened_at)
+        if len(tally.held) + len(tally.working) < quorum and stall_seconds > MAX_SUSPENDED_STALL_SECONDS:
+            self._membership.end_suspensions()
         if self._write is not None:
-            return None
-        if timer and timer.is_timed_out(now):
-            return self._begin_write(now, is_abort=True)
-        grants = self._create_grants(tally, len(awaited), now)
-        return self._begin_write(now, grants) if grants else None
+            return
+        if is_timed_out:
+            self._actions.append(self._begin_write(self.round, self.attempt + 1, (), now))
+        elif banks := self._select_banks(tally, now):
+            grants = self._create_grants(banks, tally, self.round, self.attempt, state.upload_bytes)
+            self._actions.append(self._begin_write(self.round, self.attempt, grants, now))
 
-    def _tally_banks(self, live: dict[str, Report]) -> Tally:
-        unconfirmed = self._write.entry.grants if self._write else ()
-        return self._tracker.tally_banks(live, (*self._ledger.open_grants, *unconfirmed), self.attempt)
+    def _list_awaited_grants(self, tally: Tally) -> list[Grant]:
+        return [grant for grant in tally.working.values() if grant.sequence > self._open.overdue_sequence]
 
-    def _find_awaited_banks(self, tally: Tally) -> set[str]:
-        return {bank for bank, sequence in tally.working.items() if sequence > self._written_off_sequence}
+    # Grants
 
-    def _is_seal_due(self, timer: AttemptTimer, awaited: set[str], now: float) -> bool:
-        awaits_slow_bank = any(now < self._slow_bank_deadlines.get(bank, now) for bank in awaited)
-        return not awaited or timer.is_timed_out(now) or (timer.is_grace_over(now) and not awaits_slow_bank)
-
-    def _seal_round(self, tally: Tally, elapsed_seconds: float) -> Seal:
-        requests = build_sum_requests(self.round, tally.group_contributions(), self._parents)
-        self.phase = Phase.SUMMING
-        self._previous_round_seconds = elapsed_seconds
-        aggregators = (request.aggregator for request in walk_requests(requests))
-        self._sealed_incarnations = {name: tally.live[name].incarnation for name in aggregators}
-        return Seal(self.round, self.attempt, tally.list_contributions(), requests)
-
-    def _can_sum(self, live: dict[str, Report]) -> bool:
-        return all(
-            aggregator in live and live[aggregator].incarnation == incarnation
-            for aggregator, incarnation in self._sealed_incarnations.items()
-        )
-
-    def _can_afford_upload(self, bank: str, now: float) -> bool:
-        return self._ledger.can_reserve(bank, self._upload_bytes, now + self._ledger_offset)
-
-    def _create_grants(self, tally: Tally, awaited_count: int, now: float) -> tuple[Grant, ...]:
-        expected_count = len(tally.held) + awaited_count
-        vacancy_count = self._selection_count - expected_count
-        if vacancy_count <= 0 or self._awaits_takeover_reports(tally.live, now):
-            return ()
-        idle = tally.find_idle_banks()
-        self._arrivals.observe_banks(idle, now + self._ledger_offset)
-        eligible = [entry.candidate for bank, entry in idle.items() if self._can_afford_upload(bank, now)]
-        if len(tally.held) + len(tally.working) + len(eligible) < self._policy.quorum:
+    def _select_banks(self, tally: Tally, now: float) -> list[str]:
+        """Return the banks that the open round needs in addition to those that its commit selected."""
+        quorum, timer = self._policy.quorum, self._open.timer
+        engaged_count = len(tally.held) + len(tally.working)
+        expected_count = len(tally.held) + len(self._list_awaited_grants(tally))
+        count = min(self._planner.selection_count - expected_count, MAX_CONTRIBUTORS - engaged_count)
+        grace_seconds = GRACE_FRACTION * (self._planner.quorum_durations.median_seconds or math.inf)
+        # A bank that starts later than this would miss the cutoff.
+        is_too_late = timer is not None and now > timer.started_at + grace_seconds
+        if count <= 0 or (is_too_late and expected_count >= quorum) or self._awaits_takeover_reports(now):
+            return []
+        engaged_banks = tally.held.keys() | tally.working.keys()
+        is_available = self._create_availability_test(tally, engaged_banks, self._open.upload_bytes, now)
+        if not _has_available_banks(tally, is_available, max(quorum - engaged_count, 1)):
             # No bank spends its budget on a round that cannot reach the quorum yet. This paces the rounds.
-            return ()
-        ranked = rank_candidates(eligible, self.round, self._ledger, self._rng)
-        selected = select_candidates(ranked, self.round, vacancy_count, self._policy.quorum - expected_count)
-        # An attempt that has begun must not wait, because its timeout is running.
-        if self._timer is None and self._arrivals.should_defer(selected, now + self._ledger_offset):
-            return ()
-        self._selected_banks.update(candidate.bank for candidate in selected)
-        if is_catch_up_round(self.round):
-            for candidate in filter(is_slow, selected):
-                self._slow_bank_deadlines[candidate.bank] = now + SLOW_BANK_ALLOWANCE * candidate.work_seconds
+            return []
+        if selected_banks := [grant.bank for grant in self._list_round_grants()]:
+            return self._planner.select_more_banks(
+                count, quorum - expected_count, selected_banks, is_available
+            )
+        return self._planner.select_first_banks(self.round, is_available)
+
+    def _create_availability_test(
+        self, tally: Tally, engaged_banks: Collection[str], upload_bytes: int, now: float
+    ) -> Predicate:
+        return lambda bank: (
+            bank not in engaged_banks
+            and tally.locate_bank(bank) is not None
+            and self._ledger.can_reserve(bank, upload_bytes, now + self._ledger_offset)
+        )
+
+    def _create_grants(
+        self, banks: Sequence[str], tally: Tally, round_number: int, attempt: int, upload_bytes: int
+    ) -> tuple[Grant, ...]:
         return tuple(
-            self._create_grant(candidate.bank, idle[candidate.bank].report) for candidate in selected
+            Grant(
+                sequence=self._ledger.sequence + 1,
+                bank=bank,
+                incarnation=member.report.incarnation,
+                round=round_number,
+                attempt=attempt,
+                reserved_bytes=upload_bytes,
+                # The report's clock was read before the reservation, so the grant expires first.
+                deadline=member.report.clock + self._policy.grant_lifetime,
+                aggregator=member.name,
+                wait_seconds=self._planner.get_wait_seconds(bank, round_number),
+            )
+            for bank in banks
+            if (member := tally.locate_bank(bank))
         )
 
-    def _create_grant(self, bank: str, report: Report) -> Grant:
-        return Grant(
-            sequence=self._ledger.sequence + 1,
-            bank=bank,
-            incarnation=report.incarnation,
-            round=self.round,
-            attempt=self.attempt,
-            reserved_bytes=self._upload_bytes,
-            # The report's clock was read before the reservation, so the grant expires first.
-            deadline=report.clock + self._policy.grant_lifetime,
-        )
-
-    def _awaits_takeover_reports(self, live: dict[str, Report], now: float) -> bool:
+    def _awaits_takeover_reports(self, now: float) -> bool:
         """Return whether an aggregator that may hold contributions has yet to find this leader."""
-        if now >= self._elected_at + LIVENESS_TIMEOUT_SECONDS or self._ledger.round != self.round:
-            return False
-        return not self._ledger.round_incarnations <= {report.incarnation for report in live.values()}
+        return now < self._elected_at + LIVENESS_TIMEOUT_SECONDS and any(
+            grant.aggregator not in self._membership.members for grant in self._list_round_grants()
+        )
+
+    # Sums
+
+    def _close_round(self, tally: Tally, timer: CollectionTimer, is_timed_out: bool, now: float) -> None:
+        """With the quorum: wait for stragglers until the cutoff, then for the batches, and seal."""
+        state = self._open
+        if state.closing_at is None:
+            wait_times = [
+                timer.started_at + grant.wait_seconds
+                for grant in self._list_awaited_grants(tally)
+                if not (state.is_sum_pushed and tally.is_past_batch(grant))
+            ]
+            if wait_times and not is_timed_out and not self._has_passed(max(timer.cutoff, *wait_times), now):
+                return
+            state.closing_at = now
+            self._actions.append(SendDirectives())
+        if not state.is_sum_pushed:
+            self._seal_round(tally, tally.group_contributions(), self._list_relays(now), now)
+            return
+        wait_seconds = min(max(timer.quorum_seconds or 0, MIN_BATCH_WAIT_SECONDS), MAX_BATCH_WAIT_SECONDS)
+        if tally.has_open_batch() and not self._has_passed(state.closing_at + wait_seconds, now):
+            return
+        batches = tally.find_batches()
+        has_quorum = sum(map(len, batches.values())) >= self._policy.quorum
+        self._seal_round(tally, batches if has_quorum else tally.group_contributions(), (), now)
+
+    def _seal_round(
+        self, tally: Tally, groups: dict[str, list[Contribution]], relays: Collection[str], now: float
+    ) -> None:
+        state = self._open
+        requests = build_sum_requests(self.round, groups, self._parents, relays)
+        contributions = sorted(contribution for group in groups.values() for contribution in group)
+        self.phase = Phase.SUMMING
+        state.seal, state.sealed_at = Seal(self.round, self.attempt, tuple(contributions), requests), now
+        state.sealed_members = [tally.members[request.aggregator] for request in walk_requests(requests)]
+        state.missing_sums = {request.aggregator: request for request in requests}
+        self._actions.append(state.seal)
+
+    def _unseal_round(self, cause: str) -> None:
+        self.phase = Phase.COLLECTING
+        self._actions.append(Unseal(cause))
+
+    def _list_relays(self, now: float) -> list[str]:
+        members = self._membership.get_usable_members(now)
+        return [name for name, member in members.items() if now >= member.relay_suspension.ends_at]
+
+    def _check_sums(self, now: float) -> None:
+        """Unseal the round if one of its aggregators is down, or if its sums take too long."""
+        state = self._open
+        for member in state.sealed_members:
+            if now >= member.live_until or self._membership.members.get(member.name) is not member:
+                self._unseal_round(f"aggregator {member.name} is down")
+                return
+        timeout_seconds = MIN_SUM_TIMEOUT_SECONDS
+        if not state.is_sum_pushed:
+            tree_seconds = SUM_TIMEOUT_FACTOR * self._tree_durations.median_seconds
+            timeout_seconds = max(timeout_seconds, tree_seconds or INITIAL_TREE_TIMEOUT_SECONDS)
+        timeout_seconds *= 2**state.sum_timeout_count
+        if state.missing_sums and self._has_passed(state.sealed_at + timeout_seconds, now):
+            state.sum_timeout_count += 1
+            cause = f"a sum took more than {timeout_seconds:.1f} seconds"
+            for request in state.missing_sums.values():
+                # Sums are read in lockstep, so among several direct ones the slow one is not known.
+                if request.children or len(state.missing_sums) == 1:
+                    self._suspend_sender(request, cause, now)
+            self._unseal_round(cause)
+
+    # Health
+
+    def _suspend_sender(self, request: SumRequest, cause: str, now: float) -> None:
+        # A sum with children may have failed in a descendant. Asking them directly next shows where.
+        self._suspend_aggregator(request.aggregator, cause, now, is_relay_only=bool(request.children))
+
+    def _suspend_aggregator(self, name: str, cause: str, now: float, is_relay_only: bool = False) -> None:
+        if member := self._membership.members.get(name):
+            (member.relay_suspension if is_relay_only else member.suspension).start(cause, now)
+            self._suspended_at = now
+            self._actions.append(Suspension(name, cause, is_relay_only))
+
+    def _is_measurable(self) -> bool:
+        """Return whether this leader has timed the open round from its first grants."""
+        grants = self._list_round_grants()
+        return self.attempt == 0 and bool(grants) and grants[0].sequence > self._inherited_sequence
+
+    def _measure_round(self, now: float) -> None:
+        """Update the typical durations, the banks' delivery and the aggregators' lateness."""
+        state, grants = self._open, self._list_round_grants()
+        assert state.seal is not None and state.timer is not None
+        if not state.is_sum_pushed:
+            self._tree_durations.add_sample(now - state.sealed_at)
+        if not self._is_measurable():
+            return
+        started_at = state.timer.started_at
+        self._planner.quorum_durations.add_sample(state.timer.quorum_seconds or 0.0)
+        first_grants = [
+            grant
+            for grant in grants
+            if grant.sequence == grants[0].sequence and not self._planner.is_slow(grant.bank)
+        ]
+        latencies = state.latencies.compute_latencies(first_grants, self._membership.members, started_at, now)
+        for name in self._membership.record_latencies(latencies, started_at, now):
+            self._suspend_aggregator(name, "its contributions keep arriving later than the others'", now)
+        merged_banks = {contribution.bank for contribution in state.seal.contributions}
+        self._planner.observe_round((grant.bank for grant in grants), merged_banks)
+
+    # The ledger
 
     def _find_new_statements(self) -> tuple[Statement, ...]:
         return tuple(
             statement
-            for statement in self._membership.get_statements()
-            if statement.number > self._ledger.get_statement_number(statement.incarnation)
+            for member in self._membership.members.values()
+            if (statement := member.report.statement)
+            and statement.number > self._ledger.get_statement_number(statement.incarnation)
         )
 
     def _is_entry_due(self, now: float) -> bool:
-        age = now + self._ledger_offset - self._ledger.time
-        if age < STATEMENT_DELAY_SECONDS:
+        """Return whether to write an entry without grants. During a merge, the commit's entry serves."""
+        if self.phase in (Phase.SUMMING, Phase.MERGING):
             return False
-        return age >= TIME_RECORD_FRACTION * self._policy.window_seconds or bool(self._find_new_statements())
+        members = self._membership.members.values()
+        if any(max(member.query_sequences.values(), default=0) > self._ledger.sequence for member in members):
+            return True
+        statements = self._find_new_statements()
+        if self._open.timer is None and any(statement.closed_grants for statement in statements):
+            # The round may be waiting for the budget that these grants reserve.
+            return True
+        is_old = now + self._ledger_offset >= self._ledger.time + ENTRY_INTERVAL_SECONDS
+        return is_old and (self.phase is Phase.COLLECTING or bool(statements))
 
-    def _begin_write(self, now: float, grants: tuple[Grant, ...] = (), is_abort: bool = False) -> WriteEntry:
+    def _begin_write(
+        self, round_number: int, attempt: int, grants: tuple[Grant, ...], now: float
+    ) -> WriteEntry:
+        assert self._write is None
         entry = LedgerEntry(
             sequence=self._ledger.sequence + 1,
             time=now + self._ledger_offset,
-            round=self.round,
-            attempt=self.attempt + is_abort,
+            round=round_number,
+            attempt=attempt,
             grants=grants,
             statements=self._find_new_statements(),
         )
-        self._write = WriteEntry(entry, self._ledger.pop_obsolete_entries(entry.time), is_abort)
+        self._write = WriteEntry(entry, self._ledger.pop_obsolete_entries(entry.time), attempt > self.attempt)
         return self._write
+
+
+def _has_available_banks(tally: Tally, is_available: Predicate, count: int) -> bool:
+    return len(list(islice(filter(is_available, tally.iterate_candidates()), count))) == count

@@ -16,7 +16,8 @@ from fallowmere.protocol.messages import Grant, Statement
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, SlidingWindow
 
-LEDGER_FORMAT_VERSION = 1
+# Format 2 added two fields with defaults to `Grant`, so format 1 decodes as it is.
+LEDGER_FORMAT_VERSION = 2
 # etcd accepts 128 operations in a transaction.
 MAX_DELETIONS_PER_ENTRY = 64
 
@@ -52,13 +53,13 @@ class Ledger:
         self._open_grants: dict[tuple[int, str], Grant] = {}
         self._reserved: defaultdict[str, int] = defaultdict(int)
         self._statement_numbers: dict[str, int] = {}
-        self._latest_grants: dict[str, int] = {}
+        self._is_last_entry_empty = False
         self.sequence = 0
         self.time = 0.0
         self.round = 0
         self.attempt = 0
-        # The aggregator processes that were given grants for `round`.
-        self.round_incarnations: set[str] = set()
+        # All grants for `round`, open or closed, in order.
+        self.round_grants: list[Grant] = []
         for entry in entries:
             self.apply(entry)
 
@@ -69,13 +70,14 @@ class Ledger:
 
     def apply(self, entry: LedgerEntry) -> None:
         """Fold in the next durable `entry`."""
-        if entry.format_version != LEDGER_FORMAT_VERSION:
+        if entry.format_version > LEDGER_FORMAT_VERSION:
             raise FallowmereError(f"ledger format {entry.format_version} needs a newer release")
         if entry.round != self.round:
-            self.round_incarnations.clear()
+            self.round_grants = []
         self.sequence, self.time = entry.sequence, entry.time
         self.round, self.attempt = entry.round, entry.attempt
         self._entry_times.append((entry.sequence, entry.time))
+        self._is_last_entry_empty = not entry.grants and not entry.statements
         for statement in entry.statements:
             self._statement_numbers[statement.incarnation] = statement.number
             for bank, byte_count in statement.bytes_by_bank.items():
@@ -85,11 +87,13 @@ class Ledger:
         for grant in entry.grants:
             self._open_grants[grant.sequence, grant.bank] = grant
             self._reserved[grant.bank] += grant.reserved_bytes
-            self._latest_grants[grant.bank] = grant.sequence
-            self.round_incarnations.add(grant.incarnation)
+            self.round_grants.append(grant)
 
     def pop_obsolete_entries(self, time: float) -> tuple[int, ...]:
         """Release expired grants, and return the sequence numbers of entries that no longer charge anyone."""
+        # An entry that holds only the time and the attempt is superseded by the next one.
+        superseded = (self._entry_times.pop()[0],) if self._is_last_entry_empty else ()
+        self._is_last_entry_empty = False
         expired = takewhile(lambda item: item[1] + self._horizon < time, self._entry_times)
         sequences = tuple(sequence for sequence, _ in islice(expired, MAX_DELETIONS_PER_ENTRY))
         for _ in sequences:
@@ -97,18 +101,25 @@ class Ledger:
         if sequences:
             for grant_id in list(takewhile(lambda key: key[0] <= sequences[-1], self._open_grants)):
                 self._release(grant_id)
-        return sequences
+        return sequences + superseded
 
     def get_usage(self, bank: str, time: float) -> int:
         """Return the metered and reserved bytes of `bank` in the window that ends at `time`."""
         return self._metered[bank].get_total(time) + self._reserved[bank]
 
-    def get_paced_usage(self, time: float) -> float:
-        """Return the usage of a bank that has sent at the budget's rate since the run began.
+    def list_charges(self, bank: str, time: float) -> tuple[tuple[float, int], ...]:
+        """Return the usage of `bank` as pairs of age and bytes, oldest first. Reserved bytes have age 0."""
+        charges = [*self._metered[bank].charges, (time, self._reserved[bank])]
+        return tuple(
+            (max(time - charged_at, 0.0), byte_count)
+            for charged_at, byte_count in charges
+            if byte_count and time - charged_at < self._policy.window_seconds
+        )
 
-        Above this usage, bytes rather than wall time set the run's hours.
-        """
-        return self._policy.budget_bytes * min(time / self._policy.window_seconds, 1)
+    def get_reservation_delay(self, bank: str, byte_count: int, time: float) -> float:
+        """Return the seconds until enough metered bytes of `bank` have expired to reserve `byte_count`."""
+        allowed_total = self.max_reservable_bytes - self._reserved[bank] - byte_count
+        return self._metered[bank].get_delay(allowed_total, time)
 
     def get_usages(self, time: float) -> dict[str, int]:
         """Return `get_usage` for every bank that the ledger knows."""
@@ -121,10 +132,6 @@ class Ledger:
     def get_statement_number(self, incarnation: str) -> int:
         """Return the number of the latest recorded statement of `incarnation`, or 0."""
         return self._statement_numbers.get(incarnation, 0)
-
-    def get_latest_grant(self, bank: str) -> int:
-        """Return the sequence number of the latest grant to `bank`, or 0."""
-        return self._latest_grants.get(bank, 0)
 
     def _release(self, grant_id: tuple[int, str]) -> None:
         if grant := self._open_grants.pop(grant_id, None):

@@ -1,71 +1,165 @@
-"""Which aggregators the leader considers live. Only progress depends on this, never safety."""
+"""Which aggregators the leader uses, and where each bank is. Only progress depends on this, never safety."""
 
 import math
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from fallowmere.protocol.messages import Report, Statement
+from fallowmere.protocol.messages import Candidate, Report
 
 HEARTBEAT_SECONDS = 0.25
-LIVENESS_TIMEOUT_SECONDS = 2.0
-# Each failed sum in a row suspends an aggregator for longer, until its banks have time to leave it.
-SUSPENSIONS_SECONDS = (2.0, 4.0, 30.0, 60.0)
+LIVENESS_TIMEOUT_SECONDS = 1.5
+# An aggregator is left out while it acknowledges directives this much later than another one does.
+MAX_LAG_SECONDS = 0.6
+# An aggregator is late in a round if it takes this factor and this margin more than the fastest one.
+LATENESS_FACTOR = 1.5
+LATENESS_MARGIN_SECONDS = 0.15
+# It is suspended after consecutive late rounds that reach all three of these totals.
+LATE_ROUND_COUNT = 3
+LATE_GRANT_COUNT = 8
+LATE_SECONDS = 1.5
+# The lengths of an aggregator's first, second and further suspensions.
+SUSPENSIONS_SECONDS = (15.0, 60.0, 300.0)
+
+
+class Latency(NamedTuple):
+    """How long an aggregator took in one round, in which it had `grant_count` grants."""
+
+    seconds: float
+    grant_count: int
 
 
 @dataclass
-class _Member:
+class _Exclusion:
+    """A period that is longer each time it starts."""
+
+    cause: str | None = None
+    ends_at: float = -math.inf
+    start_count: int = 0
+
+    def start(self, cause: str, now: float) -> None:
+        self.cause = cause
+        self.ends_at = now + SUSPENSIONS_SECONDS[min(self.start_count, len(SUSPENSIONS_SECONDS) - 1)]
+        self.start_count += 1
+
+
+@dataclass
+class Member:
+    """What the leader knows of one aggregator process. Times are on the leader's clock.
+
+    Attributes:
+        serial: The serial number of its certificate.
+        acknowledged_at: When the latest directive that it has followed was created.
+        round_trip_seconds: The shortest time from a directive to its acknowledgement.
+        clock_offset: The leader's clock minus the aggregator's, plus the shortest delay of a report.
+        query_sequences: For each open query, the ledger entry that must be durable before it is answered.
+    """
+
+    name: str
+    serial: int
     report: Report
-    live_until: float
-    suspended_until: float = -math.inf
-    failed_sum_count: int = 0
+    acknowledged_at: float
+    live_until: float = -math.inf
+    round_trip_seconds: float = LIVENESS_TIMEOUT_SECONDS
+    clock_offset: float = math.inf
+    candidates: dict[str, Candidate] = field(default_factory=dict)
+    candidate_version: int = 0
+    query_sequences: dict[int, int] = field(default_factory=dict)
+    suspension: _Exclusion = field(default_factory=_Exclusion)
+    relay_suspension: _Exclusion = field(default_factory=_Exclusion)
+    late_rounds: list[tuple[float, int]] = field(default_factory=list)
+
+    def get_connection_time(self, bank: str) -> float:
+        """Return since when the candidate `bank` has been at this aggregator."""
+        return self.candidates[bank].connected_at + self.clock_offset
 
 
 class Membership:
-    """The latest report of each aggregator."""
+    """The aggregators that have reported to this leader."""
 
-    def __init__(self) -> None:
-        self._members: dict[str, _Member] = {}
+    def __init__(self, epoch: int) -> None:
+        self.members: dict[str, Member] = {}
+        self._epoch = epoch
 
-    def receive_report(self, aggregator: str, report: Report, now: float) -> None:
-        """Keep `report` unless a later one of the same process has overtaken it."""
-        member = self._members.get(aggregator)
+    def receive_report(self, aggregator: str, serial: int, report: Report, now: float) -> Member | None:
+        """Apply `report` and return its sender, or `None` if a later report has overtaken it."""
+        member = self.members.get(aggregator)
         if member is None or member.report.incarnation != report.incarnation:
-            self._members[aggregator] = _Member(report, now + LIVENESS_TIMEOUT_SECONDS)
-        elif report.number > member.report.number:
-            member.report, member.live_until = report, now + LIVENESS_TIMEOUT_SECONDS
+            member = self.members[aggregator] = Member(aggregator, serial, report, acknowledged_at=now)
+        elif report.number <= member.report.number:
+            return None
+        member.serial, member.report, member.live_until = serial, report, now + LIVENESS_TIMEOUT_SECONDS
+        member.clock_offset = min(member.clock_offset, now - report.clock)
+        if report.epoch == self._epoch:
+            member.acknowledged_at = report.leader_clock
+            member.round_trip_seconds = min(member.round_trip_seconds, now - report.leader_clock)
+        changes = report.candidate_changes
+        if changes.base_version <= member.candidate_version:
+            member.candidate_version = changes.version
+            for bank, candidate in changes.candidates.items():
+                if candidate is None:
+                    member.candidates.pop(bank, None)
+                else:
+                    member.candidates[bank] = candidate
+        return member
 
     def mark_down(self, aggregator: str) -> None:
         """Treat `aggregator` as down until its next report."""
-        if member := self._members.get(aggregator):
+        if member := self.members.get(aggregator):
             member.live_until = -math.inf
 
-    def suspend(self, aggregator: str, now: float) -> None:
-        """Treat `aggregator` as down for a while, even if it reports: its sum could not be fetched."""
-        member = self._members[aggregator]
-        index = min(member.failed_sum_count, len(SUSPENSIONS_SECONDS) - 1)
-        member.suspended_until = now + SUSPENSIONS_SECONDS[index]
-        member.failed_sum_count += 1
+    def remove_revoked(self, serials: Collection[int]) -> None:
+        """Forget the aggregators whose certificates have one of `serials`."""
+        self.members = {name: member for name, member in self.members.items() if member.serial not in serials}
 
-    def confirm_sum(self, aggregator: str) -> None:
-        """Forget the failed sums of `aggregator`."""
-        self._members[aggregator].failed_sum_count = 0
+    def get_suspension(self, member: Member, now: float) -> str | None:
+        """Return why `member` is suspended. No suspension applies while all live aggregators have one."""
+        if now >= member.suspension.ends_at:
+            return None
+        has_alternative = any(now >= other.suspension.ends_at for other in self._iterate_live_members(now))
+        return member.suspension.cause if has_alternative else None
 
-    def is_suspended(self, aggregator: str, now: float) -> bool:
-        """Return whether `aggregator` is treated as down although it may report."""
-        return now < self._members[aggregator].suspended_until
+    def end_suspensions(self) -> None:
+        """Use all suspended aggregators again."""
+        for member in self.members.values():
+            member.suspension.ends_at = -math.inf
 
-    def get_report(self, aggregator: str) -> Report:
-        """Return the latest report of `aggregator`, live or not."""
-        return self._members[aggregator].report
-
-    def get_live_reports(self, now: float) -> dict[str, Report]:
-        """Return the latest report of each live aggregator."""
+    def get_usable_members(self, now: float) -> dict[str, Member]:
+        """Return the aggregators that report, keep up with the directives and are not suspended."""
+        members = [
+            member for member in self._iterate_live_members(now) if not self.get_suspension(member, now)
+        ]
+        latest = max((member.acknowledged_at for member in members), default=now)
         return {
-            aggregator: member.report
-            for aggregator, member in self._members.items()
-            if member.suspended_until <= now < member.live_until
+            member.name: member
+            for member in members
+            if member.acknowledged_at + member.round_trip_seconds + MAX_LAG_SECONDS >= latest
         }
 
-    def get_statements(self) -> Iterator[Statement]:
-        """Yield the statements in the latest reports."""
-        return (member.report.statement for member in self._members.values() if member.report.statement)
+    def record_latencies(self, latencies: Mapping[str, Latency], started_at: float, now: float) -> list[str]:
+        """Compare the aggregators in the round since `started_at`, and return those to be suspended."""
+        members = [self.members[name] for name in latencies if name in self.members]
+        # Distance is no fault, so the shortest round trip does not count.
+        durations = [max(latencies[member.name].seconds - member.round_trip_seconds, 0) for member in members]
+        limit_seconds = LATENESS_FACTOR * min(durations, default=0) + LATENESS_MARGIN_SECONDS
+        late_names = []
+        for member, seconds in zip(members, durations, strict=True):
+            if seconds <= limit_seconds:
+                member.late_rounds.clear()
+                continue
+            member.late_rounds.append((started_at, latencies[member.name].grant_count))
+            if (
+                len(member.late_rounds) >= LATE_ROUND_COUNT
+                and sum(grant_count for _, grant_count in member.late_rounds) >= LATE_GRANT_COUNT
+                and now - member.late_rounds[0][0] >= LATE_SECONDS
+            ):
+                member.late_rounds.clear()
+                late_names.append(member.name)
+        return late_names
+
+    def _iterate_live_members(self, now: float) -> Iterator[Member]:
+        return (
+            member
+            for member in self.members.values()
+            if now < member.live_until and not member.report.failure
+        )

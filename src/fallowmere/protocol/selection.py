@@ -46,10 +46,10 @@ class Selector:
         """The banks that join the cohort next, in order."""
         return tuple(self._upcoming)
 
-    def add_bank(self, bank: str, skips_pass: bool = False) -> None:
-        """Queue `bank` unless it is known. With `skips_pass`, its first tenure is in the next pass."""
+    def add_bank(self, bank: str) -> None:
+        """Queue `bank` unless it is known."""
         if bank not in self._entries:
-            self._entries[bank] = _QueueEntry(self._pass_index + skips_pass, self._rng.random(), bank)
+            self._entries[bank] = _QueueEntry(self._pass_index, self._rng.random(), bank)
             self._enqueue_bank(bank)
 
     def select_cohort(self, size: int, is_available: Predicate = lambda bank: True) -> list[str]:

@@ -18,10 +18,7 @@ NonNegativeInt = Annotated[int, Meta(ge=0)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e7)]
 
 FULL_BUDGET_BYTES = 40_000_000
-FULL_PARAMETER_COUNT = 5_200_000
-# Handshakes and request headers do not shrink with the model.
-MIN_BUDGET_BYTES = 250_000
-DEFAULT_COHORT_SIZE = 30
+DEFAULT_COHORT_SIZE = 60
 # Leaves room for 30% dropout plus its sampling variation.
 DEFAULT_QUORUM_FRACTION = 0.6
 # An algorithm that detects convergence reports this metric in every round, as 0 or 1.
@@ -44,15 +41,15 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """How rounds are scheduled.
 
     Attributes:
-        count: Rounds to commit before the run ends.
-        cohort_size: Banks that should contribute to a round; by default 30, or all banks if there are fewer.
+        count: Rounds to commit before the run ends; by default it ends when the algorithm has converged.
+        cohort_size: Banks that should contribute to a round; by default 60, or all banks if there are fewer.
             Up to two thirds more are selected while some fail to deliver and the budget has room.
         quorum: Contributions without which a round is not merged; by default 60% of the cohort.
         timeout_seconds: Time after which an attempt without a quorum is aborted and retried.
         staleness_limit: Aborted attempts that a contribution may outlive and still be merged.
     """
 
-    count: PositiveInt = 150
+    count: PositiveInt | None = None
     cohort_size: ContributorCount | None = None
     quorum: ContributorCount | None = None
     timeout_seconds: PositiveSeconds = 120.0
@@ -63,17 +60,16 @@ class BudgetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """How much a bank may send.
 
     Attributes:
-        limit_bytes: Bytes in any one window; by default 40 MB, scaled down for a smaller model.
+        limit_bytes: Bytes in any one window; by default 40 MB.
         window_seconds: Length of the sliding window.
     """
 
     limit_bytes: Annotated[int, Meta(ge=50_000)] | None = None
     window_seconds: PositiveSeconds = 3600.0
 
-    def get_limit(self, parameter_count: int) -> int:
-        """Return the bytes allowed in one window for a model of `parameter_count` parameters."""
-        scaled_limit = FULL_BUDGET_BYTES * parameter_count // FULL_PARAMETER_COUNT
-        return self.limit_bytes or min(max(scaled_limit, MIN_BUDGET_BYTES), FULL_BUDGET_BYTES)
+    def get_limit(self, parameter_count: int = 0) -> int:
+        """Return the bytes allowed in one window."""
+        return self.limit_bytes or FULL_BUDGET_BYTES
 
 
 class RetentionSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -105,7 +101,7 @@ class Policy(Struct, frozen=True, kw_only=True):
 
     job: str
     bank_count: int
-    round_count: int
+    round_count: int | None
     cohort_size: int
     quorum: int
     timeout_seconds: float
@@ -122,9 +118,13 @@ class Policy(Struct, frozen=True, kw_only=True):
         """Return whether the run ends with round `round_number`, whose merge reported `metrics`."""
         return is_final_round(self.round_count, round_number, metrics)
 
+    def get_oldest_attempt(self, open_attempt: int) -> int:
+        """Return the earliest attempt whose payloads may be merged in `open_attempt`."""
+        return open_attempt - self.staleness_limit
+
     def is_stale(self, contribution_attempt: int, open_attempt: int) -> bool:
-        """Return whether a contribution granted in `contribution_attempt` is past the staleness limit."""
-        return open_attempt - contribution_attempt > self.staleness_limit
+        """Return whether a payload computed in `contribution_attempt` is past the staleness limit."""
+        return contribution_attempt < self.get_oldest_attempt(open_attempt)
 
 
 def resolve_cohort(rounds: RoundSettings, bank_count: int) -> tuple[int, int]:
@@ -140,9 +140,9 @@ def resolve_cohort(rounds: RoundSettings, bank_count: int) -> tuple[int, int]:
 
 
 def resolve_policy(
-    rounds: RoundSettings, budget: BudgetSettings, *, job: str, bank_count: int, parameter_count: int
+    rounds: RoundSettings, budget: BudgetSettings, *, job: str, bank_count: int, parameter_count: int = 0
 ) -> Policy:
-    """Fill in the defaults that depend on `bank_count` and `parameter_count`."""
+    """Fill in the defaults that depend on `bank_count`."""
     cohort_size, quorum = resolve_cohort(rounds, bank_count)
     return Policy(
         job=job,

@@ -1,88 +1,153 @@
-"""Which banks have contributed to the open round, are working on it or are idle, by the latest reports."""
+"""What the latest reports say about the open round: who has contributed, who is working, and how fast."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Container, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from msgspec import Struct
-
-from fallowmere.protocol.grants import GrantTracker
-from fallowmere.protocol.messages import Candidate, Grant, Report
+from fallowmere.protocol.membership import HEARTBEAT_SECONDS, Latency, Member
+from fallowmere.protocol.messages import Grant, Report
 from fallowmere.protocol.records import Contribution
-from fallowmere.protocol.settings import Policy
 
 
-class Holding(Struct, frozen=True):
+class Holding(NamedTuple):
     """A mergeable contribution and the aggregator that holds it."""
 
     aggregator: str
     contribution: Contribution
 
 
-class IdleBank(Struct, frozen=True):
-    """A bank that waits for a grant, and the report of the aggregator at which it waits."""
-
-    candidate: Candidate
-    report: Report
-
-
-class Tally(Struct, frozen=True):
+class Tally:
     """The banks of the open round at one instant. No bank is both held and working.
 
     Attributes:
-        live: The latest report of each live aggregator.
-        held: One contribution for each bank that has any.
-        working: The sequence number of the grant of each bank whose upload can still arrive.
+        members: The usable aggregators.
+        held: One contribution for each bank that has any that is neither stale nor revoked.
+        working: The grant of each bank whose upload can still arrive.
     """
 
-    live: dict[str, Report]
-    held: dict[str, Holding]
-    working: dict[str, int]
-
-    def find_idle_banks(self) -> dict[str, IdleBank]:
-        """Return the banks that wait for a grant and are neither held nor working."""
-        return {
-            candidate.bank: IdleBank(candidate, report)
-            for report in self.live.values()
-            for candidate in report.candidates
-            if candidate.bank not in self.held and candidate.bank not in self.working
+    def __init__(
+        self,
+        members: dict[str, Member],
+        grants: Iterable[Grant],
+        round_number: int,
+        oldest_attempt: int,
+        revoked_serials: Container[int],
+    ) -> None:
+        self.members = members
+        self.held = {
+            contribution.bank: Holding(name, contribution)
+            for name, member in members.items()
+            if member.report.head_round == round_number - 1
+            for contribution in member.report.contributions
+            if contribution.attempt >= oldest_attempt
+            and member.report.serials[contribution.bank] not in revoked_serials
+        }
+        self.working = {
+            grant.bank: grant for grant in grants if grant.bank not in self.held and self._is_active(grant)
         }
 
-    def list_contributions(self) -> tuple[Contribution, ...]:
-        """Return the held contributions, ordered by bank."""
-        return tuple(self.held[bank].contribution for bank in sorted(self.held))
+    def locate_bank(self, bank: str) -> Member | None:
+        """Return the usable aggregator at which `bank` became a candidate most recently."""
+        members = [member for member in self.members.values() if bank in member.candidates]
+        return max(members, key=lambda member: member.get_connection_time(bank), default=None)
+
+    def iterate_candidates(self) -> Iterator[str]:
+        """Yield each bank that is a candidate at a usable aggregator, once."""
+        for member in self.members.values():
+            yield from (bank for bank in member.candidates if self.locate_bank(bank) is member)
 
     def group_contributions(self) -> dict[str, list[Contribution]]:
-        """Map every live aggregator to the contributions that it must add."""
-        groups: dict[str, list[Contribution]] = {aggregator: [] for aggregator in self.live}
-        for holding in self.held.values():
-            groups[holding.aggregator].append(holding.contribution)
+        """Map every usable aggregator to the held contributions that it must add."""
+        groups: dict[str, list[Contribution]] = {name: [] for name in self.members}
+        for aggregator, contribution in self.held.values():
+            groups[aggregator].append(contribution)
         return groups
 
-
-class RoundTracker:
-    """Tallies round `round_number`, leaving out all that belongs to another round or is stale."""
-
-    def __init__(self, policy: Policy, round_number: int) -> None:
-        self._policy = policy
-        self._round = round_number
-        self._grant_tracker = GrantTracker()
-
-    def tally_banks(self, live: dict[str, Report], open_grants: Iterable[Grant], attempt: int) -> Tally:
-        """Return the tally of `attempt` from the `live` reports and the grants that are not closed."""
-        held = self._find_holdings(live, attempt)
-        current_grants = (
-            grant
-            for grant in open_grants
-            if grant.round == self._round and not self._policy.is_stale(grant.attempt, attempt)
-        )
-        active_grants = self._grant_tracker.find_active_grants(current_grants, live.values())
-        working = {grant.bank: grant.sequence for grant in active_grants if grant.bank not in held}
-        return Tally(live, held, working)
-
-    def _find_holdings(self, live: dict[str, Report], attempt: int) -> dict[str, Holding]:
+    def find_batches(self) -> dict[str, list[Contribution]]:
+        """Return the part of `group_contributions` that is in the aggregators' batches."""
         return {
-            contribution.bank: Holding(aggregator, contribution)
-            for aggregator, report in live.items()
-            if report.head_round == self._round - 1
-            for contribution in report.contributions
-            if not self._policy.is_stale(contribution.attempt, attempt)
+            name: sorted(set(contributions).intersection(self.members[name].report.batch or ()))
+            for name, contributions in self.group_contributions().items()
         }
+
+    def is_past_batch(self, grant: Grant) -> bool:
+        """Return whether the aggregator of the working `grant` has stopped waiting for its upload."""
+        report = self.members[grant.aggregator].report
+        return report.batch is not None and grant.sequence <= report.sequence
+
+    def has_open_batch(self) -> bool:
+        """Return whether an aggregator holds contributions and has not reported a batch."""
+        return any(self.members[aggregator].report.batch is None for aggregator, _ in self.held.values())
+
+    def _is_active(self, grant: Grant) -> bool:
+        member = self.members.get(grant.aggregator)
+        if (
+            member is None
+            or member.report.incarnation != grant.incarnation
+            or is_closed(grant, member.report)
+        ):
+            return False
+        location = self.locate_bank(grant.bank)
+        if location is None or location is member:
+            return True
+        # The bank has moved. It may have uploaded first, which a later report of `member` would show.
+        return member.acknowledged_at < location.get_connection_time(grant.bank) + HEARTBEAT_SECONDS
+
+
+def is_closed(grant: Grant, report: Report) -> bool:
+    """Return whether `report`, from the process that got `grant`, shows that it admits no more upload."""
+    return grant.sequence <= report.sequence and grant.bank not in report.working_banks
+
+
+def is_unresolved(grant: Grant, members: Mapping[str, Member]) -> bool:
+    """Return whether `grant` may have admitted, or may still admit, an upload that no report shows."""
+    member = members.get(grant.aggregator)
+    return member is None or (
+        member.report.incarnation == grant.incarnation and not is_closed(grant, member.report)
+    )
+
+
+@dataclass
+class _Arrivals:
+    times: list[float] = field(default_factory=list)
+    batch_time: float | None = None
+
+
+class LatencyTracker:
+    """When the contributions and the batch of each aggregator became known in round `round_number`."""
+
+    def __init__(self, round_number: int) -> None:
+        self._round = round_number
+        self._arrivals: dict[str, _Arrivals] = {}
+
+    def observe_report(self, aggregator: str, report: Report, now: float) -> None:
+        """Note what is new in `report`."""
+        if report.head_round == self._round - 1:
+            arrivals = self._arrivals.setdefault(aggregator, _Arrivals())
+            arrivals.times += [now] * (len(report.contributions) - len(arrivals.times))
+            if report.batch and arrivals.batch_time is None:
+                arrivals.batch_time = now
+
+    def compute_latencies(
+        self, grants: Iterable[Grant], members: Mapping[str, Member], started_at: float, now: float
+    ) -> dict[str, Latency]:
+        """Return each aggregator's time to deliver half of its `grants`, plus its batch's time in transit.
+
+        Neither part depends on the slowest banks. Banks that are known to have dropped out do not count.
+        """
+        grants_by_aggregator: dict[str, list[Grant]] = {}
+        for grant in grants:
+            member = members.get(grant.aggregator)
+            if member and (grant.bank in member.report.serials or is_unresolved(grant, members)):
+                grants_by_aggregator.setdefault(grant.aggregator, []).append(grant)
+        latencies = {}
+        for aggregator, own_grants in grants_by_aggregator.items():
+            arrivals = self._arrivals.get(aggregator, _Arrivals())
+            median_index, seconds = (len(own_grants) - 1) // 2, math.inf
+            if median_index < len(arrivals.times):
+                batch_time = now if arrivals.batch_time is None else arrivals.batch_time
+                last_time = max((time for time in arrivals.times if time <= batch_time), default=batch_time)
+                seconds = arrivals.times[median_index] - started_at + batch_time - last_time
+            latencies[aggregator] = Latency(seconds, len(own_grants))
+        return latencies

@@ -1,15 +1,28 @@
-"""The tree along which partial sums travel to the leader. It skips aggregators that are down."""
+"""How partial sums travel to the leader.
+
+Each aggregator pushes a small sum straight to the leader. Large sums are pulled along the tree, which limits
+the bytes that any server receives and skips aggregators that are down (journal/round-path.md).
+"""
 
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
+from fallowmere.codec.integer_sum import get_max_sum_size
+from fallowmere.codec.layout import UploadLayout
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.messages import SumRequest
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import ProtocolViolationError
 
 Parents = Mapping[str, str | None]
+
+MAX_PUSHED_SUM_BYTES = 3_000_000
+
+
+def is_sum_pushed(layout: UploadLayout, cohort_size: int) -> bool:
+    """Return whether the sum of `cohort_size` payloads of `layout` is small enough to be pushed."""
+    return get_max_sum_size(layout, cohort_size) <= MAX_PUSHED_SUM_BYTES
 
 
 def find_live_ancestor(name: str, parents: Parents, live: Container[str]) -> str | None:
@@ -24,18 +37,22 @@ def build_sum_requests(
     round_number: int,
     holdings: Mapping[str, Sequence[Contribution]],
     parents: Parents,
+    relays: Container[str],
     root: str | None = None,
 ) -> tuple[SumRequest, ...]:
-    """Return the requests that `root` sends; `holdings` maps every live aggregator to what it must add."""
+    """Return the requests that `root` sends.
+
+    `holdings` maps every live aggregator to what it must add. Only those in `relays` add others' sums.
+    """
     requests = (
         SumRequest(
             name,
             round_number,
             tuple(contributions),
-            build_sum_requests(round_number, holdings, parents, name),
+            build_sum_requests(round_number, holdings, parents, relays, name),
         )
         for name, contributions in holdings.items()
-        if find_live_ancestor(name, parents, holdings) == root
+        if find_live_ancestor(name, parents, relays) == root
     )
     return tuple(request for request in requests if request.contributions or request.children)
 

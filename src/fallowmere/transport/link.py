@@ -1,4 +1,4 @@
-"""The WebSocket over which an aggregator and the leader send each other their whole state."""
+"""The WebSocket over which an aggregator and the leader exchange reports and directives."""
 
 import asyncio
 from collections.abc import Callable
@@ -9,13 +9,15 @@ from aiohttp import web
 
 from fallowmere.concurrency import Signal, open_task_group, wait_for_event
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS, LIVENESS_TIMEOUT_SECONDS
+from fallowmere.protocol.tree import MAX_PUSHED_SUM_BYTES
 from fallowmere.transport.routes import Message, decode_message
 
 LINK_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS
 CLOSE_TIMEOUT_SECONDS = 0.5
-# Changes are coalesced so that a link stays below both rates, however many banks it stands for.
+# A burst of changes is coalesced into one message for each interval. A single change is sent at once.
 MIN_SEND_INTERVAL_SECONDS = 0.002
-MAX_BYTES_PER_SECOND = 1_000_000
+# Top-ups can give one aggregator a batch of several cohorts. A larger sum ends the link, and is then pulled.
+MAX_LINK_MESSAGE_BYTES = 4 * MAX_PUSHED_SUM_BYTES
 
 WebSocket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
 
@@ -40,10 +42,8 @@ async def exchange_messages(
     async def send_messages() -> None:
         while True:
             change = changes.next_change
-            encoded = msgspec.msgpack.encode(create_message())
-            await socket.send_bytes(encoded)
-            interval = max(MIN_SEND_INTERVAL_SECONDS, len(encoded) / MAX_BYTES_PER_SECOND)
-            await asyncio.sleep(min(interval, HEARTBEAT_SECONDS))
+            await socket.send_bytes(msgspec.msgpack.encode(create_message()))
+            await asyncio.sleep(MIN_SEND_INTERVAL_SECONDS)
             await wait_for_event(change, HEARTBEAT_SECONDS)
 
     async with open_task_group() as group:

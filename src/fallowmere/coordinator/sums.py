@@ -1,0 +1,33 @@
+"""Adds the partial sums of a sealed round."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+import aiohttp
+
+from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.layout import PayloadError, UploadLayout
+from fallowmere.coordinator.epoch import PushedSums
+from fallowmere.protocol.messages import SumRequest
+from fallowmere.transport.sums import SumUnavailableError, fetch_total
+
+
+async def collect_total(
+    session: aiohttp.ClientSession,
+    urls: Mapping[str, str],
+    requests: Sequence[SumRequest],
+    pushed_sums: PushedSums,
+    layout: UploadLayout,
+) -> IntegerSum:
+    """Return the total of `pushed_sums` and of the answers to `requests`, or raise `SumUnavailableError`."""
+    total = await fetch_total(session, urls, requests, layout)
+    await asyncio.to_thread(_add_pushed_sums, total, pushed_sums)
+    return total
+
+
+def _add_pushed_sums(total: IntegerSum, pushed_sums: PushedSums) -> None:
+    for request, encoded in pushed_sums:
+        try:
+            total.add_bytes(encoded, len(request.contributions))
+        except PayloadError as error:
+            raise SumUnavailableError(request.aggregator, error) from error

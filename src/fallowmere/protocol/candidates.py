@@ -1,0 +1,87 @@
+"""The banks that one aggregator offers to the leader. Reports carry only what changed."""
+
+from itertools import takewhile
+from typing import NamedTuple
+
+from fallowmere.protocol.messages import Candidate, CandidateChanges
+
+
+class _Bank(NamedTuple):
+    highest_round: int
+    work_seconds: float
+
+
+class _Change(NamedTuple):
+    version: int
+    bank: str
+    candidate: Candidate | None
+
+
+class CandidateTable:
+    """A versioned table. No operation takes time for the banks that it does not concern."""
+
+    def __init__(self) -> None:
+        self._banks: dict[str, _Bank] = {}
+        self._head_round = -1
+        self._attempt = 0
+        self._declined_banks: set[str] = set()
+        self._withheld_banks: set[str] = set()
+        self._dirty_banks: set[str] = set()
+        self._version = 0
+        # The latest change of each bank, ordered by version.
+        self._changes: dict[str, _Change] = {}
+
+    def __len__(self) -> int:
+        return len(self._banks)
+
+    def set_bank(self, bank: str, highest_round: int, work_seconds: float) -> None:
+        """Offer `bank` while the head is at `highest_round` or later."""
+        self._banks[bank] = _Bank(highest_round, work_seconds)
+        self._dirty_banks.add(bank)
+
+    def remove_bank(self, bank: str) -> None:
+        """Stop offering `bank`."""
+        self._banks.pop(bank, None)
+        self._record_change(bank, None)
+
+    def withhold_bank(self, bank: str) -> None:
+        """Stop offering `bank` until the next attempt or round."""
+        self._declined_banks.add(bank)
+        self._dirty_banks.add(bank)
+
+    def open_attempt(self, head_round: int, attempt: int) -> None:
+        """Note that `attempt` of the round after `head_round` is open."""
+        if (head_round, attempt) != (self._head_round, self._attempt):
+            self._head_round, self._attempt = head_round, attempt
+            self._dirty_banks |= self._withheld_banks
+            self._declined_banks, self._withheld_banks = set(), set()
+
+    def is_offered(self, bank: str) -> bool:
+        """Return whether `bank` can take work in the open attempt."""
+        entry = self._banks.get(bank)
+        return (
+            entry is not None and entry.highest_round <= self._head_round and bank not in self._declined_banks
+        )
+
+    def get_changes(self, base_version: int, now: float) -> CandidateChanges:
+        """Return what a leader lacks that knows the table up to `base_version`."""
+        for bank in sorted(self._dirty_banks):
+            if self.is_offered(bank):
+                previous = self._get_candidate(bank)
+                connected_at = previous.connected_at if previous else now
+                self._record_change(bank, Candidate(self._banks[bank].work_seconds, connected_at))
+            else:
+                self._withheld_banks.add(bank)
+                self._record_change(bank, None)
+        self._dirty_banks.clear()
+        changes = takewhile(lambda change: change.version > base_version, reversed(self._changes.values()))
+        return CandidateChanges(base_version, self._version, {bank: value for _, bank, value in changes})
+
+    def _get_candidate(self, bank: str) -> Candidate | None:
+        return self._changes[bank].candidate if bank in self._changes else None
+
+    def _record_change(self, bank: str, candidate: Candidate | None) -> None:
+        if candidate != self._get_candidate(bank):
+            self._version += 1
+            self._changes.pop(bank, None)
+            self._changes[bank] = _Change(self._version, bank, candidate)

@@ -1,0 +1,152 @@
+"""How many banks a round selects, and how it treats slow ones. `selection.py` decides on their order."""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+from itertools import islice
+
+from fallowmere.protocol.deadlines import RecentDurations
+from fallowmere.protocol.selection import LOOKAHEAD_ROUND_COUNT, Predicate, Selector
+from fallowmere.protocol.settings import MAX_COHORT_SIZE, Policy
+
+# The weight of the past in the moving average of the share of selected banks that deliver.
+DELIVERY_DECAY = 0.75
+# Limits the selected banks to 5/3 of the cohort size, whatever keeps the others from delivering.
+MIN_DELIVERY_RATE = 0.6
+# A round waits for a bank for this multiple of the time that its previous assignment took, within a limit.
+WORK_TIME_ALLOWANCE = 1.2
+# That limit in an ordinary round, as a multiple of the typical time to the quorum.
+ORDINARY_WAIT_FACTOR = 1.5
+# Every round divisible by this also selects slow banks, and its limit is a multiple of a typical round.
+EXTENDED_ROUND_INTERVAL = 8
+EXTENDED_WAIT_FACTOR = 2.2
+MIN_EXTENDED_WAIT_SECONDS = 0.5
+
+
+class CohortPlanner:
+    """Selects the banks of each round from the delivery rates and times that one leader has observed.
+
+    A bank is *slow* if it misses ordinary rounds and would fit an extended one. A bank that is too slow for
+    those too takes its ordinary turns, in which no round waits for it.
+
+    Attributes:
+        quorum_durations: From a round's first grants to its quorum.
+        round_durations: From a round's first grants to its commit.
+    """
+
+    def __init__(self, policy: Policy, rng: random.Random, previous_cohort: Sequence[str]) -> None:
+        """Continue the tenures of `previous_cohort`, whose banks have the current view."""
+        self.quorum_durations = RecentDurations()
+        self.round_durations = RecentDurations()
+        self._policy = policy
+        self._selector = Selector(rng, previous_cohort)
+        self._selector.select_cohort(len(previous_cohort))
+        self._delivery_rate = 1.0
+        self._work_seconds: dict[str, float] = {}
+        self._missed_counts: Counter[str] = Counter()
+        # An ordered set: the least recently selected bank comes first.
+        self._slow_banks: dict[str, None] = {}
+
+    @property
+    def selection_count(self) -> int:
+        """The number of banks of which `cohort_size` are expected to deliver."""
+        size = self._policy.cohort_size
+        return min(round(size / self._delivery_rate), int(size / MIN_DELIVERY_RATE), MAX_COHORT_SIZE)
+
+    def observe_bank(self, bank: str, work_seconds: float) -> None:
+        """Note that `bank` is a candidate, and that its latest assignment took `work_seconds`."""
+        self._selector.add_bank(bank)
+        self._work_seconds[bank] = work_seconds
+        self._classify_bank(bank)
+
+    def observe_round(self, selected_banks: Iterable[str], merged_banks: Collection[str]) -> None:
+        """Note which of `selected_banks` a sealed round merges."""
+        ordinary_count = merged_count = 0
+        for bank in dict.fromkeys(selected_banks):
+            if not self.is_slow(bank):
+                ordinary_count += 1
+                merged_count += bank in merged_banks
+                self._missed_counts[bank] = 0 if bank in merged_banks else self._missed_counts[bank] + 1
+            self._classify_bank(bank)
+        rate = max(merged_count, 1) / max(ordinary_count, 1)
+        self._delivery_rate = DELIVERY_DECAY * self._delivery_rate + (1 - DELIVERY_DECAY) * rate
+
+    def is_slow(self, bank: str) -> bool:
+        """Return whether `bank` needs an extended round."""
+        return bank in self._slow_banks
+
+    def select_first_banks(self, round_number: int, is_available: Predicate) -> list[str]:
+        """Return the banks with which round `round_number` starts."""
+        banks = self._selector.select_cohort(self.selection_count, self._exclude_slow_banks(is_available))
+        slow_count = self._policy.quorum - len(banks)
+        if _is_extended_round(round_number):
+            slow_count = max(slow_count, self._max_slow_count)
+        return banks + self._select_slow_banks(slow_count, is_available)
+
+    def select_more_banks(
+        self, count: int, required_count: int, selected_banks: Iterable[str], is_available: Predicate
+    ) -> list[str]:
+        """Return up to `count` more banks, with slow ones only to reach `required_count`.
+
+        Those of `selected_banks` that are available again come first, because they may have a payload.
+        """
+        banks = dict.fromkeys(islice(filter(is_available, dict.fromkeys(selected_banks)), count))
+
+        def is_remaining(bank: str) -> bool:
+            return bank not in banks and is_available(bank)
+
+        others = self._selector.extend_cohort(count - len(banks), self._exclude_slow_banks(is_remaining))
+        slow_count = min(required_count, count) - len(banks) - len(others)
+        return [*banks, *others, *self._select_slow_banks(slow_count, is_remaining)]
+
+    def list_upcoming_banks(self, round_number: int) -> list[str]:
+        """Return the banks that are expected to be selected soon after round `round_number`."""
+        is_extended_round_near = -round_number % EXTENDED_ROUND_INTERVAL in range(
+            1, LOOKAHEAD_ROUND_COUNT + 1
+        )
+        slow_banks = islice(self._slow_banks, self._max_slow_count if is_extended_round_near else 0)
+        return [*self._selector.upcoming_banks, *slow_banks]
+
+    def get_wait_seconds(self, bank: str, round_number: int) -> float:
+        """Return how long round `round_number` waits for `bank`; 0 if it is not expected in time."""
+        is_extended = self.is_slow(bank) and _is_extended_round(round_number)
+        limit_seconds = self._extended_wait_seconds if is_extended else self._ordinary_wait_seconds
+        work_seconds = self._work_seconds[bank]
+        return (
+            min(WORK_TIME_ALLOWANCE * work_seconds, limit_seconds) if work_seconds <= limit_seconds else 0.0
+        )
+
+    @property
+    def _max_slow_count(self) -> int:
+        return math.ceil(self._policy.cohort_size / 2)
+
+    @property
+    def _ordinary_wait_seconds(self) -> float:
+        return ORDINARY_WAIT_FACTOR * self.quorum_durations.median_seconds
+
+    @property
+    def _extended_wait_seconds(self) -> float:
+        return max(EXTENDED_WAIT_FACTOR * self.round_durations.median_seconds, MIN_EXTENDED_WAIT_SECONDS)
+
+    def _classify_bank(self, bank: str) -> None:
+        work_seconds, missed_count = self._work_seconds.get(bank, 0.0), self._missed_counts[bank]
+        # One miss by a small margin is chance.
+        min_seconds = self._ordinary_wait_seconds * (2 if missed_count == 1 else 1)
+        if missed_count and min_seconds < work_seconds <= self._extended_wait_seconds:
+            self._slow_banks.setdefault(bank)
+        else:
+            self._slow_banks.pop(bank, None)
+
+    def _exclude_slow_banks(self, is_available: Predicate) -> Predicate:
+        return lambda bank: not self.is_slow(bank) and is_available(bank)
+
+    def _select_slow_banks(self, count: int, is_available: Predicate) -> list[str]:
+        banks = list(islice(filter(is_available, self._slow_banks), max(count, 0)))
+        for bank in banks:
+            self._slow_banks[bank] = self._slow_banks.pop(bank)
+        return banks
+
+
+def _is_extended_round(round_number: int) -> bool:
+    return round_number % EXTENDED_ROUND_INTERVAL == 0
