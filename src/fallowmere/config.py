@@ -22,7 +22,7 @@ from fallowmere.protocol.settings import (
     resolve_policy,
 )
 from fallowmere.toml_files import convert_table, read_toml
-from fallowmere.training.settings import TrainingSettings, compute_job_digest, get_parameter_count
+from fallowmere.training.settings import TrainingSettings, compute_job_digest
 from fallowmere.transport.identity import Credentials, Role
 from fallowmere.transport.revocations import Revocations, read_revocation_list
 
@@ -187,13 +187,12 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True):
         return tuple(aggregator for aggregator in self.aggregators if aggregator.name not in parents)
 
     def get_policy(self) -> Policy:
-        """Return the settings with every default resolved. This loads the model to count its parameters."""
+        """Return the settings with every default resolved."""
         return resolve_policy(
             self.rounds,
             self.budget,
             job=compute_job_digest(self.training, self.schema),
             bank_count=len(self.banks) or self.rounds.cohort_size or 0,
-            parameter_count=get_parameter_count(self.training, self.schema),
         )
 
     def get_server(self, name: str) -> ServerConfig:
