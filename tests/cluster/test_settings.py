@@ -1,3 +1,4 @@
+import shutil
 from collections import Counter
 
 import pytest
@@ -57,6 +58,17 @@ def test_only_the_round_count_may_change_on_resumption(data_directory):
     assert "budget.window_seconds" in find_conflicts({"budget.window_seconds": 1})
     assert "schema.json" in find_conflicts({}, schema=SCHEMA)
     assert "(new)" in find_conflicts({}, table_bytes=stored.table_bytes | {"new": (1, 1)})
+
+
+def test_resumption_accepts_a_copy_of_the_data_and_refuses_a_change_of_equal_size(data_directory, tmp_path):
+    stored = RunDirectory(tmp_path / "run").add_data_versions(create_manifest(data_directory, DEFAULTS))
+    copy = shutil.copytree(data_directory, tmp_path / "data", copy_function=shutil.copy)
+    assert list_conflicts(stored, create_manifest(copy, DEFAULTS), min_round_count=1) == []
+    path = copy / "bank-0002" / "train.parquet"
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+    assert "(bank-0002)" in list_conflicts(stored, create_manifest(copy, DEFAULTS), min_round_count=1)[0]
 
 
 def test_directory_with_another_program_s_results_is_refused(tmp_path):

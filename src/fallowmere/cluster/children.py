@@ -7,10 +7,10 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import pyarrow as pa
 
 from fallowmere.aggregator.process import run_aggregator
 from fallowmere.client.process import run_client
-from fallowmere.client.storage import CACHE_DIRECTORY_NAME
 from fallowmere.cluster.faults.reports import REPEAT_ANSWER, PhaseReport, send_report
 from fallowmere.cluster.forkserver import ForkServer
 from fallowmere.cluster.run_directory import RunDirectory
@@ -18,7 +18,7 @@ from fallowmere.cluster.tasks import NodeTask, PrepareTask
 from fallowmere.concurrency import count_cores, run_until_terminated
 from fallowmere.config import load_node, load_run
 from fallowmere.coordinator.process import run_coordinator
-from fallowmere.data.bank import BankData
+from fallowmere.data.index import open_first_index
 from fallowmere.data.layout import TEST, find_table
 from fallowmere.data.reader import has_labels, iterate_rows
 from fallowmere.data.scaling import create_identity_scaling
@@ -54,8 +54,7 @@ def _prepare_banks(directory: RunDirectory, task: PrepareTask) -> None:
     scaling = create_identity_scaling(schema)
     for bank in task.banks:
         bank_directory = Path(task.data_directory) / bank
-        cache_directory = directory.get_state_directory(Role.CLIENT, bank) / CACHE_DIRECTORY_NAME
-        BankData(bank_directory, schema, scaling, cache_directory)
+        open_first_index(bank_directory, schema, directory.get_cache_directory(bank))
         if path := find_table(bank_directory, TEST):
             for _ in iterate_rows(path, schema, scaling, with_label=has_labels(path, schema)):
                 pass
@@ -100,4 +99,6 @@ if __name__ == "__main__":
     server = ForkServer(partial(run_task, run_directory))
     run = load_run(run_directory.config_path)
     compile_kernels(run.training, run.schema)
+    # The first array makes pyarrow import pandas if that is installed, which every bank would repeat.
+    pa.array([0])
     server.serve_requests()

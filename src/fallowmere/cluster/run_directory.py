@@ -6,9 +6,11 @@ from typing import Literal
 import msgspec
 
 from fallowmere.bilevel.registry import complete_options
+from fallowmere.client.storage import CACHE_DIRECTORY_NAME
 from fallowmere.cluster.settings import SimulationSettings, list_differences
 from fallowmere.data.layout import TRAIN, VALIDATION, list_banks, list_files, require_table
 from fallowmere.data.schema import SCHEMA_FILE_NAME, Schema, load_schema
+from fallowmere.data.versions import DataVersion, has_changed, identify_data
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.protocol.settings import DEFAULT_ROUND_COUNT
@@ -24,15 +26,17 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         data_directory: The absolute DATA_DIR of the latest launch.
-        table_bytes: The size of each bank's train and validation table, by which other data is recognized.
+        table_bytes: The size of each bank's train and validation table.
+        data_versions: Identifies their content. Format 1 has none, and gets them at its next launch.
         wall_seconds: The time of all launches so far.
     """
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     settings: SimulationSettings
     data_directory: str
     schema: Schema
     table_bytes: dict[str, tuple[int, ...]]
+    data_versions: dict[str, DataVersion] = {}
     wall_seconds: float = 0.0
 
 
@@ -56,6 +60,21 @@ class RunDirectory(RunLayout):
     def write_manifest(self, manifest: Manifest) -> None:
         """Durably replace the manifest."""
         write_atomically(self.manifest_path, msgspec.json.encode(manifest))
+
+    def get_cache_directory(self, bank: str) -> Path:
+        """Return the directory of the index of `bank`."""
+        return self.get_state_directory(Role.CLIENT, bank) / CACHE_DIRECTORY_NAME
+
+    def add_data_versions(self, manifest: Manifest) -> Manifest:
+        """Return `manifest` with all digests that are known now. Data that has changed keeps its version."""
+        versions = dict(manifest.data_versions)
+        for bank in manifest.table_bytes:
+            bank_directory, version = Path(manifest.data_directory) / bank, versions.get(bank)
+            if version is None or (None in version.digests and not has_changed(bank_directory, version)):
+                versions[bank] = identify_data(
+                    bank_directory, manifest.schema, self.get_cache_directory(bank)
+                )
+        return msgspec.structs.replace(manifest, data_versions=versions)
 
 
 def create_manifest(data_directory: Path, settings: SimulationSettings) -> Manifest:
@@ -95,7 +114,14 @@ def list_conflicts(stored: Manifest, requested: Manifest, min_round_count: int) 
     if stored.schema != requested.schema:
         conflicts.append(f"it has another {SCHEMA_FILE_NAME}")
     banks = sorted(stored.table_bytes.keys() | requested.table_bytes.keys())
-    if changed := [bank for bank in banks if stored.table_bytes.get(bank) != requested.table_bytes.get(bank)]:
+    if changed := [bank for bank in banks if _has_other_data(stored, requested, bank)]:
         names = ", ".join(changed[:MAX_LISTED_NAMES]) + (", ..." if len(changed) > MAX_LISTED_NAMES else "")
         conflicts.append(f"the data of {len(changed)} banks was added, removed or changed ({names})")
     return conflicts
+
+
+def _has_other_data(stored: Manifest, requested: Manifest, bank: str) -> bool:
+    if stored.table_bytes.get(bank) != requested.table_bytes.get(bank):
+        return True
+    version = stored.data_versions.get(bank)
+    return version is not None and has_changed(Path(requested.data_directory) / bank, version)

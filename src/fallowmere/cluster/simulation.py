@@ -50,6 +50,8 @@ async def run_simulation(
         if stored := directory.read_manifest():
             listener.report_message(f"Resuming after round {_check_resumption(directory, stored, manifest)}")
             started_at -= stored.wall_seconds
+            manifest = replace(manifest, data_versions=stored.data_versions)
+        manifest = directory.add_data_versions(manifest)
         run = plan_run(manifest.settings, manifest.schema, list(manifest.table_bytes), reservations)
         if faults is not None:
             # Rejects unknown names before any work is done.
@@ -64,6 +66,9 @@ async def run_simulation(
         directory.summary_path.unlink(missing_ok=True)
         write_atomically(directory.config_path, encode_toml(run))
         result = await _run_launcher(launcher, save_manifest)
+        # A large table has its digest only now that its bank has indexed all of it.
+        manifest = directory.add_data_versions(manifest)
+        save_manifest()
         summary = create_summary(run, directory, Path(data_directory), result, time.monotonic() - started_at)
         write_atomically(directory.summary_path, msgspec.json.format(msgspec.json.encode(summary)), b"\n")
         write_report(directory.path, directory.path / REPORT_FILE_NAME)
