@@ -8,8 +8,8 @@ from enum import StrEnum
 class RoundPhase(StrEnum):
     """The leader's steps in a round, in order."""
 
-    OPEN = "open"  # The first grants are about to be recorded.
-    COLLECT = "collect"  # They are recorded, and about to be sent.
+    OPEN = "open"  # The first grants are durable.
+    COLLECT = "collect"  # They are about to be sent.
     SEAL = "seal"  # The contributors are chosen; their sums are about to be fetched.
     MERGE = "merge"  # The sums have arrived.
     STORE = "store"  # The new state exists in memory only.
