@@ -264,7 +264,29 @@ def test_stale_contribution(run):
 def test_stale_contribution_with_a_false_attempt(run):
     contributions = tuple(replace(entry, attempt=3) for entry in get_records(run)[5].contributions)
     change_record(run, 5, attempt=3, contributions=contributions)
-    assert_audit(run, 1, "that was granted 3 attempts earlier")
+    assert_audit(run, 1, "that was computed 3 attempts earlier")
+
+
+def test_stale_payload_under_a_new_grant(run):
+    contributions = tuple(replace(entry, attempt=3) for entry in get_records(run)[5].contributions)
+    change_record(run, 5, attempt=3, contributions=contributions)
+    events = load_events(run / BANK)
+    index = find_index(events, "upload_started", round=5)
+    events.insert(index + 1, events[index] | {"grant": 9999, "attempt": 3})
+    store_events(run / BANK / "events.jsonl", events)
+    grant = events[index] | {"event": "grants_issued", "sequence": 9999, "attempt": 3}
+    store_events(run / REPLICAS[0] / "events.jsonl", [*load_events(run / REPLICAS[0]), grant])
+    assert_audit(run, 1, "a payload of bank-0000 that was computed 3 attempts earlier")
+
+
+def test_skipped_round_reported_as_merged(run):
+    change_record(run, 4, metrics={"skipped": 1.0})
+    assert_audit(run, 1, "bank-0000 was told is_merged=True for round 4, which applied no contribution")
+
+
+def test_quorum_filled_by_abstentions(run):
+    change_record(run, 4, metrics={"abstention_count": 2.0})
+    assert_audit(run, 1, "round 4 merged 1 banks; its quorum was 3")
 
 
 def test_false_outcome(run):

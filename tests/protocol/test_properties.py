@@ -87,7 +87,7 @@ def draw_requests(rng):
         name: [Contribution(f"{name}/bank-{index}", "digest", 0) for index in range(rng.randrange(3))]
         for name in rng.sample(list(parents), 8)
     }
-    return parents, holdings, build_sum_requests(1, holdings, parents)
+    return parents, holdings, build_sum_requests(1, holdings, parents, holdings)
 
 
 def test_tree_requests_each_contribution_once_along_live_ancestors(seed):

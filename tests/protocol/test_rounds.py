@@ -1,37 +1,26 @@
-"""Scenarios of the leader and two aggregators. Unless stated: cohort 3, quorum 2, timeout 10 s."""
+"""Scenarios of the leader and its aggregators. Unless stated: cohort 3, quorum 2, timeout 10 s."""
 
+import random
 import string
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
 from fallowmere.errors import InputError
-from fallowmere.protocol.bank_messages import PendingUpload
-from fallowmere.protocol.leaf import Leaf
-from fallowmere.protocol.ledger import Ledger
-from fallowmere.protocol.ranking import (
-    ARRIVAL_GAP_SECONDS,
-    CATCH_UP_INTERVAL,
-    SLOW_MISSED_COUNT,
-    DeliveryRate,
-)
+from fallowmere.protocol.aggregator import AggregatorCore
+from fallowmere.protocol.cohorts import CohortPlanner
 from fallowmere.protocol.refusals import RefusalError
-from tests.protocol.script import LAYOUT, POLICY, Script
-
-
-def start_round(left="abc", right="", **policy_changes):
-    script = Script(**policy_changes)
-    script.poll(left, "left")
-    script.poll(right, "right")
-    script.advance()
-    return script
+from fallowmere.protocol.settings import is_final_round
+from fallowmere.protocol.status import Participation
+from tests.protocol.script import LAYOUT, POLICY, Script, get_serial, start_round
 
 
 def test_no_bank_is_assigned_until_a_quorum_is_possible():
     script = start_round("a")
     script.advance(30)
     assert (script.get_assigned_banks(), script.leader.attempt) == ("", 0)
-    script.poll("b", "right")
+    script.connect("b", "right")
     assert script.run_round() == "ab"
 
 
@@ -81,7 +70,7 @@ def test_contribution_past_the_staleness_limit_needs_a_new_upload():
 
 def test_silence_short_of_the_quorum_tops_up_the_cohort_without_an_abort():
     script = start_round("abc")
-    script.poll("de")
+    script.connect("de")
     script.upload("a")
     script.advance(0.8)
     assert script.get_assigned_banks() == "bc"
@@ -91,49 +80,72 @@ def test_silence_short_of_the_quorum_tops_up_the_cohort_without_an_abort():
     assert (script.commit(), script.head.attempt) == ("ade", 0)
 
 
-def test_every_bank_is_selected_in_turn():
-    script = start_round("abcd", "efg")
-    cohorts = [script.run_round() for _ in range(20)]
-    for index in range(18):
-        assert set("".join(cohorts[index : index + 3])) == set("abcdefg")
+def test_selection_does_not_depend_on_which_aggregator_reports_first():
+    banks = string.ascii_letters[:40]
+    script = start_round(banks[:20], banks[20:], bank_count=40, cohort_size=30, quorum=18)
+    counts = Counter()
+    for _ in range(100):
+        counts.update(script.run_round())
+        script.connected = ["left"]
+        script.advance(0.1)
+        script.connected = ["left", "right"]
+    assert len(counts) == 40
+    assert min(counts.values()) >= 70 and max(counts.values()) <= 80
 
 
-def finish_first_round(upload_seconds):
-    """Banks a to c contribute, and one upload takes `upload_seconds` of the budget."""
-    script = start_round(budget_bytes=100 * LAYOUT.payload_size, window_seconds=100 * upload_seconds)
-    assert script.run_round() == "abc"
-    return script
+def test_commit_carries_the_grants_of_the_next_round():
+    script = start_round("ab", "c")
+    script.run_round()
+    entry_count = len(script.entries)
+    for _ in range(5):
+        for name in script.connected:
+            script.send_directive(name)
+        script.upload("abc")
+        script.advance(0.05)
+        assert script.commit() == "abc"
+    assert len(script.entries) == entry_count + 5
 
 
-def test_bank_is_not_selected_again_while_others_are_connecting():
-    script = finish_first_round(upload_seconds=60)
-    for bank in "def":
-        script.advance(0.1 if bank == "d" else 0.8 * ARRIVAL_GAP_SECONDS)
-        assert script.get_assigned_banks() == ""
-        script.poll(bank)
-    assert script.run_round() == "def"
+def test_abstentions_do_not_fill_the_quorum():
+    script = start_round("abc", "def", cohort_size=6, quorum=4)
+    for bank in "bcdef":
+        script.get_core(bank).decline(bank)
+    script.upload("a")
+    script.advance(9)
+    assert (script.seal, script.get_assigned_banks()) == (None, "")
+    script.advance(2)
+    assert (script.leader.attempt, script.get_assigned_banks()) == (1, "bcdef")
 
 
-def test_bank_is_selected_again_once_no_more_connect():
-    script = finish_first_round(upload_seconds=60)
-    script.poll("d")
-    script.advance(ARRIVAL_GAP_SECONDS + 0.1)
-    assigned = script.get_assigned_banks()
-    assert len(assigned) == 3 and "d" in assigned
+def test_round_does_not_wait_for_a_bank_that_abstains():
+    script = start_round()
+    script.advance(4)
+    script.get_core("c").decline("c")
+    script.upload("ab")
+    script.advance(0.05)
+    assert (script.commit(), script.run_round()) == ("ab", "abc")
 
 
-def test_round_does_not_wait_for_more_banks_where_wall_time_exceeds_budget_time():
-    script = finish_first_round(upload_seconds=0.1)
-    script.poll("d")
-    script.advance(0.1)
-    assert len(script.get_assigned_banks()) == 3
+def test_skipped_round_merges_no_bank():
+    script = start_round()
+    offer = script.create_offer("a")
+    script.upload("abc")
+    script.advance()
+    script.commit(is_applied=False)
+    assert not script.head.includes("a", offer.digest)
+    assert script.get_status().banks["a"].last_merged_round is None
 
 
-def test_new_leader_does_not_take_known_banks_for_arrivals():
-    script = finish_first_round(upload_seconds=60)
-    script.elect_leader()
-    script.advance(0.1)
-    assert script.get_assigned_banks() == "abc"
+@pytest.mark.parametrize(
+    ("round_count", "converged_round", "expected_round"),
+    [(None, None, 150), (None, 40, 40), (None, 400, 400), (None, 5000, 1000), (7, None, 7), (90, 40, 90)],
+)
+def test_run_ends_at_its_round_count_or_else_at_convergence(round_count, converged_round, expected_round):
+    def is_final(number):
+        metrics = {} if converged_round is None else {"converged": float(number >= converged_round)}
+        return is_final_round(round_count, number, metrics)
+
+    assert next(filter(is_final, range(10_000))) == expected_round
 
 
 def list_selection_counts(script, delivered_shares):
@@ -156,55 +168,19 @@ def test_selection_makes_up_for_dropout_within_a_limit_and_only_while_it_lasts(s
     assert (counts[0], counts[14], max(counts), counts[-1]) == (12, expected_count, expected_count, 12)
 
 
-def test_selection_does_not_make_up_for_dropout_where_budget_time_exceeds_wall_time():
-    script = start_round(string.ascii_lowercase, cohort_size=12, budget_bytes=20 * LAYOUT.payload_size)
-    assert list_selection_counts(script, [0.75] * 10) == [12] * 10
-
-
 @pytest.mark.parametrize(("cohort_size", "expected_count"), [(1, 1), (4, 6), (30, 50), (1000, 1024)])
 def test_selection_count_is_limited(cohort_size, expected_count):
-    delivery_rate = DeliveryRate(Ledger(POLICY))
+    planner = CohortPlanner(replace(POLICY, cohort_size=cohort_size), random.Random(0), ())
     for _ in range(20):
-        delivery_rate.observe_round(selected_count=10, merged_count=1)
-    assert delivery_rate.compute_selection_count(cohort_size) == expected_count
+        planner.observe_round("abcdefghij", merged_banks="a")
+    assert planner.selection_count == expected_count
 
 
-def test_top_up_does_not_wait_for_banks_that_are_still_connecting():
-    script = finish_first_round(upload_seconds=60)
-    script.poll("def")
-    script.advance()
-    script.upload("d")
-    script.advance(0.7)
-    script.poll("g")
-    script.advance(0.5)
-    assert len(set(script.get_assigned_banks()) & set("abc")) == 1
-
-
-def test_bank_with_a_finished_payload_is_selected_first():
-    script = Script()
-    script.poll("abcdefg")
-    script.poll("h", pending=PendingUpload(1, "0" * 64))
-    assert "h" in script.run_round()
-
-
-def test_only_a_catch_up_round_selects_and_awaits_a_slow_bank():
-    script = Script()
-    script.poll("ab")
-    script.poll("s", missed_count=SLOW_MISSED_COUNT, work_seconds=4.0)
-    assert {script.run_round() for _ in range(CATCH_UP_INTERVAL - 1)} == {"ab"}
-    script.advance()
-    script.upload("ab")
-    script.advance(4)
-    script.upload("s")
-    script.advance()
-    assert script.commit() == "abs"
-
-
-def test_slow_bank_is_selected_when_the_quorum_needs_it():
-    script = Script()
-    script.poll("a")
-    script.poll("s", missed_count=SLOW_MISSED_COUNT)
-    assert script.run_round() == "as"
+def test_top_up_prefers_a_bank_that_may_have_a_payload():
+    script = start_round("ab", "c")
+    script.connect("defghijk", "right")
+    script.connect("ab", "right")
+    assert script.run_round() == "abc"
 
 
 @pytest.mark.parametrize("uploaded", ["a", "abc"], ids=["collecting", "sealed"])
@@ -219,7 +195,7 @@ def test_new_leader_merges_held_contributions_without_a_second_upload(uploaded):
 def test_new_leader_waits_for_the_aggregator_that_holds_a_contribution():
     script = start_round("a", "bc")
     script.upload("a")
-    script.poll("a", "right")
+    script.connect("a", "right")
     script.connected = ["right"]
     script.elect_leader()
     script.advance(1)
@@ -232,15 +208,16 @@ def test_bank_that_changes_aggregator_after_its_upload_gets_no_second_grant():
     script = start_round("a", "b")
     script.advance(3)
     script.upload("a")
-    script.poll("a", "right")
+    script.connect("a", "right", is_silent=True)
     script.connected = ["right"]
-    script.advance(1)
+    script.advance(0.5)
     assert script.get_assigned_banks() == "b"
 
 
-def test_banks_that_leave_a_live_aggregator_are_granted_again_without_an_abort():
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_banks_that_leave_a_live_aggregator_are_granted_again_without_an_abort(is_silent):
     script = start_round("abc")
-    script.poll("abc", "right")
+    script.connect("abc", "right", is_silent=is_silent)
     script.advance(0.6)
     assert (script.run_round(), script.head.attempt) == ("abc", 0)
 
@@ -260,7 +237,7 @@ def test_aggregator_lost_after_the_seal_costs_an_upload_but_no_abort():
     assert script.seal is not None
     script.connected = ["right"]
     script.leader.lose_link("left")
-    script.poll("a", "right")
+    script.connect("a", "right")
     assert (script.run_round(), script.upload_log, script.head.attempt) == ("ab", "aba", 0)
 
 
@@ -268,7 +245,7 @@ def test_restarted_aggregator_unseals_the_round():
     script = start_round("a", "b")
     script.upload("ab")
     script.advance()
-    script.leaves["left"] = Leaf(script.policy, "left again")
+    script.cores["left"] = AggregatorCore(script.policy, "left again")
     script.advance()
     assert script.seal is None
 
@@ -276,11 +253,11 @@ def test_restarted_aggregator_unseals_the_round():
 def test_budget_paces_rounds_across_aggregators_and_leaders():
     script = start_round("ab", bank_count=2, budget_bytes=int(2.5 * LAYOUT.payload_size))
     assert script.run_round() == "ab"
-    script.poll("ab", "right")
+    script.connect("ab", "right")
     assert script.run_round() == "ab"
     script.advance(1)
     script.elect_leader()
-    script.poll("ab", "left")
+    script.connect("ab", "left")
     script.advance(95)
     assert (script.get_assigned_banks(), script.leader.attempt) == ("", 0)
     script.advance(8)
@@ -303,15 +280,85 @@ def test_aggregator_on_an_abandoned_history_is_refused(changes):
         script.advance()
 
 
-def test_aggregator_whose_sums_keep_failing_is_suspended_until_its_banks_can_leave():
-    script = start_round("ab", "c", timeout_seconds=100.0)
-    script.upload("abc")
-    for suspension_seconds in (0, 2, 4):
-        script.advance(suspension_seconds + 0.2)
-        script.leader.fail_sum("left", script.now)
-        script.seal = None
-    script.advance(20)
-    assert script.seal is None
-    assert script.leaves["left"].directive.is_suspended
-    script.poll("ab", "right")
-    assert script.run_round() == "abc"
+def exhaust_budget():
+    """Return a script whose two banks have no budget until about time 100."""
+    script = start_round("ab", bank_count=2, budget_bytes=int(2.5 * LAYOUT.payload_size))
+    script.run_round()
+    script.run_round()
+    return script
+
+
+def test_failovers_do_not_prolong_a_wait_for_budget():
+    script = exhaust_budget()
+    for _ in range(3):
+        script.advance(4.5)
+        script.elect_leader()
+    script.advance(90)
+    assert script.get_assigned_banks() == "ab"
+    assert len(script.entries) < 10
+
+
+def test_status_tells_when_a_wait_for_budget_ends():
+    script = exhaust_budget()
+    script.advance(30)
+    status = script.leader.get_status(script.now, "abz")
+    assert status.round_seconds == pytest.approx(30)
+    assert [(bank.state, bank.last_merged_round, bank.usage_bytes) for bank in status.banks.values()] == [
+        *[(Participation.OVER_BUDGET, 2, 2 * LAYOUT.payload_size)] * 2,
+        (Participation.UNAVAILABLE, None, 0),
+    ]
+    script.advance(status.resume_seconds - 0.2)
+    assert script.get_assigned_banks() == ""
+    script.advance(0.4)
+    assert (script.get_assigned_banks(), script.get_status().resume_seconds) == ("ab", None)
+
+
+@pytest.mark.parametrize("revoked_name", ["a", "left"])
+@pytest.mark.parametrize("uploaded", ["a", "abc"], ids=["collecting", "sealed"])
+def test_revoked_contribution_is_not_merged_although_its_aggregator_is_not_told(revoked_name, uploaded):
+    script = start_round("a", "bc")
+    script.upload(uploaded)
+    script.advance()
+    script.connected = ["right"]
+    script.leader.revoke_serials([get_serial(revoked_name)])
+    assert script.run_round() == "bc"
+
+
+def test_report_of_a_revoked_aggregator_is_refused():
+    script = start_round()
+    script.leader.revoke_serials([get_serial("left")])
+    with pytest.raises(RefusalError, match="left is revoked"):
+        script.advance()
+
+
+def test_bank_state_needs_a_write_that_began_after_the_query():
+    script = start_round()
+    core, leader = script.cores["right"], script.leader
+    script.now += 1.1
+    assert leader.advance(script.now) and leader.is_writing
+    query_id = core.open_query("a")
+    script.send_report("right")
+    for is_answered in (False, True):
+        leader.confirm_entry()
+        script.send_directive("right")
+        assert (core.get_bank_state(query_id) is not None) is is_answered
+        leader.advance(script.now)
+
+
+def test_bank_state_shows_whether_a_payload_may_exist():
+    script = start_round()
+
+    def query_state():
+        query_id = script.cores["right"].open_query("a")
+        script.advance()
+        return script.cores["right"].get_bank_state(query_id)
+
+    script.connected = ["right"]
+    digest = script.create_offer("a").digest
+    script.upload("a")
+    state = query_state()
+    assert (state.contribution, state.unresolved_attempt) == (None, 0)
+    assert sum(byte_count for _, byte_count in state.charges) >= LAYOUT.payload_size
+    script.connected = ["left", "right"]
+    state = query_state()
+    assert (state.contribution.digest, state.unresolved_attempt) == (digest, None)

@@ -42,7 +42,7 @@ class ContributionChecker:
 
     def check_bank(self, bank: str, log: NodeLog) -> None:
         """Check the contributions of `bank` against its `log`."""
-        # A bank may compute equal bytes in two rounds, such as an abstention.
+        # A bank may compute equal bytes in two rounds.
         bases = {
             (event.round, event.digest): event.base
             for process in log.processes
@@ -64,30 +64,37 @@ class ContributionChecker:
                 self._findings.add_gap("the bank's log does not cover", f"round {round_number} of {bank}")
         for process in log.processes:
             self._check_outcomes(bank, process)
+        self._check_ages(bank, log)
 
     def _check_outcomes(self, bank: str, process: ProcessLog) -> None:
-        latest_grants: dict[str, int] = {}
         for event in process.events:
-            if isinstance(event, UploadStarted):
-                latest_grants[event.digest] = event.grant
-            elif isinstance(event, OutcomeReceived) and event.round < len(self._records):
+            if isinstance(event, OutcomeReceived) and event.round < len(self._records):
                 self._findings.checked["outcomes"] += 1
-                if event.is_merged != (self.merged[bank].get(event.round) == event.digest):
+                is_skipped = self._records[event.round].is_skipped
+                if event.is_merged != (not is_skipped and self.merged[bank].get(event.round) == event.digest):
                     self._findings.add_violation(
-                        f"{bank} was told is_merged={event.is_merged} for round {event.round}, "
-                        "which contradicts the commit record"
+                        f"{bank} was told is_merged={event.is_merged} for round {event.round}, which "
+                        + ("applied no contribution" if is_skipped else "contradicts the commit record")
                     )
-                elif event.is_merged and event.digest in latest_grants:
-                    self._check_age(bank, self._records[event.round], latest_grants[event.digest])
 
-    def _check_age(self, bank: str, record: CommitRecord, grant: int) -> None:
-        """Take the attempt from the bank's latest grant, not from what the commit record claims."""
-        age = record.attempt - self._grant_attempts.get(grant, record.attempt)
-        if age > self._staleness_limit:
-            self._findings.add_violation(
-                f"round {record.round} merged an upload of {bank} that was granted {age} attempts earlier; "
-                f"the staleness limit is {self._staleness_limit}"
-            )
+    def _check_ages(self, bank: str, log: NodeLog) -> None:
+        """Date each merged payload by the bank's first event for it, not by what the commit record claims."""
+        ages: defaultdict[int, int] = defaultdict(int)
+        for event in (event for process in log.processes for event in process.events):
+            if isinstance(event, PayloadComputed):
+                attempt = event.attempt
+            elif isinstance(event, UploadStarted):
+                attempt = self._grant_attempts.get(event.grant)
+            else:
+                continue
+            if attempt is not None and self.merged[bank].get(event.round) == event.digest:
+                ages[event.round] = max(ages[event.round], self._records[event.round].attempt - attempt)
+        for round_number, age in ages.items():
+            if age > self._staleness_limit:
+                self._findings.add_violation(
+                    f"round {round_number} merged a payload of {bank} that was computed {age} attempts "
+                    f"earlier; the staleness limit is {self._staleness_limit}"
+                )
 
 
 def _get_observed_rounds(process: ProcessLog) -> range:

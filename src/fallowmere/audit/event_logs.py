@@ -44,6 +44,31 @@ class OutcomeReceived(_Event, tag="outcome_received"):
     round: int
     digest: str
     is_merged: bool
+    is_recovered: bool = False
+
+
+class ViewPrefetched(_Event, tag="view_prefetched"):
+    """A bank received the `view` of the committed `round` ahead of an assignment."""
+
+    round: int
+    state: str
+    view: str
+
+
+class CaughtUp(_Event, tag="caught_up"):
+    """A starting bank learned that the leader's latest committed round is `round`."""
+
+    round: int
+
+
+class UploadAccepted(_Event, tag="upload_accepted"):
+    """An aggregator accepted the payload `digest` of `bank`, computed in `attempt` of `round`."""
+
+    bank: str
+    round: int
+    digest: str
+    attempt: int = 0
+    size: int = 0
 
 
 class BlobReceived(_Event, tag="blob_received"):
@@ -58,11 +83,13 @@ class PayloadComputed(_Event, tag="payload_computed"):
     round: int
     base: str
     digest: str
+    attempt: int | None = None
 
 
 class UploadStarted(_Event, tag="upload_started"):
-    """A bank offered the payload `digest` under the grant with the sequence number `grant`."""
+    """A bank offered the payload `digest` for `round` under the grant with the sequence number `grant`."""
 
+    round: int
     digest: str
     grant: int
 
@@ -118,6 +145,9 @@ Event = (
     | ProgressLoaded
     | WorkReceived
     | OutcomeReceived
+    | ViewPrefetched
+    | CaughtUp
+    | UploadAccepted
     | BlobReceived
     | PayloadComputed
     | UploadStarted

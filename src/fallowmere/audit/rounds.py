@@ -26,10 +26,12 @@ def check_contribution_lists(records: Sequence[CommitRecord], policy: Policy, fi
 def check_quorum(
     records: Sequence[CommitRecord], leaders: LeaderEvidence, policy: Policy, findings: Findings
 ) -> None:
-    """Check that every merged round has its quorum of distinct banks, and that no aborted attempt merged."""
+    """Check that every merged round has its quorum of banks' updates, and that no aborted attempt merged."""
     for record in records[1:]:
         findings.checked["merged rounds"] += 1
-        bank_count = len({entry.bank for entry in record.contributions})
+        # Records of version 1 list abstentions as contributions. Later sums cannot hold one.
+        abstention_count = int(record.metrics.get("abstention_count", 0))
+        bank_count = len({entry.bank for entry in record.contributions}) - abstention_count
         if bank_count < max(record.quorum, 1):
             findings.add_violation(
                 f"round {record.round} merged {bank_count} banks; its quorum was {record.quorum}"

@@ -1,0 +1,118 @@
+"""Slow banks, and aggregators that are slow, cut off or failing."""
+
+import pytest
+
+from fallowmere.codec.layout import Segment, UploadLayout
+from fallowmere.protocol.cohorts import EXTENDED_ROUND_INTERVAL
+from tests.protocol.script import STEP_SECONDS, start_round
+
+DENSE_LAYOUT = UploadLayout((Segment("update", 5_000_000, 1, 1.0),), rotation_seed=0)
+
+
+def run_timed_rounds(script, work_seconds, round_count):
+    """Return the banks and the duration of each round. A bank that misses its round abandons the work."""
+    rounds = []
+    for _ in range(round_count):
+        started_at, start_times = script.now, {}
+        while script.seal is None:
+            for bank in script.get_assigned_banks():
+                if script.now >= start_times.setdefault(bank, script.now) + work_seconds[bank] - 1e-6:
+                    script.upload(bank)
+            script.advance(STEP_SECONDS)
+        rounds.append((script.commit(), script.now - started_at))
+        for bank in start_times:
+            script.get_core(bank).set_candidate(bank, 0, work_seconds[bank])
+    return rounds
+
+
+def test_slow_bank_contributes_to_extended_rounds_only():
+    script = start_round("abs")
+    rounds = run_timed_rounds(script, {"a": 1, "b": 1, "s": 2}, 2 * EXTENDED_ROUND_INTERVAL)
+    assert [banks for banks, _ in rounds] == 2 * (["ab"] * (EXTENDED_ROUND_INTERVAL - 1) + ["abs"])
+    assert max(seconds for banks, seconds in rounds[3:] if banks == "ab") < 1.15
+
+
+def test_slow_bank_that_recovers_contributes_to_every_round():
+    script = start_round("abs")
+    run_timed_rounds(script, {"a": 1, "b": 1, "s": 2}, EXTENDED_ROUND_INTERVAL - 1)
+    assert {banks for banks, _ in run_timed_rounds(script, dict.fromkeys("abs", 1), 6)[2:]} == {"abs"}
+
+
+def test_no_round_waits_for_a_bank_that_fits_no_round():
+    rounds = run_timed_rounds(start_round("abs"), {"a": 1, "b": 1, "s": 9}, 2 * EXTENDED_ROUND_INTERVAL)
+    assert max(seconds for _, seconds in rounds) < 1.5
+
+
+def test_slow_bank_is_selected_when_the_quorum_needs_it():
+    script, work_seconds = start_round("abs"), {"a": 1, "b": 1, "s": 2}
+    run_timed_rounds(script, work_seconds, 3)
+    assert script.get_status().banks["s"].is_slow
+    script.get_core("b").remove_candidate("b")
+    assert {banks for banks, _ in run_timed_rounds(script, work_seconds, 2)} == {"as"}
+
+
+@pytest.mark.parametrize(
+    ("slow_banks", "expected"), [("abc", [("left", False)]), ("a", []), ("abcdef", []), ("", [])]
+)
+def test_aggregator_is_suspended_only_if_it_is_later_than_the_others(slow_banks, expected):
+    script = start_round("abc", "def", cohort_size=6, quorum=6)
+    run_timed_rounds(script, {bank: 2 if bank in slow_banks else 0.2 for bank in "abcdef"}, 3)
+    assert script.suspensions == expected
+
+
+def test_suspension_ends_if_the_banks_cannot_move():
+    script = start_round("ab", "c")
+    script.upload("abc")
+    script.advance()
+    script.leader.fail_sum("left", "connection refused", script.now)
+    script.advance(1)
+    assert script.seal is None
+    assert script.cores["left"].suspension == "connection refused"
+    script.advance(4.5)
+    assert script.commit() == "abc"
+
+
+def test_failed_sum_of_a_leaf_does_not_suspend_the_root():
+    script = start_round("a", "bc", layout=DENSE_LAYOUT)
+    script.upload("abc")
+    script.advance()
+    for failed_name, expected_names in (("root", ["left", "right"]), ("left", ["right"])):
+        script.leader.fail_sum(failed_name, "no sum from left", script.now)
+        script.advance()
+        assert [request.aggregator for request in script.seal.requests] == expected_names
+    assert script.get_status().live_aggregators == ("right", "root")
+
+
+def test_slow_root_is_bypassed_for_sums_and_blobs():
+    script = start_round("a", "bc", layout=DENSE_LAYOUT)
+    script.run_round()
+    script.advance()
+    assert script.cores["left"].directive.parent == "root"
+    script.upload("abc")
+    script.advance(2.2)
+    assert [request.aggregator for request in script.seal.requests] == ["left", "right"]
+    assert (script.suspensions, script.cores["left"].directive.parent) == ([("root", True)], None)
+
+
+def test_aggregator_that_reports_but_gets_no_directive_is_left_out():
+    script = start_round("abc")
+    script.connect("de", "right")
+    script.connected = ["right"]
+    for _ in range(4):
+        script.send_report("left")
+        script.advance()
+    script.upload("de")
+    script.advance()
+    assert script.commit() == "de"
+
+
+def test_aggregator_with_a_full_disk_gets_no_grant_until_it_recovers():
+    script = start_round("ab", "cd", cohort_size=4)
+    script.cores["left"].failure = "disk full"
+    script.upload("cd")
+    script.advance()
+    assert (script.commit(), script.run_round()) == ("cd", "cd")
+    assert script.get_status().suspended_aggregators == {"left": "disk full"}
+    script.cores["left"].failure = None
+    script.run_round()
+    assert script.run_round() == "abcd"
