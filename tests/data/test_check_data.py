@@ -64,7 +64,7 @@ def test_every_faulty_column_is_located_in_a_partitioned_table(tmp_path):
         (create_table(fraud_count=55), "fraud", "1 must mean fraud"),
         (create_table(0), None, "has no rows"),
         (replace_column(TABLE, "amount", pa.nulls(60)), "amount", "null in every row"),
-        (replace_column(TABLE, "amount", [1, float("inf")] * 30), "amount", "30 infinite values"),
+        (replace_column(TABLE, "amount", [20, float("inf")] * 30), "amount", "30 infinite values"),
         (replace_column(TABLE, "merchant", ["other"] * 60), "merchant", "100% of the rows"),
     ],
 )

@@ -14,7 +14,9 @@ from fallowmere.bilevel.problem import HEAD
 from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.tables import BATCH_ROW_COUNT
 from fallowmere.errors import InputError
-from fallowmere.serving.export import export_model, load_export, predict_table
+from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.onnx_inputs import read_onnx_inputs
+from fallowmere.serving.predict import predict_table
 from fallowmere.training.blobs import ModelHeader, SharedModel
 from fallowmere.training.job import create_model
 from fallowmere.training.settings import TrainingSettings
@@ -26,18 +28,11 @@ def predict_scores(export_directory, table_path):
     return pq.read_table(export_directory / "scores.parquet")["score"].to_numpy()
 
 
-def run_onnx(export_directory, table):
-    """Score `table` as docs/models.md shows, with nothing but the ONNX file."""
+def run_onnx(export_directory, table_path):
     onnx.checker.check_model(export_directory / "model.onnx", full_check=True)
     session = onnxruntime.InferenceSession(export_directory / "model.onnx")
-    schema = msgspec.json.decode(session.get_modelmeta().custom_metadata_map["schema"])
-    numeric = [table[name].to_numpy() for name in schema["numeric"]]
-    categorical = [table[name].cast("string").fill_null("").to_pylist() for name in schema["categorical"]]
-    inputs = {
-        "numeric": np.array(numeric, np.float32).reshape(-1, len(table)).T,
-        "categorical": np.array(categorical, object).T,
-    }
-    return session.run(["score"], inputs)[0]
+    batches = read_onnx_inputs(table_path, session.get_modelmeta().custom_metadata_map)
+    return np.concatenate([session.run(["score"], inputs)[0] for inputs in batches])
 
 
 def create_random_model(size="small", schema=SCHEMA):
@@ -54,8 +49,7 @@ def test_onnx_runtime_matches_predict_for_a_trained_bank(simulator, banks, tmp_p
     export_model(simulator.get_model(), bank, tmp_path)
     expected = predict_scores(tmp_path, bank.data_directory / "test.parquet")
     assert expected.max() > 100 * expected.min()
-    table = pq.read_table(bank.data_directory / "test.parquet")
-    np.testing.assert_allclose(run_onnx(tmp_path, table), expected, rtol=1e-4)
+    np.testing.assert_allclose(run_onnx(tmp_path, bank.data_directory / "test.parquet"), expected, rtol=1e-4)
 
 
 @pytest.mark.parametrize(
@@ -70,7 +64,7 @@ def test_onnx_runtime_matches_predict_on_unusual_values(tmp_path, size, schema):
     export_model(create_random_model(size, schema), None, tmp_path)
     expected = predict_scores(tmp_path, tmp_path / "table.parquet")
     assert len(set(expected)) > 20
-    np.testing.assert_allclose(run_onnx(tmp_path, table), expected, rtol=1e-4)
+    np.testing.assert_allclose(run_onnx(tmp_path, tmp_path / "table.parquet"), expected, rtol=1e-4)
 
 
 def test_each_bank_exports_its_own_head(simulator, banks, tmp_path):
@@ -96,9 +90,9 @@ def test_predict_keeps_the_row_order_across_batches_and_formats(tmp_path):
         predict_scores(tmp_path, tmp_path / "large.parquet"), expected[indices], rtol=1e-5
     )
     pyarrow.csv.write_csv(table.take(indices), tmp_path / "large.csv")
-    assert predict_table(load_export(tmp_path), tmp_path / "large.csv", tmp_path / "scores.csv") == len(
-        indices
-    )
+    assert predict_table(
+        load_export(tmp_path), tmp_path / "large.csv", tmp_path / "scores.csv"
+    ).row_count == len(indices)
     np.testing.assert_allclose(
         pyarrow.csv.read_csv(tmp_path / "scores.csv")["score"], expected[indices], rtol=1e-5
     )
@@ -106,7 +100,12 @@ def test_predict_keeps_the_row_order_across_batches_and_formats(tmp_path):
 
 def test_table_without_rows_gives_no_scores(tmp_path):
     pq.write_table(create_table(0), tmp_path / "empty.parquet")
-    assert predict_table(create_random_model(), tmp_path / "empty.parquet", tmp_path / "scores.parquet") == 0
+    assert (
+        predict_table(
+            create_random_model(), tmp_path / "empty.parquet", tmp_path / "scores.parquet"
+        ).row_count
+        == 0
+    )
     assert pq.read_table(tmp_path / "scores.parquet").schema == pa.schema({"score": pa.float32()})
 
 
@@ -127,6 +126,6 @@ def test_other_files_are_refused_as_a_model(tmp_path):
     export_model(create_random_model(), None, tmp_path)
     with pytest.raises(InputError, match=r"cannot read .*model\.onnx"):
         load_export(tmp_path / "model.onnx")
-    save_file({"weights": np.zeros(1)}, tmp_path / "model.safetensors", {"format_version": "2"})
-    with pytest.raises(InputError, match="format version 2"):
+    save_file({"weights": np.zeros(1)}, tmp_path / "model.safetensors", {"format_version": "3"})
+    with pytest.raises(InputError, match="format version 3"):
         load_export(tmp_path)

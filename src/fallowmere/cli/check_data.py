@@ -6,8 +6,9 @@ import click
 
 from fallowmere.cli._options import EXISTING_FILE, EXISTING_PATH, json_option
 from fallowmere.cli._tables import escape_text, format_json, format_table
-from fallowmere.data.checks import Finding, TableReport, check_bank, check_table
+from fallowmere.data.checks import Finding, TableReport, check_banks, check_table
 from fallowmere.data.layout import TEST, TRAIN, VALIDATION, find_table, list_banks
+from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, Schema, load_schema
 from fallowmere.errors import InputError
 
@@ -25,13 +26,30 @@ _KINDS = (TRAIN, VALIDATION, TEST)
 @click.option(
     "--table", "kind", type=click.Choice(_KINDS), help="Check PATH as this table, whatever its name."
 )
+@click.option(
+    "--model",
+    "model_path",
+    type=EXISTING_PATH,
+    help="Compare the columns with those that this export was trained on.",
+)
 @json_option
-def command(path: Path, schema_path: Path | None, kind: str | None, as_json: bool) -> None:
+def command(
+    path: Path, schema_path: Path | None, kind: str | None, model_path: Path | None, as_json: bool
+) -> None:
     """Check a data directory, a bank's directory or one table against the schema.
 
     The exit status is 1 if there is an error; warnings do not change it.
     """
-    reports = _check_path(path, kind, load_schema(schema_path or _find_schema(path)))
+    if model_path is None:
+        reports = _check_path(path, kind, load_schema(schema_path or _find_schema(path)), None)
+    elif schema_path is None:
+        # Imported here because it loads ONNX and the models.
+        from fallowmere.serving.export import load_export
+
+        model = load_export(model_path)
+        reports = _check_path(path, kind, model.header.schema, model.scaling)
+    else:
+        raise click.UsageError("--model has its own schema; omit --schema")
     findings = [finding for report in reports for finding in report.findings]
     error_count = sum(finding.severity == "error" for finding in findings)
     if as_json:
@@ -52,18 +70,18 @@ def _find_schema(path: Path) -> Path:
     raise InputError(f"found no {SCHEMA_FILE_NAME} in or above {path}; pass --schema")
 
 
-def _check_path(path: Path, kind: str | None, schema: Schema) -> list[TableReport]:
+def _check_path(path: Path, kind: str | None, schema: Schema, scaling: Scaling | None) -> list[TableReport]:
     if kind is not None:
-        return [check_table(path, kind, schema)]
+        return [check_table(path, kind, schema, scaling)]
     if any(find_table(path, name) for name in (TRAIN, VALIDATION)):
-        return check_bank(path, schema)
-    if path.stem in _KINDS and not (path / SCHEMA_FILE_NAME).exists():
-        return [check_table(path, path.stem, schema)]
+        return check_banks([path], schema, scaling)
+    if (kind := path.name.partition(".")[0]) in _KINDS and not (path / SCHEMA_FILE_NAME).exists():
+        return [check_table(path, kind, schema, scaling)]
     if path.is_file():
         raise InputError(
             f"the name of {path} does not say which table it is; pass --table {'|'.join(_KINDS)}"
         )
-    return [report for bank_id in list_banks(path) for report in check_bank(path / bank_id, schema)]
+    return check_banks([path / bank_id for bank_id in list_banks(path)], schema, scaling)
 
 
 def _format_reports(reports: list[TableReport]) -> str:

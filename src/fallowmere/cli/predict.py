@@ -5,8 +5,10 @@ from pathlib import Path
 import click
 
 from fallowmere.cli._options import EXISTING_PATH, OUTPUT_FILE
+from fallowmere.cli._tables import escape_text
 from fallowmere.plurals import format_count
-from fallowmere.serving.export import load_export, predict_table
+from fallowmere.serving.export import is_calibrated, load_export
+from fallowmere.serving.predict import predict_table
 
 
 @click.command("predict")
@@ -19,10 +21,25 @@ from fallowmere.serving.export import load_export, predict_table
     required=True,
     help="The Parquet file to write, or CSV if it ends in .csv.",
 )
-def command(model_path: Path, table_path: Path, output_path: Path) -> None:
+@click.option(
+    "--key",
+    "key_names",
+    metavar="COLUMN",
+    multiple=True,
+    help="Copy this column of TABLE to the output. Repeatable.",
+)
+def command(model_path: Path, table_path: Path, output_path: Path, key_names: tuple[str, ...]) -> None:
     """Write the fraud probability of each row of TABLE as a `score` column, in row order.
 
     MODEL is the output of `export`. TABLE is Parquet, CSV or a partitioned directory of any size.
     """
-    row_count = predict_table(load_export(model_path), table_path, output_path)
-    click.echo(f"Wrote {format_count(row_count, 'score')} to {output_path}")
+    report = predict_table(load_export(model_path), table_path, output_path, key_names)
+    warnings = [f"column {name!r} {description}" for name, description in report.disagreements.items()]
+    if not is_calibrated(model_path):
+        warnings.append(
+            "this export has the shared head and is uncalibrated, so its scores rank rows but are not "
+            "probabilities; export a bank's model for those"
+        )
+    for warning in warnings:
+        click.echo(escape_text(f"warning: {warning}"), err=True)
+    click.echo(f"Wrote {format_count(report.row_count, 'score')} to {output_path}")

@@ -1,20 +1,27 @@
 """Checks tables against the schema with the conversions that training uses, and summarizes their columns."""
 
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
 from fallowmere.data.columns import ColumnError, convert_labels, convert_numbers, hash_categories
+from fallowmere.data.comparison import find_foreign_codes, fit_reference
+from fallowmere.data.disagreements import ALL_NULL, MIN_ROW_COUNT, find_disagreements
 from fallowmere.data.layout import TEST, TRAIN, VALIDATION, find_table, require_table
 from fallowmere.data.reader import has_labels
+from fallowmere.data.reservoir import DEFAULT_CAPACITY_BYTES, Reservoir
+from fallowmere.data.rows import Records
+from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, read_batches
 from fallowmere.errors import InputError
 
 # Distinct values are counted in a bitmap of their hashes, which is within 1% up to 300,000 values.
 _BITMAP_SIZE = 1 << 24
+_TOTAL_SAMPLE_BYTES = 200_000_000
 _LOW_CARDINALITY_LIMIT = 64
 _UNSEEN_WARNING_SHARE = 0.9
 
@@ -53,43 +60,88 @@ class TableReport(msgspec.Struct):
     findings: list[Finding] = []
 
 
+def check_banks(
+    bank_directories: Sequence[Path], schema: Schema, scaling: Scaling | None = None
+) -> list[TableReport]:
+    """Check the tables of each bank, and compare their columns with `scaling` or else with each other."""
+    capacity_bytes = min(DEFAULT_CAPACITY_BYTES, _TOTAL_SAMPLE_BYTES // (3 * len(bank_directories)))
+    tables = [
+        table for directory in bank_directories for table in _check_tables(directory, schema, capacity_bytes)
+    ]
+    _compare_tables(tables, schema, scaling)
+    return [table.report for table in tables]
+
+
 def check_bank(bank_directory: Path, schema: Schema) -> list[TableReport]:
     """Check the tables of one bank. Only the test table may be absent."""
-    reports: list[TableReport] = []
+    return check_banks([bank_directory], schema)
+
+
+def check_table(path: Path, kind: str, schema: Schema, scaling: Scaling | None = None) -> TableReport:
+    """Check one table as a train, validation or test table, according to `kind`."""
+    table = _TableChecker(path, kind, schema, None, DEFAULT_CAPACITY_BYTES).check_rows()
+    _compare_tables([table], schema, scaling)
+    return table.report
+
+
+class _CheckedTable(NamedTuple):
+    kind: str
+    report: TableReport
+    sample: Records | None  # None if the table has an error.
+
+
+def _check_tables(bank_directory: Path, schema: Schema, capacity_bytes: int) -> Iterator[_CheckedTable]:
     train: _TableChecker | None = None
     for kind in (TRAIN, VALIDATION, TEST):
         try:
             path = find_table(bank_directory, kind) if kind == TEST else require_table(bank_directory, kind)
         except InputError as error:
             finding = Finding("error", str(bank_directory), str(error))
-            reports.append(TableReport(str(bank_directory / kind), findings=[finding]))
+            yield _CheckedTable(kind, TableReport(str(bank_directory / kind), findings=[finding]), None)
             continue
         if path is not None:
-            checker = _TableChecker(path, kind, schema, train)
-            reports.append(checker.check_rows())
+            checker = _TableChecker(path, kind, schema, train, capacity_bytes)
+            yield checker.check_rows()
             if kind == TRAIN and checker.is_valid:
                 train = checker
-    return reports
 
 
-def check_table(path: Path, kind: str, schema: Schema) -> TableReport:
-    """Check one table as a train, validation or test table, according to `kind`."""
-    return _TableChecker(path, kind, schema, None).check_rows()
+def _compare_tables(tables: Sequence[_CheckedTable], schema: Schema, scaling: Scaling | None) -> None:
+    def add_warning(report: TableReport, column: str, message: str) -> None:
+        if not any((finding.column, finding.message) == (column, ALL_NULL) for finding in report.findings):
+            report.findings.append(Finding("warning", report.path, message, column))
+
+    training = [(report, sample) for kind, report, sample in tables if kind == TRAIN and sample is not None]
+    samples = [sample for _, sample in training]
+    if scaling is None and not any(len(sample) >= MIN_ROW_COUNT for sample in samples):
+        return
+    scaling = scaling or fit_reference(samples, schema)
+    for _, report, sample in tables:
+        if sample is not None:
+            for column, message in find_disagreements(sample, schema, scaling).items():
+                # The checker has counted the nulls of every row, not only those of the sample.
+                if message != ALL_NULL:
+                    add_warning(report, column, message)
+    for index, column, message in find_foreign_codes(samples, schema):
+        add_warning(training[index][0], column, message)
 
 
 class _TableChecker:
-    def __init__(self, path: Path, kind: str, schema: Schema, train: "_TableChecker | None") -> None:
+    def __init__(
+        self, path: Path, kind: str, schema: Schema, train: "_TableChecker | None", capacity_bytes: int
+    ) -> None:
         self._path, self._kind, self._schema, self._train = path, kind, schema, train
         self._category_names = (*schema.categorical, *([schema.source] if kind == TRAIN else []))
         self._bitmaps = {name: np.zeros(_BITMAP_SIZE // 8, np.uint8) for name in self._category_names}
         self._report = TableReport(str(path))
         self._failed_columns: set[str] = set()
+        self._reservoir = Reservoir(schema, capacity_bytes)
 
     @property
     def is_valid(self) -> bool:
         return all(finding.severity != "error" for finding in self._report.findings)
 
-    def check_rows(self) -> TableReport:
+    def check_rows(self) -> _CheckedTable:
         names = [*self._schema.numeric, *self._category_names]
         self._report.columns = {name: ColumnSummary(null_count=0) for name in names}
         try:
@@ -98,13 +150,15 @@ class _TableChecker:
                 self._report.fraud_count = 0
             for batch in read_batches(self._path, names):
                 self._check_batch(batch)
+                if self.is_valid:
+                    self._reservoir.add_batch(batch)
         except InputError as error:
             self._report.findings.append(Finding("error", str(self._path), str(error)))
         for name, bitmap in self._bitmaps.items():
             self._report.columns[name].distinct_count = int(np.bitwise_count(bitmap.view(np.uint64)).sum())
         if self.is_valid:
             self._add_warnings()
-        return self._report
+        return _CheckedTable(self._kind, self._report, self._reservoir.records if self.is_valid else None)
 
     def _check_batch(self, batch: Batch) -> None:
         """Count the values of each column, up to the column's first error."""
@@ -158,7 +212,7 @@ class _TableChecker:
         for name, summary in report.columns.items():
             is_grouping = name in (self._schema.segment, self._schema.source)
             if summary.null_count == report.row_count:
-                self._add_warning("is null in every row", name)
+                self._add_warning(ALL_NULL, name)
             if summary.infinite_count:
                 self._add_warning(f"has {summary.infinite_count} infinite values, which are clipped", name)
             if is_grouping and (summary.distinct_count or 0) > _LOW_CARDINALITY_LIMIT:

@@ -27,7 +27,7 @@ class ColumnError(InputError):
 
 def convert_numbers(batch: Batch, name: str) -> NDArray[np.float32]:
     """Return the column `name` as float32 with NaN for null. Times become seconds since 1970."""
-    column = _get_scalar_column(batch, name)
+    column = get_scalar_column(batch, name)
     if pa.types.is_date(column.type):
         column = column.cast(pa.timestamp("s"))
     if pa.types.is_temporal(column.type):
@@ -67,7 +67,7 @@ def encode_categories(batch: Batch, name: str) -> tuple[list[str], NDArray[np.in
 
     Null is the empty text, and 17, 17.0 and "17" are the same value.
     """
-    encoded = pc.dictionary_encode(_get_scalar_column(batch, name), null_encoding="encode")
+    encoded = pc.dictionary_encode(get_scalar_column(batch, name), null_encoding="encode")
     indices = encoded.indices.to_numpy()
     try:
         return format_categories(encoded.dictionary, batch.decimal_marks), indices
@@ -75,7 +75,8 @@ def encode_categories(batch: Batch, name: str) -> tuple[list[str], NDArray[np.in
         raise ColumnError(batch, name, int((indices == error.index).argmax()), error.expected) from None
 
 
-def _get_scalar_column(batch: Batch, name: str) -> pa.Array:
+def get_scalar_column(batch: Batch, name: str) -> pa.Array:
+    """Return the column `name` in a plain type that Arrow's kernels accept."""
     column = batch.columns[name]
     if pa.types.is_dictionary(column.type):
         column = column.dictionary_decode()
@@ -87,6 +88,4 @@ def _get_scalar_column(batch: Batch, name: str) -> pa.Array:
         return column.cast(pa.float32())
     if pa.types.is_decimal(column.type) and column.type.bit_width < 128:
         return column.cast(pa.decimal128(column.type.precision, column.type.scale))
-    if column.type == pa.binary_view():
-        return column.cast(pa.binary())
-    return column.cast(pa.string()) if column.type in (pa.null(), pa.string_view()) else column
+    return column.cast(pa.string()) if pa.types.is_null(column.type) else column

@@ -8,9 +8,10 @@ from fallowmere.data.rows import Records, hash_category
 from fallowmere.data.scaling import ColumnProfile, Scaling, compute_magnitude
 from fallowmere.data.schema import Schema
 
-# Fewer rows say nothing about a column.
+# Fewer rows say nothing about a column's distribution.
 MIN_ROW_COUNT = 20
 ALL_NULL = "is null in every row"
+_UNKNOWN_NULL_SHARE, _MIN_NULL_SHARE, _SIGNIFICANCE_LEVEL = 0.7, 0.02, 0.001
 _MIN_CONSTANT_ROW_COUNT = 500
 _MAX_MAGNITUDE_RATIO = 15
 _MAX_NULL_SHARE_INCREASE = 0.6
@@ -29,7 +30,7 @@ _TIME_ENCODINGS = {
 
 def find_disagreements(records: Records, schema: Schema, scaling: Scaling) -> dict[str, str]:
     """Return a description, such as "is null in every row", for each column of `records` that disagrees."""
-    if len(records) < MIN_ROW_COUNT:
+    if len(records) == 0:
         return {}
     scaled = scaling.scale_numbers(records["numeric"])
     descriptions = {
@@ -37,7 +38,10 @@ def find_disagreements(records: Records, schema: Schema, scaling: Scaling) -> di
         for index, name in enumerate(schema.numeric)
     }
     for index, name in enumerate(schema.categorical):
-        if (records["categorical"][:, index] == hash_category("", index)).all():
+        if (
+            len(records) >= MIN_ROW_COUNT
+            and (records["categorical"][:, index] == hash_category("", index)).all()
+        ):
             descriptions[name] = ALL_NULL
     return {name: description for name, description in descriptions.items() if description}
 
@@ -47,8 +51,10 @@ def _describe_numbers(
 ) -> str | None:
     is_null = np.isnan(column)
     if is_null.all():
-        is_plausible = profile is not None and profile.null_share ** len(column) > 1e-3
-        return None if is_plausible else ALL_NULL
+        null_share = _UNKNOWN_NULL_SHARE if profile is None else max(profile.null_share, _MIN_NULL_SHARE)
+        return None if null_share ** len(column) > _SIGNIFICANCE_LEVEL else ALL_NULL
+    if len(column) < MIN_ROW_COUNT:
+        return None
     if profile is not None and (description := _compare_with_profile(column, profile)):
         return description
     values, _, is_sentinel = count_values(column)

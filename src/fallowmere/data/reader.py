@@ -17,6 +17,7 @@ from fallowmere.data.tables import Batch, read_batches
 from fallowmere.files import open_atomically
 
 SCORE_COLUMN = "score"
+SCORE_FIELD = pa.field(SCORE_COLUMN, pa.float32())
 # Bounds the memory of a model's activations.
 SCORING_ROW_COUNT = 4096
 
@@ -39,9 +40,13 @@ def iterate_rows(path: Path, schema: Schema, scaling: Scaling, with_label: bool 
     """Yield all rows of the table at `path`, in order and in batches of bounded size."""
     names = (*schema.feature_columns, schema.label) if with_label else schema.feature_columns
     for batch in read_batches(path, names):
-        records = encode_batch(batch, schema)
-        for start in range(0, len(records), SCORING_ROW_COUNT):
-            yield scaling.transform_records(records[start : start + SCORING_ROW_COUNT], schema)
+        yield from split_records(encode_batch(batch, schema), schema, scaling)
+
+
+def split_records(records: Records, schema: Schema, scaling: Scaling) -> Iterator[Rows]:
+    """Yield `records` as model input, in batches of at most SCORING_ROW_COUNT."""
+    for start in range(0, len(records), SCORING_ROW_COUNT):
+        yield scaling.transform_records(records[start : start + SCORING_ROW_COUNT], schema)
 
 
 def has_labels(path: Path, schema: Schema) -> bool:
@@ -55,12 +60,16 @@ def has_labels(path: Path, schema: Schema) -> bool:
 
 
 def write_scores(path: Path, batches: Iterable[NDArray[np.floating]]) -> int:
-    """Atomically write one `score` column, as CSV if `path` ends in `.csv`, and return the row count."""
-    file_schema = pa.schema({SCORE_COLUMN: pa.float32()})
+    """Write one `score` column as `write_batches` does."""
+    return write_batches(path, pa.schema([SCORE_FIELD]), ([scores.astype(np.float32)] for scores in batches))
+
+
+def write_batches(path: Path, file_schema: pa.Schema, batches: Iterable[list[pa.Array]]) -> int:
+    """Atomically write the columns of `batches`, as CSV if `path` ends in `.csv`; return the row count."""
     writer_type = pyarrow.csv.CSVWriter if path.suffix.lower() == ".csv" else pq.ParquetWriter
     row_count = 0
     with open_atomically(path) as file, writer_type(file, file_schema) as writer:
-        for scores in batches:
-            writer.write_batch(pa.record_batch([scores.astype(np.float32)], schema=file_schema))
-            row_count += len(scores)
+        for columns in batches:
+            writer.write_batch(pa.record_batch(columns, schema=file_schema))
+            row_count += len(columns[0])
     return row_count

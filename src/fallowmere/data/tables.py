@@ -109,7 +109,7 @@ class TableFile:
             for stored_columns, row_numbers in batches:
                 columns = pa.record_batch(
                     {
-                        name: stored_columns[stored]
+                        name: _replace_view(stored_columns[stored])
                         if stored in in_file
                         else _repeat_value(self.partition[stored], len(row_numbers))
                         for name, stored in stored_names.items()
@@ -156,6 +156,13 @@ def _match_column(path: Path, name: str, available: Sequence[str]) -> str | None
     if len(matches) > 1:
         raise InputError(f"{path} has {len(matches)} columns named {name!r}")
     return matches[0] if matches else None
+
+
+def _replace_view(column: pa.Array) -> pa.Array:
+    """Return `column` without a view type, for which Arrow lacks kernels."""
+    if pa.types.is_string_view(column.type):
+        return column.cast(pa.string())
+    return column.cast(pa.binary()) if pa.types.is_binary_view(column.type) else column
 
 
 def _repeat_value(partition_value: str, row_count: int) -> pa.Array:
