@@ -57,6 +57,7 @@ def test_slow_bank_is_selected_when_the_quorum_needs_it():
 def test_aggregator_is_suspended_only_if_it_is_later_than_the_others(slow_banks, expected):
     script = start_round("abc", "def", cohort_size=6, quorum=6)
     run_timed_rounds(script, {bank: 2 if bank in slow_banks else 0.2 for bank in "abcdef"}, 3)
+    script.advance()
     assert script.suspensions == expected
 
 

@@ -100,6 +100,7 @@ class _OpenRound:
 
     Attributes:
         timer: Runs while the open attempt has grants.
+        is_stalled: The held and the working banks are fewer than the quorum.
         overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
         closing_at: When the leader stopped waiting for uploads.
         sealed_members: The aggregator processes that the latest seal needs.
@@ -111,6 +112,7 @@ class _OpenRound:
     is_sum_pushed: bool
     latencies: LatencyTracker
     timer: CollectionTimer | None = None
+    is_stalled: bool = False
     overdue_sequence: int = 0
     closing_at: float | None = None
     seal: Seal | None = None
@@ -459,8 +461,8 @@ class Leader:
                 timer.record_top_up(now)
                 state.overdue_sequence = self._ledger.sequence
         state.closing_at = None
-        stall_seconds = now - max(self._suspended_at, state.opened_at)
-        if len(tally.held) + len(tally.working) < quorum and stall_seconds > MAX_SUSPENDED_STALL_SECONDS:
+        state.is_stalled = len(tally.held) + len(tally.working) < quorum
+        if state.is_stalled and now > max(self._suspended_at, state.opened_at) + MAX_SUSPENDED_STALL_SECONDS:
             self._membership.end_suspensions()
         if self._write is not None:
             return
@@ -654,7 +656,7 @@ class Leader:
         if any(max(member.query_sequences.values(), default=0) > self._ledger.sequence for member in members):
             return True
         statements = self._find_new_statements()
-        if self._open.timer is None and any(statement.closed_grants for statement in statements):
+        if self._open.is_stalled and any(statement.closed_grants for statement in statements):
             # The round may be waiting for the budget that these grants reserve.
             return True
         is_old = now + self._ledger_offset >= self._ledger.time + ENTRY_INTERVAL_SECONDS
