@@ -91,7 +91,7 @@ class Committer:
         contributions: tuple[Contribution, ...],
     ) -> MergedRound:
         round_number = parent.round + 1 if parent else 0
-        blobs: dict[str, Buffer] = {}
+        blobs = dict(snapshot.new_parts)
         view_digest = await _add_blob(blobs, snapshot.view)
         state_digest = await _add_blob(blobs, snapshot.state)
         model_digest = None
@@ -105,7 +105,9 @@ class Committer:
             epoch=self._leadership.epoch,
             parent=compute_record_digest(parent) if parent else None,
             state=state_digest,
+            is_applied=snapshot.is_applied,
             view=view_digest,
+            view_parts=snapshot.view_parts,
             model=model_digest,
             layout=snapshot.layout,
             quorum=self._policy.quorum,

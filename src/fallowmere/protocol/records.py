@@ -4,10 +4,12 @@ import msgspec
 from msgspec import Struct
 
 from fallowmere.codec.layout import UploadLayout
+from fallowmere.codec.view_parts import ViewPart
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 
 COMMIT_FORMAT_VERSION = 2
+MAX_PERMANENT_SNAPSHOT_BYTES = 4 << 20
 
 
 class Contribution(Struct, frozen=True, order=True, array_like=True):
@@ -37,8 +39,10 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         parent: The digest of the previous round's record.
         state: The digest of the blob with all sequences, momenta and server optimizer state if
             `is_snapshot`, and otherwise with their changes since the previous round.
+        state_size: The bytes of that blob; 0 in version 1.
         is_applied: Whether the merge changed the state. If not, no bank may advance its private state.
         view: The digest of the blob that a client downloads to train on this state.
+        view_parts: The blobs that complete `view` for a client that lacks the previous view.
         model: The digest of the exact model, stored when this round ends the run.
         layout: The format of the next round's uploads.
         quorum: The quorum that was in force.
@@ -57,8 +61,10 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     parent: str | None
     state: str
     is_snapshot: bool = True
+    state_size: int = 0
     is_applied: bool = True
     view: str
+    view_parts: tuple[ViewPart, ...] = ()
     model: str | None
     layout: UploadLayout
     quorum: int
@@ -70,12 +76,17 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def client_blobs(self) -> tuple[str, ...]:
         """The digests of the blobs that a client may download."""
-        return (self.view, self.model) if self.model else (self.view,)
+        return (self.view, *(part.digest for part in self.view_parts), *filter(None, [self.model]))
 
     @property
     def blobs(self) -> tuple[str, ...]:
         """The digests of all blobs of this round."""
         return (self.state, *self.client_blobs)
+
+    @property
+    def is_state_permanent(self) -> bool:
+        """Whether replicas keep `state` for good. They also keep a large snapshot that a delta follows."""
+        return not self.is_snapshot or 0 < self.state_size <= MAX_PERMANENT_SNAPSHOT_BYTES
 
     @property
     def is_skipped(self) -> bool:
