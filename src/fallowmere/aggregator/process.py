@@ -6,11 +6,12 @@ from functools import partial
 
 from aiohttp import web
 
-from fallowmere.aggregator.downloads import handle_blob_request, handle_sum_request
-from fallowmere.aggregator.link import follow_coordinator
-from fallowmere.aggregator.polls import handle_poll
+from fallowmere.aggregator.link import follow_leaders
+from fallowmere.aggregator.proofs import ProofCache
+from fallowmere.aggregator.sessions import BankConnections
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.aggregator.status import list_aggregator_metrics
+from fallowmere.aggregator.sums import handle_sum_request
 from fallowmere.aggregator.uploads import UploadReceiver
 from fallowmere.aggregator.upstream import Upstream
 from fallowmere.concurrency import open_task_group
@@ -20,8 +21,8 @@ from fallowmere.files import lock_directory
 from fallowmere.memory import tune_server_memory
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
-from fallowmere.transport.routes import BLOB_ROUTE, CONTRIBUTIONS_PATH, POLLS_PATH, SUMS_PATH
-from fallowmere.transport.server import add_hello_route, defer_continue, serve
+from fallowmere.transport.routes import BLOB_ROUTE, SESSION_PATH, SUMS_PATH
+from fallowmere.transport.server import add_hello_route, serve
 from fallowmere.transport.telemetry import Telemetry
 
 
@@ -41,16 +42,15 @@ async def run_aggregator(node: NodeConfig) -> None:
         )
         upstream = Upstream(node.run, coordinator_session, aggregator_session)
         state = AggregatorState(policy, upstream, node.state_directory)
+        proofs = ProofCache(node, policy.job, coordinator_session)
+        banks = BankConnections(state, proofs, UploadReceiver(state, decoder))
         telemetry = Telemetry(state.get_status, list_aggregator_metrics)
 
         app = web.Application()
         add_hello_route(app, node.role, node.name, policy.job)
         telemetry.add_routes(app)
-        app.router.add_post(POLLS_PATH, partial(handle_poll, state))
-        app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, state))
-        app.router.add_post(
-            CONTRIBUTIONS_PATH, UploadReceiver(state, decoder).handle_upload, expect_handler=defer_continue
-        )
+        app.router.add_get(SESSION_PATH, banks.handle_connection)
+        app.router.add_get(BLOB_ROUTE, upstream.handle_blob_request)
         app.router.add_post(SUMS_PATH, partial(handle_sum_request, state, aggregator_session, node))
         await stack.enter_async_context(
             serve(
@@ -58,12 +58,10 @@ async def run_aggregator(node: NodeConfig) -> None:
                 node.credentials,
                 node.bind_host,
                 node.server.port,
-                revoked_serials=state.revoked_serials,
                 on_bytes_received=state.meter_bytes,
                 on_refusal=telemetry.count_refusal,
             )
         )
         async with open_task_group() as group:
             group.create_task(telemetry.watch_event_loop())
-            for coordinator in node.run.coordinators:
-                group.create_task(follow_coordinator(state, coordinator_session, coordinator))
+            group.create_task(follow_leaders(state, node, proofs, coordinator_session))

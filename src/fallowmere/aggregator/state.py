@@ -12,7 +12,7 @@ from fallowmere.aggregator.status import AggregatorStatus
 from fallowmere.aggregator.upstream import Upstream
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
 from fallowmere.events import log_event
-from fallowmere.protocol.leaf import Leaf
+from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS
 from fallowmere.protocol.messages import BankState, Directive
 from fallowmere.protocol.records import Contribution
@@ -38,12 +38,10 @@ class AggregatorState:
     """
 
     def __init__(self, policy: Policy, upstream: Upstream, spool_directory: Path) -> None:
-        self.core = self.leaf = Leaf(policy, incarnation=secrets.token_hex(8))
+        self.core = AggregatorCore(policy, incarnation=secrets.token_hex(8))
         self.upstream = upstream
-        self.revoked_serials: set[int] = set()
         self.changes = Signal()
-        self.directive_listeners: list[Callable[[], None]] = [self._wake_polls]
-        self.poll_wakeups: dict[str, asyncio.Event] = {}
+        self.directive_listeners: list[Callable[[], None]] = []
         self.directive_time = get_loop_time()
         self.batch_sum = b""
         self._spool_directory = spool_directory
@@ -100,16 +98,6 @@ class AggregatorState:
         raise RefusalError(
             Reason.UNAVAILABLE, f"no leader answered in {BANK_STATE_TIMEOUT_SECONDS:g} seconds"
         )
-
-    def _wake_polls(self) -> None:
-        for bank, wakeup in self.poll_wakeups.items():
-            if self.leaf.has_outcome(bank) or self.leaf.get_work(bank, get_loop_time()):
-                wakeup.set()
-
-    async def wait_for_poll_turn(self) -> None:
-        """Let the woken polls continue one at a time: all in one iteration would block the event loop."""
-        async with self._poll_turn:
-            await asyncio.sleep(0)
 
     def get_accumulator(self, round_number: int) -> Accumulator:
         """Return the sum of round `round_number`, which must be open."""

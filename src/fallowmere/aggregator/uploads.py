@@ -1,4 +1,4 @@
-"""Uploads: refused before the body where possible, then read, validated and summed."""
+"""Uploads: admitted or refused by their offer, then read, validated and summed."""
 
 import asyncio
 import time
@@ -8,85 +8,121 @@ import msgspec
 from aiohttp import web
 
 from fallowmere.aggregator.state import AggregatorState
+from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
-from fallowmere.protocol.bank_messages import Offer, Receipt
-from fallowmere.protocol.leaf import Admission
+from fallowmere.protocol.aggregator import Admission
+from fallowmere.protocol.bank_messages import Chunk, Continue, Offer, Receipt, Request
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.identity import Role
-from fallowmere.transport.server import get_peer, read_body
+from fallowmere.transport.frames import receive_frame, send_frame
+from fallowmere.transport.server import BODY_STALL_SECONDS, get_peer, start_transfer
 
-# Further uploads wait for their `100 Continue` while payloads of this total size are in memory.
+# Further uploads are not read while payloads of this total size are in memory.
 MAX_BUFFERED_BYTES = 128_000_000
+
+_request_decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
+
+
+async def receive_request(socket: web.WebSocketResponse) -> Request:
+    """Return a bank's next message."""
+    return await receive_frame(socket, _request_decoder)
 
 
 class UploadReceiver:
-    """Handles the upload requests of one aggregator."""
+    """Handles the uploads of one aggregator."""
 
     def __init__(self, state: AggregatorState, decoder: ThreadPoolExecutor) -> None:
         self._state = state
         self._decoder = decoder
         self._buffered_bytes = 0
-        self._buffer_released = asyncio.Condition()
+        self._buffer_releases = Signal()
         self._tasks: set[asyncio.Task[None]] = set()
 
-    async def handle_upload(self, request: web.Request) -> web.Response:
-        """Answer with a `Receipt` once the payload is in the sum."""
-        bank = get_peer(request, Role.CLIENT).name
-        decision = self._state.leaf.admit_upload(bank, _parse_offer(request), time.monotonic())
-        if isinstance(decision, Admission):
-            # A payload that arrived whole is kept even if the connection is lost: the bank has paid for it.
-            task = asyncio.create_task(self._receive_payload(request, decision))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
-            await asyncio.shield(task)
-        receipt = Receipt(is_duplicate=not isinstance(decision, Admission))
-        return web.json_response(body=msgspec.json.encode(receipt))
-
-    async def _receive_payload(self, request: web.Request, admission: Admission) -> None:
-        offer = admission.offer
-        await self._reserve_buffer(offer.size)
+    async def receive_upload(
+        self, request: web.Request, socket: web.WebSocketResponse, offer: Offer
+    ) -> Receipt:
+        """Return once the payload of `offer` is in the sum, or raise `RefusalError`."""
+        peer = get_peer(request)
+        admission = self._state.core.admit_upload(peer.name, offer, time.monotonic(), peer.serial)
+        if not isinstance(admission, Admission):
+            return Receipt(is_duplicate=True)
+        reserved_bytes = 0
         try:
-            payload = await _read_payload(request, admission)
-            arrived_at = time.time()
+            await self._buffer_releases.wait_until(lambda: self._buffered_bytes < MAX_BUFFERED_BYTES)
+            reserved_bytes = offer.size
+            self._buffered_bytes += reserved_bytes
+            payload = await _read_payload(request, socket, admission)
+        except BaseException:
+            self._finish_upload(admission, reserved_bytes)
+            raise
+        # A payload that arrived whole is kept even if the connection is lost: the bank has paid for it.
+        task = asyncio.create_task(self._add_payload(admission, payload))
+        self._tasks.add(task)
+        task.add_done_callback(self._forget_task)
+        await asyncio.shield(task)
+        return Receipt(is_duplicate=False)
+
+    async def _add_payload(self, admission: Admission, payload: bytearray) -> None:
+        offer, arrived_at = admission.offer, time.time()
+        try:
             accumulator = self._state.get_accumulator(offer.round)
             loop = asyncio.get_running_loop()
             await loop.run_in_executor(self._decoder, accumulator.store_payload, offer, payload)
             # This waits behind the uploads that arrived meanwhile, so a burst is added in batches.
             await loop.run_in_executor(self._decoder, accumulator.add_pending_payloads)
-            self._state.leaf.accept_upload(admission)
-            log_event(
-                "upload_accepted",
-                bank=offer.bank,
-                round=offer.round,
-                digest=offer.digest,
-                arrived_at=arrived_at,
-            )
+            self._state.core.accept_upload(admission, time.monotonic())
+        except OSError as error:
+            self._state.report_failure(str(error))
+            raise RefusalError(Reason.UNAVAILABLE, f"the aggregator cannot store uploads: {error}") from error
         finally:
-            self._state.leaf.finish_upload(admission)
-            self._state.changes.notify()
-            await self._release_buffer(offer.size)
+            self._finish_upload(admission, offer.size)
+        log_event(
+            "upload_accepted",
+            bank=offer.bank,
+            round=offer.round,
+            digest=offer.digest,
+            attempt=offer.attempt,
+            size=offer.size,
+            arrived_at=arrived_at,
+        )
 
-    async def _reserve_buffer(self, size: int) -> None:
-        async with self._buffer_released:
-            await self._buffer_released.wait_for(lambda: self._buffered_bytes < MAX_BUFFERED_BYTES)
-            self._buffered_bytes += size
+    def _finish_upload(self, admission: Admission, reserved_bytes: int) -> None:
+        self._state.core.finish_upload(admission)
+        self._state.changes.notify()
+        self._buffered_bytes -= reserved_bytes
+        self._buffer_releases.notify()
 
-    async def _release_buffer(self, size: int) -> None:
-        async with self._buffer_released:
-            self._buffered_bytes -= size
-            self._buffer_released.notify_all()
+    def _forget_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        # After the connection has ended, nobody awaits a refusal.
+        if not task.cancelled() and not isinstance(task.exception(), RefusalError):
+            task.result()
 
 
-def _parse_offer(request: web.Request) -> Offer:
+async def _read_payload(
+    request: web.Request, socket: web.WebSocketResponse, admission: Admission
+) -> bytearray:
+    size, deadline = admission.offer.size, admission.grant.deadline
+    wait_for_turn = start_transfer(request)
+    if not admission.offer.is_eager:
+        await wait_for_turn()
+        await send_frame(socket, Continue())
+    payload, offset = bytearray(size), 0
     try:
-        return msgspec.convert({**request.query, "size": request.content_length}, Offer, strict=False)
-    except msgspec.ValidationError as error:
-        raise RefusalError(Reason.MALFORMED, f"invalid query or Content-Length: {error}") from error
-
-
-async def _read_payload(request: web.Request, admission: Admission) -> bytearray:
-    try:
-        async with asyncio.timeout(admission.grant.deadline - time.monotonic()):
-            return await read_body(request, admission.offer.size)
+        while offset < size:
+            await wait_for_turn()
+            async with asyncio.timeout(min(BODY_STALL_SECONDS, deadline - time.monotonic())):
+                chunk = await receive_request(socket)
+            if not isinstance(chunk, Chunk):
+                break
+            end = offset + len(chunk.content)
+            if end > size:
+                raise RefusalError(Reason.OVERSIZED, f"the payload has more than the offered {size} bytes")
+            payload[offset:end], offset = chunk.content, end
+            if chunk.is_last:
+                break
     except TimeoutError:
-        raise RefusalError(Reason.INVALID_GRANT, "the grant expired before the payload had arrived") from None
+        if time.monotonic() >= deadline:
+            raise RefusalError(Reason.INVALID_GRANT, "the grant expired before the payload arrived") from None
+    if offset < size:
+        raise RefusalError(Reason.TRUNCATED, f"the payload stopped after {offset} of {size} bytes")
+    return payload

@@ -1,24 +1,27 @@
-"""Committed blobs and commit records, fetched once from upstream and cached for the banks."""
+"""Committed blobs, fetched once from upstream and cached for the banks."""
 
 import asyncio
-from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Mapping
-from typing import TypeVar
+import time
+from asyncio.staggered import staggered_race
+from collections.abc import Mapping
+from functools import partial
 
 import aiohttp
+from aiohttp import web
 
 from fallowmere.config import RunConfig
 from fallowmere.events import log_event
-from fallowmere.hashing import Buffer
-from fallowmere.protocol.records import CommitRecord, decode_record
+from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.client import CONNECTION_ERRORS, fetch_blob, raise_for_refusal
-from fallowmere.transport.routes import BLOBS_PATH, COMMITS_PATH
+from fallowmere.transport.client import fetch_blob
+from fallowmere.transport.identity import Role
+from fallowmere.transport.routes import BLOBS_PATH
+from fallowmere.transport.server import get_peer, send_blob
 
-CACHED_RECORD_COUNT = 16
+# The next source is asked as well after this long, or after twice the duration of the previous fetch.
+MIN_HEDGE_SECONDS = 0.4
 _TIMEOUT = aiohttp.ClientTimeout(connect=3.0, sock_read=10.0)
-
-_Result = TypeVar("_Result")
 
 
 class Upstream:
@@ -26,7 +29,7 @@ class Upstream:
 
     Attributes:
         leader: The coordinator that is asked first.
-        parent: The aggregator that is asked for blobs before any coordinator.
+        parent: The aggregator that is asked before any coordinator.
     """
 
     def __init__(
@@ -40,81 +43,55 @@ class Upstream:
         self._run = run
         self._coordinator_session = coordinator_session
         self._aggregator_session = aggregator_session
-        self._records: OrderedDict[int, CommitRecord] = OrderedDict()
         self._blobs: dict[str, asyncio.Future[Buffer]] = {}
         self._current_digests: tuple[str, ...] = ()
-        self._published_digests: set[str] = set()
+        self._fetch_seconds = 0.0
 
-    def publish(self, head: CommitRecord, blobs: Mapping[str, Buffer] | None = None) -> None:
+    def publish(self, head: CommitRecord, blobs: Mapping[str, Buffer]) -> None:
         """Cache `blobs`, fetch the other blobs of `head`, and drop those of the rounds before its parent."""
-        for digest, blob in (blobs or {}).items():
-            self._blobs[digest] = asyncio.Future()
-            self._blobs[digest].set_result(blob)
-        self._cache_record(head)
-        self._published_digests = {*self._current_digests, *head.client_blobs}
+        kept_digests = {*self._current_digests, *head.client_blobs}
         self._current_digests = head.client_blobs
-        self._blobs = {
-            digest: task for digest, task in self._blobs.items() if digest in self._published_digests
-        }
+        self._blobs = {digest: blob for digest, blob in self._blobs.items() if digest in kept_digests}
         for digest in head.client_blobs:
-            self._start_blob_fetch(digest)
-
-    def is_published(self, digest: str) -> bool:
-        """Return whether banks may download the blob `digest`."""
-        return digest in self._published_digests
+            if digest in blobs and compute_digest(blobs[digest]) == digest:
+                self._blobs[digest] = asyncio.Future()
+                self._blobs[digest].set_result(blobs[digest])
+            self._start_fetch(digest)
 
     async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`; concurrent callers share one download."""
-        return await asyncio.shield(self._start_blob_fetch(digest))
+        return await asyncio.shield(self._start_fetch(digest))
 
-    async def get_record(self, round_number: int) -> CommitRecord:
-        """Return the record of the committed round `round_number`."""
+    async def handle_blob_request(self, request: web.Request) -> web.StreamResponse:
+        """Serve a child aggregator, which may ask for a blob before this aggregator has its record."""
+        get_peer(request, Role.AGGREGATOR)
+        return await send_blob(request, await self.get_blob(request.match_info["digest"]))
 
-        async def fetch_record(session: aiohttp.ClientSession, url: str) -> CommitRecord:
-            async with session.get(f"{url}{COMMITS_PATH}/{round_number}", timeout=_TIMEOUT) as response:
-                await raise_for_refusal(response)
-                return decode_record(await response.read())
-
-        record = self._records.get(round_number)
-        if record is None:
-            record = await self._try_sources(f"round {round_number}", fetch_record, parent=None)
-            self._cache_record(record)
-        return record
-
-    def _cache_record(self, record: CommitRecord) -> None:
-        self._records[record.round] = record
-        if len(self._records) > CACHED_RECORD_COUNT:
-            self._records.popitem(last=False)
-
-    def _start_blob_fetch(self, digest: str) -> asyncio.Future[Buffer]:
-        def fetch(session: aiohttp.ClientSession, url: str) -> Awaitable[Buffer]:
-            return fetch_blob(session, f"{url}{BLOBS_PATH}/{digest}", digest, client_timeout=_TIMEOUT)
-
+    def _start_fetch(self, digest: str) -> asyncio.Future[Buffer]:
         def finish_fetch(task: asyncio.Future[Buffer]) -> None:
             if task.cancelled() or task.exception():
                 self._blobs.pop(digest, None)
-            else:
-                log_event("blob_cached", digest=digest)
 
         if digest not in self._blobs:
-            self._blobs[digest] = asyncio.create_task(self._try_sources(f"blob {digest}", fetch, self.parent))
+            self._blobs[digest] = asyncio.create_task(self._fetch_blob(digest))
             self._blobs[digest].add_done_callback(finish_fetch)
         return self._blobs[digest]
 
-    async def _try_sources(
-        self,
-        description: str,
-        fetch: Callable[[aiohttp.ClientSession, str], Awaitable[_Result]],
-        parent: str | None,
-    ) -> _Result:
+    async def _fetch_blob(self, digest: str) -> Buffer:
         coordinators = sorted(self._run.coordinators, key=lambda coordinator: coordinator.name != self.leader)
         sources = [(self._coordinator_session, coordinator.url) for coordinator in coordinators]
-        if parent is not None:
-            sources.insert(0, (self._aggregator_session, self._run.get_server(parent).url))
-        errors = []
-        for session, url in sources:
-            try:
-                return await fetch(session, url)
-            except (*CONNECTION_ERRORS, RefusalError) as error:
-                errors.append(f"{url}: {error!r}")
-        raise RefusalError(Reason.UNAVAILABLE, f"cannot fetch {description}: {'; '.join(errors)}")
+        if self.parent is not None:
+            sources.insert(0, (self._aggregator_session, self._run.get_server(self.parent).url))
+        fetches = [partial(self._fetch_from_source, session, url, digest) for session, url in sources]
+        blob, _, errors = await staggered_race(fetches, max(MIN_HEDGE_SECONDS, 2 * self._fetch_seconds))
+        if not isinstance(blob, bytearray):
+            causes = "; ".join(f"{url}: {error!r}" for (_, url), error in zip(sources, errors, strict=True))
+            raise RefusalError(Reason.UNAVAILABLE, f"cannot fetch blob {digest}: {causes}")
+        return blob
+
+    async def _fetch_from_source(self, session: aiohttp.ClientSession, url: str, digest: str) -> bytearray:
+        started_at = time.monotonic()
+        blob = await fetch_blob(session, f"{url}{BLOBS_PATH}/{digest}", digest, _TIMEOUT)
+        self._fetch_seconds = time.monotonic() - started_at
+        log_event("blob_cached", digest=digest, seconds=self._fetch_seconds)
+        return blob

@@ -1,42 +1,90 @@
 """Assembles and runs a bank's client."""
 
 import asyncio
-from contextlib import closing
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
 
-from fallowmere.client.connection import AggregatorConnection
+from msgspec.structs import replace
+
+from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.meter import Meter
-from fallowmere.client.storage import CACHE_DIRECTORY_NAME, read_progress
+from fallowmere.client.own_model import load_own_parameters
+from fallowmere.client.router import open_router
+from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile, read_progress
 from fallowmere.client.worker import Worker
+from fallowmere.concurrency import open_task_group
 from fallowmere.config import NodeConfig
-from fallowmere.data.scaling import create_identity_scaling
+from fallowmere.data.indexer import BankIndexer
 from fallowmere.errors import InputError
 from fallowmere.events import log_event, open_event_log
-from fallowmere.files import lock_directory
+from fallowmere.failpoints import ClientPhase, evaluate_failpoint
+from fallowmere.files import lock_directory, write_atomically
+from fallowmere.hashing import Buffer
 from fallowmere.protocol.participant import Progress
+from fallowmere.training.blobs import JobDigests, read_model_blob
 from fallowmere.training.client import ClientTrainer
-from fallowmere.transport.client import create_session
-from fallowmere.transport.identity import Role
+
+PREDICTIONS_FILE_NAME = "predictions.parquet"
 
 
 async def run_client(node: NodeConfig) -> None:
     """Take part in the run, and return once this bank has the final model and its predictions."""
     if node.data_directory is None:
         raise InputError(f"bank {node.name!r} has no data: pass --data, or set data_directory in node.toml")
-    run, directory = node.run, node.state_directory
-    policy = run.get_policy()
-    with lock_directory(directory):
+    run, directory, policy = node.run, node.state_directory, node.run.get_policy()
+    cache_directory = directory / CACHE_DIRECTORY_NAME
+    with ExitStack() as stack:
+        stack.enter_context(lock_directory(directory))
         open_event_log(directory)
-        progress = read_progress(directory) or Progress(job=policy.job)
-        if progress.job != policy.job:
-            raise InputError(f"{directory} belongs to a run with other training settings or another schema")
-        log_event("progress_loaded", highest_round=progress.highest_round)
-        cache_directory = directory / CACHE_DIRECTORY_NAME
-        trainer = ClientTrainer(run.training, run.schema, node.name, node.data_directory, cache_directory)
-        # Indexing 80M rows takes half a minute, for which no round should wait. It also finds bad data.
-        await asyncio.to_thread(trainer.open_bank, create_identity_scaling(run.schema))
-        with closing(Meter(directory, policy)) as meter:
-            async with create_session(
-                node.credentials, Role.AGGREGATOR, node.proxy, meter.count_bytes
-            ) as session:
-                connection = AggregatorConnection(node.name, run, session, meter)
-                await Worker(node, progress, trainer, connection).run()
+        progress = _load_progress(node)
+        indexer = stack.enter_context(BankIndexer(node.data_directory, run.schema, cache_directory))
+        trainer = ClientTrainer(
+            run.training,
+            run.schema,
+            node.name,
+            node.data_directory,
+            cache_directory,
+            get_index=indexer.get_index,
+            category_key=node.load_category_key(),
+        )
+        # Bad data stops the client before it connects.
+        await asyncio.to_thread(indexer.get_index)
+        progress_file = stack.enter_context(closing(ProgressFile(directory)))
+        meter = stack.enter_context(closing(Meter(directory, policy)))
+        worker = Worker(node, policy, progress, progress_file, meter, trainer, ColumnCheck(indexer.get_index))
+        async with open_router(node, meter) as router, open_task_group() as group:
+            checks = group.create_task(worker.column_check.check_periodically())
+            model_blob = await worker.run_rounds(router)
+            checks.cancel()
+        await _finish_run(worker, node.data_directory, model_blob)
+
+
+def _load_progress(node: NodeConfig) -> Progress:
+    jobs = JobDigests(node.run.training, node.run.schema)
+    progress = read_progress(node.state_directory) or Progress(job=jobs.current)
+    if progress.job not in (jobs.current, jobs.version_one):
+        raise InputError(
+            f"{node.state_directory} belongs to a run with other training settings or another schema"
+        )
+    log_event("progress_loaded", highest_round=progress.highest_round)
+    return replace(progress, job=jobs.current)
+
+
+async def _finish_run(worker: Worker, data_directory: Path, model_blob: Buffer) -> None:
+    directory, trainer = worker.node.state_directory, worker.trainer
+    worker.progress_file.flush()
+    write_atomically(directory / MODEL_FILE_NAME, model_blob)
+    round_number = worker.progress.highest_round
+    await evaluate_failpoint(ClientPhase.PREDICT, round_number)
+    model = read_model_blob(model_blob)
+    fit_parameters = partial(trainer.personalize_model, model, worker.progress.private_state)
+    parameters = await asyncio.to_thread(
+        load_own_parameters, model, directory, data_directory, fit_parameters
+    )
+    log_event("model_ready", round=round_number)
+    worker.column_check.scaling_arrays = model.scaling.to_arrays()
+    await asyncio.to_thread(worker.column_check.check_columns)
+    output_path = worker.node.predictions_path or directory / PREDICTIONS_FILE_NAME
+    await asyncio.to_thread(trainer.write_predictions, model, parameters, output_path)
+    log_event("run_finished", round=round_number)

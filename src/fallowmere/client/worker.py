@@ -1,146 +1,192 @@
-"""The loop of a bank: poll, download, train, upload."""
+"""A bank's part in the rounds: catch up, then follow the views, train and upload."""
 
 import asyncio
-import logging
 import time
-from collections.abc import AsyncIterator
-from contextlib import aclosing
+from dataclasses import dataclass
 
 import msgspec
 
-from fallowmere.client.connection import AggregatorConnection
-from fallowmere.client.storage import (
-    MODEL_FILE_NAME,
-    ProgressWriter,
-    read_verified_blob,
-    retain_payload,
-)
+from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel
+from fallowmere.client.column_check import ColumnCheck
+from fallowmere.client.meter import Meter
+from fallowmere.client.router import Router
+from fallowmere.client.storage import ProgressFile, retain_payload
+from fallowmere.codec.container import ContainerError
+from fallowmere.codec.payload import is_abstention
 from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
-from fallowmere.files import write_atomically
 from fallowmere.hashing import Buffer
+from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol import participant
-from fallowmere.protocol.bank_messages import Assignment, Finished, Heartbeat, Outcome
 from fallowmere.protocol.participant import Pending, Progress
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
+from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.window import get_request_bound
 from fallowmere.training.client import ClientTrainer
-from fallowmere.transport.backoff import Backoff
-from fallowmere.transport.client import CONNECTION_ERRORS, iterate_chunks
-from fallowmere.transport.diagnosis import diagnose_failure
+from fallowmere.training.views import ViewCache
+from fallowmere.transport.signatures import RoundStatement, RoundVerifier
 
-MAX_BACKOFF_SECONDS = 10.0
-PREDICTIONS_FILE_NAME = "predictions.parquet"
+# A bank without a notice for this long frees its expanded tables.
+VIEW_RELEASE_SECONDS = 5.0
 # These only mean that the round moved on while the bank was working.
 _ROUTINE_REFUSALS = frozenset({Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT})
 
-_logger = logging.getLogger(__name__)
 
-
+@dataclass
 class Worker:
-    """Takes part in rounds until the run is finished, and retries every network failure forever."""
+    """Takes part in rounds until the run is finished, and outlasts every failure of the network.
 
-    def __init__(
-        self,
-        node: NodeConfig,
-        progress: Progress,
-        trainer: ClientTrainer,
-        connection: AggregatorConnection,
-    ) -> None:
-        self._node = node
-        self._progress = progress
-        self._writer = ProgressWriter(node.state_directory)
-        self._trainer = trainer
-        self._connection = connection
-        self._backoff = Backoff(max_seconds=MAX_BACKOFF_SECONDS)
-        self._work_seconds = 0.0
+    Attributes:
+        progress: Stored with each new payload. What changes in between, the next catch-up restores.
+    """
 
-    async def run(self) -> None:
-        """Return once the final model is stored and the predictions are written."""
+    node: NodeConfig
+    policy: Policy
+    progress: Progress
+    progress_file: ProgressFile
+    meter: Meter
+    trainer: ClientTrainer
+    column_check: ColumnCheck
+
+    def __post_init__(self) -> None:
+        self._verifier = RoundVerifier(self.node.credentials, self.policy.job)
+        self._views = ViewCache()
+        self._view_digest = ""
+        self._is_caught_up = False
+
+    async def run_rounds(self, router: Router) -> Buffer:
+        """Return the blob of the final model."""
         while True:
+            channel = await router.wait_for_channel()
             try:
-                work = await self._wait_for_work()
-                if isinstance(work, Finished):
-                    return await self._finish_run(work)
-                await self._contribute(work)
-                self._backoff.reset()
-            except (*CONNECTION_ERRORS, RefusalError, ProtocolViolationError) as error:
-                await self._recover(error)
+                return await self._follow_notices(channel)
+            except CHANNEL_ERRORS as error:
+                channel.fail(error)
 
-    async def _recover(self, error: Exception) -> None:
-        reason = error.reason if isinstance(error, RefusalError) else None
-        aggregator, diagnosis = self._connection.aggregator, diagnose_failure(error)
-        log_event("request_failed", aggregator=aggregator, reason=diagnosis.code, error=diagnosis.cause)
-        if reason is not Reason.NOT_FOUND:
-            _logger.warning("aggregator %s: %r. %s", aggregator, diagnosis.cause, diagnosis.advice)
-            self._connection.fail_over()
-        await self._backoff.wait()
-
-    def _store(self, progress: Progress) -> None:
-        if progress != self._progress:
-            self._writer.write_progress(progress)
-            self._progress = progress
-
-    async def _wait_for_work(self) -> Assignment | Finished:
-        poll = participant.create_poll(self._progress, self._work_seconds)
-        work = None
-        async with aclosing(self._connection.stream_notices(poll)) as notices:
-            async for notice in notices:
-                if isinstance(notice, Heartbeat):
-                    self._backoff.reset()
-                    continue
-                event = "outcome_received" if isinstance(notice, Outcome) else "work_received"
-                log_event(event, aggregator=self._connection.aggregator, **msgspec.to_builtins(notice))
-                if isinstance(notice, Outcome):
-                    self._store(participant.accept_outcome(self._progress, notice))
-                else:
-                    self._store(participant.accept_work(self._progress, notice))
-                    work = notice
-        if work is None:
-            raise RefusalError(Reason.UNAVAILABLE, "the aggregator cannot reach a leading coordinator")
-        return work
-
-    async def _contribute(self, assignment: Assignment) -> None:
-        started_at = time.monotonic()
-        is_resumed = self._progress.pending is not None
-        pending = self._progress.pending or await self._compute_payload(assignment)
-        await evaluate_failpoint(ClientPhase.UPLOAD, assignment.round)
-        await self._upload(pending, assignment)
-        if not is_resumed:
-            self._work_seconds = time.monotonic() - started_at
-        if await evaluate_failpoint(ClientPhase.UPLOADED, assignment.round):
-            await self._upload(pending, assignment)
-
-    async def _compute_payload(self, assignment: Assignment) -> Pending:
-        await evaluate_failpoint(ClientPhase.DOWNLOAD, assignment.round)
-        view = await self._connection.download_blob(assignment.view)
-        await evaluate_failpoint(ClientPhase.COMPUTE, assignment.round)
-        started_at = time.monotonic()
-        payload, private_state = await asyncio.to_thread(
-            self._trainer.compute_update, view, self._progress.private_state
+    async def _follow_notices(self, channel: Channel) -> Buffer:
+        await channel.send_request(
+            participant.create_join(self.progress, self._views.round, self._is_caught_up)
         )
-        progress = participant.add_pending(self._progress, assignment, payload, private_state)
-        pending = progress.pending
-        assert pending is not None
+        while True:
+            notice, blobs = await self._receive_notice(channel)
+            if isinstance(notice, messages.CatchUp):
+                self._catch_up(channel, notice)
+                continue
+            if not self._is_caught_up:
+                raise ProtocolViolationError(f"{type(notice).__name__} was sent before CatchUp")
+            statement = self._verifier.verify_proof(notice.proof)
+            match notice:
+                case messages.Outcome():
+                    self._accept_outcome(channel, statement)
+                case messages.Prefetch():
+                    self._accept_round("view_prefetched", channel, statement, view=statement.view)
+                    self._update_view(statement, blobs)
+                    await channel.send_request(messages.PrefetchAck())
+                    # This expands the tables before a round waits for it.
+                    self._views.get_view()
+                case messages.Assignment():
+                    await self._contribute(channel, notice, statement, blobs)
+                case messages.Finished():
+                    self._accept_round("work_received", channel, statement, model=statement.model)
+                    # An export has nobody to ask for the last outcome.
+                    self.progress_file.write_progress(self.progress)
+                    return _get_blob(blobs, statement.model)
+
+    async def _receive_notice(self, channel: Channel) -> tuple[messages.Notice, Blobs]:
+        release = asyncio.get_running_loop().call_later(VIEW_RELEASE_SECONDS, self._views.release)
+        try:
+            return await channel.receive_notice()
+        finally:
+            release.cancel()
+
+    def _catch_up(self, channel: Channel, catch_up: messages.CatchUp) -> None:
+        if catch_up.pending_proof is not None:
+            self._accept_outcome(channel, self._verifier.verify_proof(catch_up.pending_proof))
+        self.progress = participant.accept_catch_up(self.progress, catch_up.round)
+        self.meter.catch_up(catch_up.charges)
+        self._is_caught_up = True
+        usage_bytes = sum(byte_count for _, byte_count in catch_up.charges)
+        log_event("caught_up", aggregator=channel.aggregator, round=catch_up.round, usage_bytes=usage_bytes)
+
+    def _accept_outcome(self, channel: Channel, statement: RoundStatement) -> None:
+        digest = self.progress.pending.digest if self.progress.pending else ""
+        is_merged = statement.includes(self.node.name, digest)
         log_event(
-            "payload_computed",
-            round=pending.round,
-            base=pending.base,
-            digest=pending.digest,
-            size=len(payload),
-            seconds=time.monotonic() - started_at,
+            "outcome_received",
+            aggregator=channel.aggregator,
+            round=statement.round,
+            digest=digest,
+            is_merged=is_merged,
+            is_recovered=not self._is_caught_up,
         )
-        if self._node.run.retention.payloads:
-            retain_payload(self._node.state_directory, pending)
-        self._store(progress)
+        self.progress = participant.accept_outcome(self.progress, statement.round, is_merged)
+
+    def _accept_round(
+        self, event: str, channel: Channel, statement: RoundStatement, **fields: object
+    ) -> None:
+        # Logged first, so that the audit also sees a round that the bank refuses.
+        committed = {"aggregator": channel.aggregator, "round": statement.round, "state": statement.state}
+        log_event(event, **committed | fields)
+        self.progress = participant.accept_round(self.progress, statement.round, statement.state)
+
+    def _update_view(self, statement: RoundStatement, blobs: Blobs) -> None:
+        if statement.view != self._view_digest:
+            try:
+                self._views.update(_get_blob(blobs, statement.view), blobs)
+            except ContainerError as error:
+                raise ProtocolViolationError(f"invalid view of round {statement.round}: {error}") from error
+            self._view_digest = statement.view
+
+    async def _contribute(
+        self, channel: Channel, assignment: messages.Assignment, base: RoundStatement, blobs: Blobs
+    ) -> None:
+        round_number, grant, attempt = base.round + 1, assignment.grant, assignment.attempt
+        fields = {"round": round_number, "base": base.state, "view": base.view}
+        self._accept_round("work_received", channel, base, grant=grant, attempt=attempt, **fields)
+        await evaluate_failpoint(ClientPhase.DOWNLOAD, round_number)
+        self._update_view(base, blobs)
+        pending = participant.get_reusable_payload(self.progress, attempt, self.policy)
+        pending = pending or await self._compute_payload(channel, base, attempt)
+        if pending is None:
+            return await channel.send_request(messages.Decline())
+        await evaluate_failpoint(ClientPhase.UPLOAD, round_number)
+        await self._upload_payload(channel, pending, grant)
+        if await evaluate_failpoint(ClientPhase.UPLOADED, round_number):
+            await self._upload_payload(channel, pending, grant)
+        return None
+
+    async def _compute_payload(self, channel: Channel, base: RoundStatement, attempt: int) -> Pending | None:
+        """Return the new pending payload, or None if the bank has no update or the round is over."""
+        round_number = base.round + 1
+        await evaluate_failpoint(ClientPhase.COMPUTE, round_number)
+        started_at, view = time.monotonic(), self._views.get_view()
+        self.column_check.scaling_arrays = view.scaling
+        payload, private_state = await asyncio.to_thread(
+            self.trainer.train_on_view, view, self.progress.private_state, attempt
+        )
+        seconds = time.monotonic() - started_at
+        if is_abstention(payload) or channel.cancelled_round >= round_number:
+            cause = "no_update" if is_abstention(payload) else "round_committed"
+            log_event("assignment_declined", round=round_number, cause=cause, seconds=seconds)
+            return None
+        self.progress = participant.add_pending(self.progress, base.state, attempt, payload, private_state)
+        pending = self.progress.pending
+        assert pending is not None
+        fields = {"round": round_number, "attempt": attempt, "base": base.state, "digest": pending.digest}
+        log_event("payload_computed", size=len(payload), seconds=seconds, **fields)
+        if self.node.run.retention.payloads:
+            retain_payload(self.node.state_directory, pending)
+        self.progress_file.write_progress(self.progress)
         return pending
 
-    async def _upload(self, pending: Pending, assignment: Assignment) -> None:
-        offer = participant.create_offer(self._node.name, pending, assignment)
-        fields = {"aggregator": self._connection.aggregator, **msgspec.structs.asdict(offer)}
+    async def _upload_payload(self, channel: Channel, pending: Pending, grant: int) -> None:
+        offer = participant.create_offer(self.node.name, pending, grant)
+        await self.meter.wait_for_room(get_request_bound(offer.size))
+        fields = {"aggregator": channel.aggregator, **msgspec.structs.asdict(offer)}
         log_event("upload_started", **fields)
         try:
-            receipt = await self._connection.upload_payload(offer, _iterate_payload(pending))
+            receipt = await channel.upload_payload(offer, pending.payload)
         except RefusalError as error:
             log_event("upload_answered", answer=error.reason, **fields)
             if error.reason not in _ROUTINE_REFUSALS:
@@ -148,26 +194,8 @@ class Worker:
         else:
             log_event("upload_answered", answer="duplicate" if receipt.is_duplicate else "accepted", **fields)
 
-    async def _finish_run(self, finished: Finished) -> None:
-        await evaluate_failpoint(ClientPhase.PREDICT, finished.round)
-        # An export has nobody to ask for the last outcome, so that must not depend on a second file.
-        self._writer.write_snapshot(self._progress)
-        model_path = self._node.state_directory / MODEL_FILE_NAME
-        model: Buffer | None = read_verified_blob(model_path, finished.model)
-        if model is None:
-            model = await self._connection.download_blob(finished.model)
-            write_atomically(model_path, model)
-        output_path = self._node.predictions_path or self._node.state_directory / PREDICTIONS_FILE_NAME
-        await asyncio.to_thread(
-            self._trainer.write_predictions, model, self._progress.private_state, output_path
-        )
-        log_event("run_finished", round=finished.round)
 
-
-async def _iterate_payload(pending: Pending) -> AsyncIterator[memoryview]:
-    middle = len(pending.payload) // 2
-    async for chunk in iterate_chunks(pending.payload[:middle]):
-        yield chunk
-    await evaluate_failpoint(ClientPhase.TRANSFER, pending.round)
-    async for chunk in iterate_chunks(pending.payload[middle:]):
-        yield chunk
+def _get_blob(blobs: Blobs, digest: str | None) -> Buffer:
+    if digest is None or digest not in blobs:
+        raise ProtocolViolationError(f"no blob with the signed digest {digest} was sent")
+    return blobs[digest]

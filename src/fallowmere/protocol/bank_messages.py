@@ -1,52 +1,60 @@
-"""What a bank and an aggregator send each other. docs/protocol.md describes the exchanges."""
+"""What a bank and an aggregator send each other. docs/protocol.md describes the exchanges.
+
+Each message is one binary WebSocket frame: a MessagePack array of the class name and the fields.
+"""
 
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from fallowmere.protocol.refusals import Reason
+
+# A larger payload waits for `Continue`, which costs a round trip but saves the bytes of a refused upload.
+MAX_EAGER_PAYLOAD_BYTES = 1_000_000
+
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Count = Annotated[int, Meta(ge=0, le=2**53)]
-SessionId = Annotated[str, Meta(max_length=32)]
 
 
-# Client to aggregator
+class _Message(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Chunk(_Message, frozen=True):
+    """A piece of the payload of the previous `Offer`, or of a blob for the next notice."""
+
+    content: memoryview
+    is_last: bool
+
+
+# Bank to aggregator
 
 
 class PendingUpload(Struct, frozen=True, array_like=True):
-    """A payload whose outcome its bank does not know yet. `session` computed it in `attempt` of `round`."""
+    """A payload whose outcome its bank does not know yet."""
 
     round: Count
     digest: Digest
-    attempt: Count = 0
-    session: SessionId = ""
 
 
-class Poll(Struct, frozen=True, array_like=True):
-    """A bank's request for work.
+class Join(_Message, frozen=True):
+    """The bank takes its work from this connection from now on.
 
     Attributes:
         highest_round: The highest committed round that the bank has seen.
-        missed_count: How many of its latest contributions in a row were not merged.
-        work_seconds: How long its latest assignment took, with the download and the upload.
-        session: The random id of the bank's process.
-        is_caught_up: This process has received its `CatchUp`. Until then it gets nothing else.
+        view_round: The round of the view that it has cached, or -1.
+        is_caught_up: This process of the bank has received a `CatchUp`, here or elsewhere.
     """
 
     job: str
     highest_round: Count
+    view_round: Annotated[int, Meta(ge=-1, le=2**53)] = -1
     pending: PendingUpload | None = None
-    missed_count: Count = 0
-    work_seconds: Annotated[float, Meta(ge=0, le=1e7)] = 0.0
-    session: SessionId = ""
-    is_caught_up: bool = True
-
-    def get_origin(self, round_number: int) -> str:
-        """Return the session that computed, or would compute, the bank's payload for `round_number`."""
-        return self.pending.session if self.pending and self.pending.round == round_number else self.session
+    is_caught_up: bool = False
 
 
-class Offer(Struct, frozen=True):
-    """The part of an upload request that precedes the payload.
+class Offer(_Message, frozen=True):
+    """Answers an `Assignment` with a payload, whose chunks follow.
 
     Attributes:
         base: The digest of the state that the payload was computed against.
@@ -62,58 +70,98 @@ class Offer(Struct, frozen=True):
     size: Count
     attempt: Count = 0
 
-
-# Aggregator to client
-
-
-class Heartbeat(Struct, frozen=True, tag=True):
-    """The aggregator is alive and has nothing else to say."""
+    @property
+    def is_eager(self) -> bool:
+        """Whether the chunks follow without a `Continue`."""
+        return self.size <= MAX_EAGER_PAYLOAD_BYTES
 
 
-class CatchUp(Struct, frozen=True, tag=True):
-    """What a leader knew when it made a fenced write, which began after the bank's process had started.
+class Decline(_Message, frozen=True):
+    """Answers an `Assignment` without a payload. The bank takes no other for `pause_seconds`."""
+
+    pause_seconds: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+
+
+class PrefetchAck(_Message, frozen=True):
+    """Answers a `Prefetch`. Until then the bank gets no other, so none queue up on a slow link."""
+
+
+Request = Join | Offer | Chunk | Decline | PrefetchAck
+
+
+# Aggregator to bank. A `proof` is a coordinator's signed statement of one committed round.
+
+
+class Heartbeat(_Message, frozen=True):
+    """The next one follows within `interval_seconds`. Unless `is_serving`, the bank should try elsewhere."""
+
+    interval_seconds: Annotated[float, Meta(gt=0, le=60)]
+    is_serving: bool
+
+
+class CatchUp(_Message, frozen=True):
+    """What a leader knew after a fenced write that began after the bank's `Join`.
 
     Attributes:
         round: The latest committed round.
         charges: The bank's usage in the ledger, as pairs of age in seconds and bytes.
-        is_merged: A committed round merged the bank's pending payload. The aggregator fills this in.
+        pending_proof: The proof of the round of the bank's pending payload, if that round is committed.
     """
 
     round: int
     charges: tuple[tuple[float, int], ...]
-    is_merged: bool = False
+    pending_proof: bytes | None
 
 
-class Outcome(Struct, frozen=True, tag=True):
-    """Round `round` is committed, with or without the bank's pending payload `digest`."""
+class Outcome(_Message, frozen=True):
+    """The round of the bank's pending payload is committed. `proof` says whether it merged the payload."""
+
+    proof: bytes
+
+
+class Prefetch(_Message, frozen=True):
+    """The bank is likely to be selected soon. The preceding blobs update its view to the round of `proof`."""
+
+    proof: bytes
+
+
+class Assignment(_Message, frozen=True):
+    """The bank may contribute to the round after that of `proof`. The preceding blobs update its view."""
+
+    proof: bytes
+    grant: Count
+    attempt: Count
+
+
+class Cancellation(_Message, frozen=True):
+    """The assigned round `round` was committed before the bank answered, so an upload would be refused."""
 
     round: int
-    digest: str
-    is_merged: bool
 
 
-class Assignment(Struct, frozen=True, tag=True):
-    """The bank may contribute to `round`, training on the blob `view` of the committed state `base`."""
-
-    round: int
-    base: Digest
-    view: Digest
-    grant: int
-    attempt: int = 0
+class Continue(_Message, frozen=True):
+    """The aggregator has admitted an `Offer` that is not eager, and waits for its chunks."""
 
 
-class Finished(Struct, frozen=True, tag=True):
-    """The run ended with round `round`, whose state is `state` and whose exact model is the blob `model`."""
-
-    round: int
-    state: Digest
-    model: Digest
-
-
-Notice = Heartbeat | Outcome | Assignment | Finished
-
-
-class Receipt(Struct, frozen=True):
-    """The aggregator holds the contribution. Only an `Outcome` says whether it was merged."""
+class Receipt(_Message, frozen=True):
+    """The aggregator holds the offered payload. Only an `Outcome` says whether it was merged."""
 
     is_duplicate: bool
+
+
+class Refused(_Message, frozen=True):
+    """The aggregator refuses the latest `Offer` if `is_upload`, and otherwise ends the connection."""
+
+    reason: Reason
+    detail: str
+    is_upload: bool
+
+
+class Finished(_Message, frozen=True):
+    """The run ended with the round of `proof`. The preceding blob is its model."""
+
+    proof: bytes
+
+
+Notice = CatchUp | Outcome | Prefetch | Assignment | Finished
+Response = Notice | Heartbeat | Chunk | Cancellation | Continue | Receipt | Refused

@@ -1,35 +1,42 @@
-"""A bank's durable progress, and the pure transitions on it.
+"""A bank's progress, and the pure transitions on it.
 
-Each function returns the new progress, which the client must store before it acts on it.
+A stored progress may be old or missing, so a process applies `accept_catch_up` before any other transition.
 """
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.bank_messages import Assignment, Finished, Offer, Outcome, PendingUpload, Poll
+from fallowmere.protocol.bank_messages import Join, Offer, PendingUpload
 from fallowmere.protocol.refusals import ProtocolViolationError
+from fallowmere.protocol.settings import Policy
 
-PROGRESS_FORMAT_VERSION = 1
+PROGRESS_FORMAT_VERSION = 2
 
 
 class Pending(Struct, frozen=True):
-    """A computed payload, and the private state that takes effect only if the payload is merged."""
+    """A computed payload, and the private state that takes effect only if the payload is merged.
+
+    Attributes:
+        payload: Empty if an earlier release computed it, in a format that is no longer accepted.
+        attempt: The attempt at `round` in which it was computed.
+    """
 
     round: int
     base: str
     digest: str
     payload: bytes
     private_state: bytes
+    attempt: int = 0
 
 
 class Progress(Struct, frozen=True, kw_only=True):
-    """Everything that a client must remember across restarts, apart from its meter.
+    """What a client keeps across restarts, apart from its meter.
 
     Attributes:
         highest_round: The highest committed round seen.
         private_state: The algorithm's state at this bank, as of its latest merged contribution.
-        pending: The only payload that this bank will ever send for the round after `highest_round`.
+        pending: The only payload that this bank sends for the round after `highest_round`, until it is stale.
     """
 
     format_version: int = PROGRESS_FORMAT_VERSION
@@ -37,48 +44,60 @@ class Progress(Struct, frozen=True, kw_only=True):
     highest_round: int = 0
     private_state: bytes | None = None
     pending: Pending | None = None
-    missed_count: int = 0
 
 
-def create_poll(progress: Progress, work_seconds: float) -> Poll:
-    """Return the request for work that follows from `progress`."""
+def create_join(progress: Progress, view_round: int, is_caught_up: bool) -> Join:
+    """Return the first message of a connection."""
     pending = PendingUpload(progress.pending.round, progress.pending.digest) if progress.pending else None
-    return Poll(progress.job, progress.highest_round, pending, progress.missed_count, work_seconds)
+    return Join(progress.job, progress.highest_round, view_round, pending, is_caught_up)
 
 
-def accept_outcome(progress: Progress, outcome: Outcome) -> Progress:
-    """Advance the private state if the pending payload was merged, and otherwise discard the payload."""
+def accept_outcome(progress: Progress, round_number: int, is_merged: bool) -> Progress:
+    """Advance the private state if `round_number` merged the pending payload, and discard the payload."""
     pending = progress.pending
-    if pending is None or (outcome.round, outcome.digest) != (pending.round, pending.digest):
-        raise ProtocolViolationError(f"the outcome of round {outcome.round} is not for the pending payload")
-    progress = replace(progress, highest_round=outcome.round, pending=None)
-    if outcome.is_merged:
-        return replace(progress, private_state=pending.private_state, missed_count=0)
-    return replace(progress, missed_count=progress.missed_count + 1)
+    if pending is None or pending.round != round_number:
+        raise ProtocolViolationError(f"the outcome of round {round_number} is not for the pending payload")
+    private_state = pending.private_state if is_merged else progress.private_state
+    return replace(progress, highest_round=round_number, private_state=private_state, pending=None)
 
 
-def accept_work(progress: Progress, work: Assignment | Finished) -> Progress:
-    """Move on to the committed round that `work` names, which must not be an earlier one."""
-    committed_round = work.round - 1 if isinstance(work, Assignment) else work.round
-    if committed_round < progress.highest_round:
-        raise ProtocolViolationError(
-            f"round {committed_round} was served after round {progress.highest_round}"
-        )
-    if pending := progress.pending:
-        if committed_round >= pending.round:
-            raise ProtocolViolationError(f"round {committed_round} was served before the pending outcome")
-        if isinstance(work, Assignment) and work.base != pending.base:
-            raise ProtocolViolationError(f"round {committed_round} was served with two different states")
-    return replace(progress, highest_round=committed_round)
+def accept_catch_up(progress: Progress, head_round: int) -> Progress:
+    """Refuse every round before `head_round`, the leader's latest, from now on."""
+    return _advance_round(progress, max(progress.highest_round, head_round))
 
 
-def add_pending(progress: Progress, assignment: Assignment, payload: bytes, private_state: bytes) -> Progress:
-    """Keep the result of `assignment` until its outcome is known."""
-    assert progress.pending is None
-    pending = Pending(assignment.round, assignment.base, compute_digest(payload), payload, private_state)
+def accept_round(progress: Progress, round_number: int, state: str) -> Progress:
+    """Move on to the committed `round_number` with the digest `state`, which must not be an earlier one."""
+    if round_number < progress.highest_round:
+        raise ProtocolViolationError(f"round {round_number} was served after round {progress.highest_round}")
+    progress = _advance_round(progress, round_number)
+    if progress.pending and progress.pending.base != state:
+        raise ProtocolViolationError(f"round {round_number} was served with two different states")
+    return progress
+
+
+def get_reusable_payload(progress: Progress, attempt: int, policy: Policy) -> Pending | None:
+    """Return the payload to send in `attempt` at the open round, or None if one must be computed."""
+    pending = progress.pending
+    return pending if pending and pending.payload and not policy.is_stale(pending.attempt, attempt) else None
+
+
+def add_pending(
+    progress: Progress, base: str, attempt: int, payload: bytes, private_state: bytes
+) -> Progress:
+    """Keep what was computed against `base`, the state of the highest round, until its outcome is known."""
+    digest = compute_digest(payload)
+    pending = Pending(progress.highest_round + 1, base, digest, payload, private_state, attempt)
     return replace(progress, pending=pending)
 
 
-def create_offer(bank: str, pending: Pending, assignment: Assignment) -> Offer:
-    """Return the header with which `bank` uploads `pending` under the grant of `assignment`."""
-    return Offer(bank, pending.round, pending.base, assignment.grant, pending.digest, len(pending.payload))
+def create_offer(bank: str, pending: Pending, grant: int) -> Offer:
+    """Return the message with which `bank` uploads `pending` under `grant`."""
+    size = len(pending.payload)
+    return Offer(bank, pending.round, pending.base, grant, pending.digest, size, pending.attempt)
+
+
+def _advance_round(progress: Progress, round_number: int) -> Progress:
+    if progress.pending and round_number >= progress.pending.round:
+        raise ProtocolViolationError(f"round {round_number} was served before the pending outcome")
+    return replace(progress, highest_round=round_number)

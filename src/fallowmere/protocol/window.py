@@ -39,6 +39,21 @@ class SlidingWindow:
             step = self._window_seconds * _RESOLUTION
             self._charges.append((max(now, math.ceil(now / step) * step), byte_count))
 
+    def merge_charges(self, charges: Iterable[tuple[float, int]]) -> None:
+        """Take in another count of the same bytes, as pairs of time and byte count.
+
+        At every later time, the total is the greater of the two counts.
+        """
+        entries = [(time, byte_count, 0) for time, byte_count in self._charges]
+        entries += [(time, 0, byte_count) for time, byte_count in charges]
+        self._charges.clear()
+        self._total = own_total = other_total = 0
+        for time, own_count, other_count in sorted(entries, reverse=True):
+            own_total, other_total = own_total + own_count, other_total + other_count
+            if increase := max(own_total, other_total) - self._total:
+                self._charges.appendleft((time, increase))
+                self._total += increase
+
     def get_total(self, now: float) -> int:
         """Return the bytes charged in the window that ends at `now`."""
         self._expire(now)

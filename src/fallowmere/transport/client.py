@@ -69,6 +69,9 @@ def create_session(
     server_role: Role,
     proxy: str | None = None,
     on_bytes_sent: Callable[[int], None] | None = None,
+    on_receive: Callable[[], None] | None = None,
+    timeout: aiohttp.ClientTimeout = DEFAULT_TIMEOUT,
+    raises_refusals: bool = False,
 ) -> aiohttp.ClientSession:
     """Return a session that talks only to servers with `server_role`.
 
@@ -76,12 +79,18 @@ def create_session(
         proxy: The `http[s]://[user:password@]host:port` URL of a proxy that tunnels HTTPS with CONNECT.
         on_bytes_sent: Gets the size of each write to a socket before it happens. It may raise a
             `FallowmereError` to prevent the write, which fails the request with a connection error.
+        on_receive: With `on_bytes_sent`, is called whenever bytes arrive.
+        raises_refusals: Apply `raise_for_refusal` to every response, such as that to a WebSocket handshake.
     """
 
     def create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
         if on_bytes_sent is None:
-            return limit_write_stall(socket.socket(*address[:3]))
-        return limit_write_stall(SendMeteredSocket(*address[:3], on_bytes_sent))
+            connection = socket.socket(*address[:3])
+        else:
+            connection = SendMeteredSocket(*address[:3], on_bytes_sent, on_receive)
+        # The kernel would repeat an unanswered SYN at ever longer intervals, and find a restarted host late.
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, 1)
+        return limit_write_stall(connection)
 
     proxy_url = None if proxy is None else parse_proxy(proxy)
     connector = _Connector(
@@ -95,7 +104,8 @@ def create_session(
         connector=connector,
         request_class=_Request,
         proxy=proxy_url,
-        timeout=DEFAULT_TIMEOUT,
+        timeout=timeout,
+        raise_for_status=raise_for_refusal if raises_refusals else False,
         headers={VERSION_HEADER: str(PROTOCOL_VERSION)},
         skip_auto_headers=(hdrs.ACCEPT, hdrs.ACCEPT_ENCODING, hdrs.CONTENT_TYPE, hdrs.USER_AGENT),
         cookie_jar=aiohttp.DummyCookieJar(),

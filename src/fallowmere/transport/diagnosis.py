@@ -8,8 +8,8 @@ from http import HTTPStatus
 import aiohttp
 import msgspec
 
-from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.tls import ServerRoleError
+from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
+from fallowmere.transport.tls import ServerRevokedError, ServerRoleError
 
 # OpenSSL's X509_V_ERR_* codes.
 _NOT_YET_VALID, _EXPIRED = 9, 10
@@ -34,10 +34,12 @@ class Diagnosis(msgspec.Struct, frozen=True):
 
 
 def diagnose_failure(error: Exception) -> Diagnosis:
-    """Explain a `RefusalError` or one of `CONNECTION_ERRORS`."""
+    """Explain a `RefusalError`, a `ProtocolViolationError` or one of `CONNECTION_ERRORS`."""
     match error:
         case RefusalError(reason=reason, detail=detail):
             return Diagnosis(reason.value, detail, _REFUSAL_ADVICE.get(reason, "See the server's event log."))
+        case ProtocolViolationError():
+            return Diagnosis("protocol_violation", str(error), "Report this server to the operator.")
         case aiohttp.ClientHttpProxyError(status=status) if status in _PROXY_LOGIN_STATUSES:
             advice = "Put valid credentials in the proxy URL: http://user:password@host:port."
             return Diagnosis("proxy_authentication", f"the proxy answered {status}", advice)
@@ -75,6 +77,9 @@ def diagnose_failure(error: Exception) -> Diagnosis:
 def _diagnose_certificate(error: ssl.SSLCertVerificationError, address: str) -> Diagnosis:
     if isinstance(error, ServerRoleError):
         return Diagnosis("wrong_server_role", str(error), "Check the host and port in run.toml.")
+    if isinstance(error, ServerRevokedError):
+        advice = "Ask the operator to run `fallowmere provision rekey` for this server."
+        return Diagnosis("server_certificate_revoked", str(error), advice)
     cause = f"the certificate of {address} was rejected: {error.verify_message}"
     if error.verify_code in _NAME_MISMATCHES:
         advice = "Use the server's provisioned host, or have the operator correct `host` and provision again."

@@ -29,7 +29,7 @@ class Connection:
         self.protocol = protocol
         self._on_bytes_received = on_bytes_received
         self._transport: asyncio.Transport | None = None
-        self._handshake_byte_count = 0
+        self.handshake_byte_count = 0
         self._remaining_byte_count: int | None = None
 
     @cached_property
@@ -42,12 +42,12 @@ class Connection:
     def start_reporting(self, transport: asyncio.Transport) -> None:
         """Report the bytes of the completed handshake, and all further bytes as they arrive."""
         self._transport = transport
-        self.count_bytes(self._handshake_byte_count)
+        self.count_bytes(self.handshake_byte_count)
 
     def count_bytes(self, byte_count: int) -> None:
         """Account for `byte_count` received bytes."""
         if self._transport is None:
-            self._handshake_byte_count += byte_count
+            self.handshake_byte_count += byte_count
             return
         if self._on_bytes_received is not None and not self._on_bytes_received(self.identity, byte_count):
             self.abort()
@@ -124,7 +124,9 @@ class Listener:
             )
             peer = connection.identity
         except OSError as error:
-            log_event("handshake_failed", host=host, error=repr(error))
+            # A bank measures its round trip with a connection that carries no byte.
+            if connection.handshake_byte_count:
+                log_event("handshake_failed", host=host, error=repr(error))
             if transport is not None:
                 transport.abort()
             return

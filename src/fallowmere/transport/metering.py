@@ -18,11 +18,20 @@ class SendMeteredSocket(socket.socket):
     """Calls `on_bytes_sent(byte_count)` before those bytes reach the kernel.
 
     If the callback raises a `FallowmereError`, the bytes are not sent and the connection fails.
+    It calls `on_receive()` for each read, which shows progress long before a whole TLS record has arrived.
     """
 
-    def __init__(self, family: int, kind: int, protocol: int, on_bytes_sent: Callable[[int], None]) -> None:
+    def __init__(
+        self,
+        family: int,
+        kind: int,
+        protocol: int,
+        on_bytes_sent: Callable[[int], None],
+        on_receive: Callable[[], None] | None = None,
+    ) -> None:
         super().__init__(family, kind, protocol)
         self._on_bytes_sent = on_bytes_sent
+        self._on_receive = on_receive
         # Reported, but left over by a partial write; asyncio offers these bytes again.
         self._unsent_byte_count = 0
 
@@ -43,6 +52,13 @@ class SendMeteredSocket(socket.socket):
         sent_byte_count = super().sendmsg(buffers, *args)
         self._unsent_byte_count -= sent_byte_count
         return sent_byte_count
+
+    def recv_into(self, *args: Any, **kwargs: Any) -> int:
+        """Receive bytes; asyncio's TLS layer reads only through this method."""
+        byte_count = super().recv_into(*args, **kwargs)
+        if self._on_receive is not None:
+            self._on_receive()
+        return byte_count
 
 
 class ReceiveMeteredSocket(socket.socket):

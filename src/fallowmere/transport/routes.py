@@ -7,8 +7,7 @@ import msgspec
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.refusals import Reason, RefusalError
 
-POLLS_PATH = "/v1/polls"
-CONTRIBUTIONS_PATH = "/v1/contributions"
+SESSION_PATH = "/v1/session"
 BLOBS_PATH = "/v1/blobs"
 COMMITS_PATH = "/v1/commits"
 SUMS_PATH = "/v1/sums"
@@ -21,7 +20,6 @@ METRICS_PATH = "/metrics"
 BLOB_ROUTE = BLOBS_PATH + "/{digest:[0-9a-f]{64}}"
 COMMIT_ROUTE = COMMITS_PATH + "/{round:[0-9]{1,15}}"
 
-MAX_POLL_BYTES = 1024
 MAX_SERVER_MESSAGE_BYTES = 4 << 20
 
 Message = TypeVar("Message")

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Container
+from collections.abc import AsyncIterator, Awaitable, Callable, Container
 from contextlib import AsyncExitStack, asynccontextmanager
 from importlib.metadata import version
 
@@ -11,11 +11,12 @@ import msgspec
 from aiohttp import hdrs, web
 
 from fallowmere.errors import FallowmereError
+from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.messages import Hello
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, Reason, RefusalError
 from fallowmere.transport.guard import MAX_DISCARD_SECONDS, PEER_KEY, Guard
-from fallowmere.transport.identity import Credentials, Identity, Role, load_revoked_serials
+from fallowmere.transport.identity import Credentials, Identity, Role
 from fallowmere.transport.listener import SHUTDOWN_TIMEOUT_SECONDS, ByteObserver, Listener
 from fallowmere.transport.routes import HELLO_PATH
 from fallowmere.transport.tls import create_server_context
@@ -26,6 +27,7 @@ LISTEN_BACKLOG = 4096
 BODY_STALL_SECONDS = 60.0
 
 _TRANSFER_QUEUE_KEY = web.AppKey("transfer_queue", TransferQueue)
+_REFUSAL_OBSERVER_KEY: web.AppKey[Callable[[Identity, RefusalError], None]] = web.AppKey("on_refusal")
 
 
 @asynccontextmanager
@@ -45,13 +47,13 @@ async def serve(
     when its connection is lost.
 
     Args:
-        revoked_serials: Refused in addition to those in `credentials`; the caller updates it in place.
         on_bytes_received: Gets every byte count of every connection that completes its handshake.
         on_refusal: Gets every refusal, including those for the certificate and the protocol version.
     """
     context = create_server_context(credentials)
-    revocation_sets = (load_revoked_serials(credentials), revoked_serials)
     app[_TRANSFER_QUEUE_KEY] = TransferQueue()
+    if on_refusal is not None:
+        app[_REFUSAL_OBSERVER_KEY] = on_refusal
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -69,7 +71,9 @@ async def serve(
         stack.push_async_callback(runner.cleanup)
         assert runner.server is not None
         # A middleware would run only after the expect handler, which must be guarded too.
-        guard = Guard(runner.server.request_handler, listener, revocation_sets, on_refusal)
+        guard = Guard(
+            runner.server.request_handler, listener, (credentials.revocations, revoked_serials), on_refusal
+        )
         runner.server.request_handler = guard.handle_request
         for coroutine in (listener.accept_connections(runner.server), guard.abort_invalid_streams()):
             stack.push_async_callback(_cancel_task, asyncio.create_task(coroutine))
@@ -84,6 +88,19 @@ def get_peer(request: web.BaseRequest, *roles: Role) -> Identity:
             Reason.WRONG_ROLE, f"{peer.name} has role {peer.role}; {request.path} needs {' or '.join(roles)}"
         )
     return peer
+
+
+def record_refusal(request: web.Request, error: RefusalError) -> None:
+    """Log and count a refusal that is sent over the WebSocket of `request`."""
+    peer = request[PEER_KEY]
+    log_event("request_refused", peer=peer.name, path=request.path, reason=error.reason, detail=error.detail)
+    if on_refusal := request.app.get(_REFUSAL_OBSERVER_KEY):
+        on_refusal(peer, error)
+
+
+def start_transfer(request: web.Request) -> Callable[[], Awaitable[None]]:
+    """Return the function that a transfer awaits before each chunk, to take turns with the others."""
+    return request.app[_TRANSFER_QUEUE_KEY].start_transfer()
 
 
 async def defer_continue(request: web.Request) -> None:
@@ -131,7 +148,7 @@ async def send_blob(request: web.Request, buffer: Buffer) -> web.StreamResponse:
     response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: "application/octet-stream"})
     response.content_length = len(content)
     await response.prepare(request)
-    wait_for_turn = request.app[_TRANSFER_QUEUE_KEY].start_transfer()
+    wait_for_turn = start_transfer(request)
     for offset in range(0, len(content), WRITE_CHUNK_BYTES):
         await wait_for_turn()
         await response.write(content[offset : offset + WRITE_CHUNK_BYTES])

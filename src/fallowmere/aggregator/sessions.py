@@ -1,0 +1,220 @@
+"""The WebSockets of the banks: one for each, over which work is pushed and uploads arrive."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from aiohttp import web
+
+from fallowmere.aggregator.proofs import ProofCache
+from fallowmere.aggregator.state import AggregatorState
+from fallowmere.aggregator.uploads import UploadReceiver, receive_request
+from fallowmere.concurrency import open_task_group, wait_for_event
+from fallowmere.protocol import bank_messages as messages
+from fallowmere.protocol import bank_session as actions
+from fallowmere.protocol.bank_session import BankSession, SessionAction
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.transport.backoff import Backoff
+from fallowmere.transport.frames import MAX_FRAME_BYTES, send_frame, split_chunks
+from fallowmere.transport.identity import Role
+from fallowmere.transport.server import get_peer, record_refusal, start_transfer
+
+# A bank for which a round waits gets heartbeats this often. The others share `IDLE_HEARTBEATS_PER_SECOND`.
+ACTIVE_HEARTBEAT_SECONDS = 0.4
+IDLE_HEARTBEATS_PER_SECOND = 120
+MAX_HEARTBEAT_SECONDS = 4.0
+# After this long without a leader, plus two of its heartbeat intervals, a bank is told to try elsewhere.
+ISOLATION_SECONDS = 1.2
+# Enough transfers of the final model to fill the link, and so few that heartbeats do not queue behind them.
+CONCURRENT_MODEL_COUNT = 32
+# A bank that is slower than this continues its download outside that count.
+MODEL_GRACE_SECONDS = 0.5
+MIN_MODEL_BYTES_PER_SECOND = 4e6
+
+
+class BankConnections:
+    """Serves the banks of one aggregator."""
+
+    def __init__(self, state: AggregatorState, proofs: ProofCache, uploads: UploadReceiver) -> None:
+        self.state = state
+        self.proofs = proofs
+        self.uploads = uploads
+        self.open_connections: set[_Connection] = set()
+        self.joined_connections: dict[str, _Connection] = {}
+        self.model_transfers = asyncio.Semaphore(CONCURRENT_MODEL_COUNT)
+        state.directive_listeners.append(self._advance_connections)
+
+    async def handle_connection(self, request: web.Request) -> web.StreamResponse:
+        """Serve a bank until its connection ends."""
+        connection = _Connection(self, request)
+        self.open_connections.add(connection)
+        try:
+            return await connection.serve_bank()
+        finally:
+            self.open_connections.remove(connection)
+            connection.close_session()
+
+    def _advance_connections(self) -> None:
+        now = time.monotonic()
+        for connection in self.open_connections:
+            connection.advance_session(now)
+
+
+class _Connection:
+    """One WebSocket. Until the bank joins, it only gets heartbeats."""
+
+    def __init__(self, server: BankConnections, request: web.Request) -> None:
+        self._server = server
+        self._state = server.state
+        self._request = request
+        self._peer = get_peer(request, Role.CLIENT)
+        self._socket = web.WebSocketResponse(timeout=1.0, compress=False, max_msg_size=MAX_FRAME_BYTES)
+        self._session: BankSession | None = None
+        self._actions: asyncio.Queue[SessionAction] = asyncio.Queue()
+        self._heartbeat = messages.Heartbeat(ACTIVE_HEARTBEAT_SECONDS, is_serving=False)
+        self._heartbeat_due = asyncio.Event()
+
+    async def serve_bank(self) -> web.StreamResponse:
+        self._state.core.check_budget(self._peer.name, 0, time.monotonic())
+        await self._socket.prepare(self._request)
+        with suppress(ConnectionError):
+            try:
+                async with open_task_group() as group:
+                    group.create_task(self._send_heartbeats())
+                    group.create_task(self._perform_actions())
+                    await self._receive_requests()
+            except RefusalError as error:
+                self.close_session()
+                await self._send_refusal(error, is_upload=False)
+        return self._socket
+
+    def advance_session(self, now: float) -> None:
+        if session := self._session:
+            for action in session.advance(now):
+                self._actions.put_nowait(action)
+            if self._heartbeat.interval_seconds > ACTIVE_HEARTBEAT_SECONDS and session.is_active:
+                self._heartbeat_due.set()
+        # Idle banks learn of a suspension with their next heartbeat, which spreads their handshakes.
+        is_outdated = self._heartbeat.is_serving == self._state.core.is_suspended
+        if is_outdated and (not self._heartbeat.is_serving or (session and session.is_active)):
+            self._heartbeat_due.set()
+
+    def close_session(self) -> None:
+        if self._session is not None:
+            self._session.close()
+            self._session = None
+            del self._server.joined_connections[self._peer.name]
+            self._state.changes.notify()
+
+    def abort_connection(self) -> None:
+        self.close_session()
+        if transport := self._request.transport:
+            transport.abort()
+
+    async def _receive_requests(self) -> None:
+        session = self._open_session(await receive_request(self._socket))
+        if not session.is_caught_up:
+            await self._catch_up(session)
+        request: messages.Request | None = None
+        while True:
+            self.advance_session(time.monotonic())
+            if not isinstance(request, messages.PrefetchAck | messages.Chunk):
+                self._state.changes.notify()
+            # A `Chunk` here belongs to an eager upload that was refused or is a duplicate.
+            match request := await receive_request(self._socket):
+                case messages.Offer():
+                    await self._answer_offer(request)
+                    session.receive_answer(request, time.monotonic())
+                case messages.Decline():
+                    session.receive_answer(request, time.monotonic())
+                case messages.PrefetchAck():
+                    session.confirm_prefetch()
+                case messages.Join():
+                    raise RefusalError(Reason.MALFORMED, "the bank has already joined on this connection")
+
+    def _open_session(self, join: messages.Request) -> BankSession:
+        if not isinstance(join, messages.Join):
+            raise RefusalError(Reason.MALFORMED, f"the first message is {type(join).__name__}, expected Join")
+        core, bank = self._state.core, self._peer.name
+        if join.job != core.policy.job:
+            raise RefusalError(
+                Reason.MODEL_MISMATCH,
+                f"the bank's training settings or schema (job {join.job[:64]!r}) differ from the "
+                f"consortium's (job {core.policy.job!r})",
+            )
+        if previous := self._server.joined_connections.get(bank):
+            previous.abort_connection()
+        self._server.joined_connections[bank] = self
+        self._session = BankSession(core, bank, join)
+        return self._session
+
+    async def _catch_up(self, session: BankSession) -> None:
+        backoff = Backoff(initial_seconds=0.1, max_seconds=2.0)
+        while True:
+            with suppress(RefusalError):
+                if action := session.accept_bank_state(await self._state.fetch_bank_state(self._peer.name)):
+                    return self._actions.put_nowait(action)
+            await backoff.wait()
+
+    async def _answer_offer(self, offer: messages.Offer) -> None:
+        try:
+            receipt = await self._server.uploads.receive_upload(self._request, self._socket, offer)
+        except RefusalError as error:
+            await self._send_refusal(error, is_upload=True)
+        else:
+            await send_frame(self._socket, receipt)
+
+    async def _send_refusal(self, error: RefusalError, is_upload: bool) -> None:
+        record_refusal(self._request, error)
+        await send_frame(self._socket, messages.Refused(error.reason, error.detail, is_upload))
+
+    async def _send_heartbeats(self) -> None:
+        while True:
+            self._heartbeat_due.clear()
+            self._heartbeat = self._create_heartbeat()
+            await send_frame(self._socket, self._heartbeat)
+            await wait_for_event(self._heartbeat_due, self._heartbeat.interval_seconds)
+
+    def _create_heartbeat(self) -> messages.Heartbeat:
+        state, interval = self._state, ACTIVE_HEARTBEAT_SECONDS
+        if not (self._session and self._session.is_active):
+            shared_interval = len(self._server.open_connections) / IDLE_HEARTBEATS_PER_SECOND
+            interval = min(max(interval, shared_interval), MAX_HEARTBEAT_SECONDS)
+        max_silence = ISOLATION_SECONDS + (2 * interval if self._session else 0.0)
+        has_leader = state.core.head is not None and time.monotonic() < state.directive_time + max_silence
+        return messages.Heartbeat(interval, is_serving=has_leader and not state.core.is_suspended)
+
+    async def _perform_actions(self) -> None:
+        socket, get_proof = self._socket, self._server.proofs.get_proof
+        while True:
+            match await self._actions.get():
+                case actions.SendCatchUp(state, pending_round):
+                    proof = None if pending_round is None else await get_proof(pending_round)
+                    await send_frame(socket, messages.CatchUp(state.head_round, state.charges, proof))
+                case actions.SendOutcome(round_number):
+                    await send_frame(socket, messages.Outcome(await get_proof(round_number)))
+                case actions.SendCancellation(round_number):
+                    await send_frame(socket, messages.Cancellation(round_number))
+                case actions.SendPrefetch(round_number, blobs):
+                    await self._send_notice(blobs, messages.Prefetch(await get_proof(round_number)))
+                case actions.SendAssignment(round_number, blobs, grant, attempt):
+                    assignment = messages.Assignment(await get_proof(round_number), grant, attempt)
+                    await self._send_notice(blobs, assignment)
+                case actions.SendModel(round_number, model):
+                    await self._send_model(model, messages.Finished(await get_proof(round_number)))
+
+    async def _send_notice(self, digests: tuple[str, ...], notice: messages.Notice) -> None:
+        blobs = [await self._state.upstream.get_blob(digest) for digest in digests]
+        wait_for_turn = start_transfer(self._request)
+        for blob in blobs:
+            for chunk in split_chunks(blob):
+                await wait_for_turn()
+                await send_frame(self._socket, chunk)
+        await send_frame(self._socket, notice)
+
+    async def _send_model(self, digest: str, finished: messages.Finished) -> None:
+        size = len(await self._state.upstream.get_blob(digest))
+        # The bank closes the connection once it has the model, which cancels this and frees the semaphore.
+        async with open_task_group() as group, self._server.model_transfers:
+            group.create_task(self._send_notice((digest,), finished))
+            await asyncio.sleep(MODEL_GRACE_SECONDS + size / MIN_MODEL_BYTES_PER_SECOND)

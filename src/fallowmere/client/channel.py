@@ -1,0 +1,201 @@
+"""A bank's WebSocket to one aggregator."""
+
+import asyncio
+import time
+from collections import deque
+from contextlib import suppress
+from typing import NoReturn
+
+import aiohttp
+import msgspec
+
+from fallowmere.concurrency import Signal, open_task_group
+from fallowmere.events import log_event
+from fallowmere.failpoints import ClientPhase, evaluate_failpoint
+from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.protocol import bank_messages as messages
+from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
+from fallowmere.protocol.routing import SilenceEstimator
+from fallowmere.transport.client import CONNECTION_ERRORS, MAX_BLOB_BYTES
+from fallowmere.transport.frames import receive_frame, send_frame, split_chunks
+
+CHANNEL_ERRORS = (*CONNECTION_ERRORS, RefusalError, ProtocolViolationError)
+"""What ends a channel, but not the client."""
+
+_CLOSE_TIMEOUT_SECONDS = 0.01
+_FIRST_HEARTBEAT_SECONDS = 5.0
+
+Blobs = dict[str, Buffer]
+
+_decoder: msgspec.msgpack.Decoder[messages.Response] = msgspec.msgpack.Decoder(messages.Response)
+
+
+class Channel:
+    """Reads in the background, so that it notices a silent aggregator while the bank computes.
+
+    Attributes:
+        error: Why the channel has ended. Every later call raises it.
+        cancelled_round: The latest round for which an upload has become useless.
+    """
+
+    def __init__(
+        self, aggregator: str, socket: aiohttp.ClientWebSocketResponse, silences: SilenceEstimator
+    ) -> None:
+        self.aggregator = aggregator
+        self.error: Exception | None = None
+        self.cancelled_round = 0
+        self._socket = socket
+        self._silences = silences
+        self._changes = Signal()
+        self._heartbeat = messages.Heartbeat(_FIRST_HEARTBEAT_SECONDS, is_serving=False)
+        self._received_at = time.monotonic()
+        self._partial_blob = bytearray()
+        self._blobs: Blobs = {}
+        self._notices: deque[tuple[messages.Notice, Blobs]] = deque()
+        self._answers: deque[messages.Continue | messages.Receipt | messages.Refused] = deque()
+        self._is_awaiting_notice = False
+
+    @property
+    def is_healthy(self) -> bool:
+        """Whether the aggregator says that it serves banks, and is not late."""
+        return not self.error and self._heartbeat.is_serving and self._get_remaining_seconds() > 0
+
+    async def read_messages(self) -> None:
+        """Receive until the channel has an `error`, then close the socket."""
+        try:
+            async with open_task_group() as group:
+                group.create_task(self._raise_error())
+                while True:
+                    self._handle_message(await receive_frame(self._socket, _decoder))
+        except CHANNEL_ERRORS as error:
+            self.fail(error)
+        finally:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
+                    await self._socket.close()
+
+    def fail(self, error: Exception) -> None:
+        """End the channel because of `error`, which is one of `CHANNEL_ERRORS`, unless it has ended."""
+        if self.error is None:
+            self.error = error
+            self._observe_silence()
+            self._changes.notify()
+
+    def abandon_if_unhealthy(self) -> None:
+        """End the channel with the cause for which it is not healthy, if there is one."""
+        if self._get_remaining_seconds() <= 0:
+            self.fail(TimeoutError())
+        elif not self._heartbeat.is_serving:
+            self.fail(RefusalError(Reason.UNAVAILABLE, "the aggregator has no leader or is suspended"))
+
+    def note_received_bytes(self) -> None:
+        """Restart the timeout: bytes have arrived, if not yet a whole message."""
+        was_late = self._get_remaining_seconds() <= 0
+        self._observe_silence()
+        self._received_at = time.monotonic()
+        if was_late:
+            self._changes.notify()
+
+    async def wait_until_healthy(self) -> None:
+        """Return once `is_healthy`. End the channel if it stays silent for twice its timeout."""
+        while not self.is_healthy:
+            if (seconds := self._get_remaining_seconds(timeout_factor=2)) <= 0:
+                self.fail(TimeoutError())
+            self._check_error()
+            await self._changes.wait_until(lambda: self.error or self.is_healthy, seconds)
+
+    async def wait_until_unhealthy(self, or_idle: bool = False) -> None:
+        """Return once not `is_healthy`, or with `or_idle` as soon as no work is in progress."""
+
+        def is_done() -> bool:
+            is_idle = self._is_awaiting_notice and not (self._notices or self._blobs or self._partial_blob)
+            return not self.is_healthy or (or_idle and is_idle)
+
+        while not await self._changes.wait_until(is_done, self._get_remaining_seconds()):
+            pass
+
+    async def receive_notice(self) -> tuple[messages.Notice, Blobs]:
+        """Return the next notice, and the blobs that preceded it by their digests."""
+        self._is_awaiting_notice = True
+        self._changes.notify()
+        await self._changes.wait_until(lambda: self.error or self._notices)
+        self._is_awaiting_notice = False
+        self._check_error()
+        return self._notices.popleft()
+
+    async def send_request(self, request: messages.Request) -> None:
+        """Send `request`."""
+        self._check_error()
+        await send_frame(self._socket, request)
+
+    async def upload_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
+        """Send `offer` and `payload`. Raise `RefusalError` if the aggregator refuses either."""
+        async with open_task_group() as group:
+            # A write to a paused aggregator blocks, so the end of the channel must interrupt it.
+            watcher = group.create_task(self._raise_error())
+            await self.send_request(offer)
+            answer = messages.Continue() if offer.is_eager else await self._receive_answer()
+            if isinstance(answer, messages.Continue):
+                content, middle = memoryview(payload), len(payload) // 2
+                for chunk in split_chunks(content[:middle], is_last=False):
+                    await self.send_request(chunk)
+                await evaluate_failpoint(ClientPhase.TRANSFER, offer.round)
+                for chunk in split_chunks(content[middle:]):
+                    await self.send_request(chunk)
+                answer = await self._receive_answer()
+            watcher.cancel()
+        if isinstance(answer, messages.Continue):
+            raise ProtocolViolationError(f"the payload for round {offer.round} was requested twice")
+        return answer
+
+    async def _receive_answer(self) -> messages.Continue | messages.Receipt:
+        await self._changes.wait_until(lambda: self._answers)
+        answer = self._answers.popleft()
+        if isinstance(answer, messages.Refused):
+            raise RefusalError(answer.reason, answer.detail)
+        return answer
+
+    def _handle_message(self, message: messages.Response) -> None:
+        match message:
+            case messages.Chunk():
+                return self._add_chunk(message)
+            case messages.Heartbeat():
+                self._silences.observe_heartbeat()
+                if message == self._heartbeat:
+                    return None
+                self._heartbeat = message
+            case messages.Cancellation():
+                self.cancelled_round = message.round
+            case messages.Refused(is_upload=False):
+                raise RefusalError(message.reason, message.detail)
+            case messages.Continue() | messages.Receipt() | messages.Refused():
+                self._answers.append(message)
+            case _:
+                self._notices.append((message, self._blobs))
+                self._blobs = {}
+        return self._changes.notify()
+
+    def _add_chunk(self, chunk: messages.Chunk) -> None:
+        self._partial_blob += chunk.content
+        if len(self._partial_blob) > MAX_BLOB_BYTES:
+            raise ProtocolViolationError(f"a blob has more than {MAX_BLOB_BYTES} bytes")
+        if chunk.is_last:
+            blob, self._partial_blob = self._partial_blob, bytearray()
+            self._blobs[digest := compute_digest(blob)] = blob
+            log_event("blob_received", aggregator=self.aggregator, digest=digest, size=len(blob))
+
+    async def _raise_error(self) -> NoReturn:
+        while self.error is None:
+            await self._changes.next_change.wait()
+        raise self.error
+
+    def _check_error(self) -> None:
+        if self.error:
+            raise self.error
+
+    def _observe_silence(self) -> None:
+        self._silences.observe_silence(time.monotonic() - self._received_at, self._heartbeat.interval_seconds)
+
+    def _get_remaining_seconds(self, timeout_factor: float = 1.0) -> float:
+        timeout = timeout_factor * self._silences.get_timeout(self._heartbeat.interval_seconds)
+        return self._received_at + timeout - time.monotonic()

@@ -1,0 +1,51 @@
+"""Tells a bank which of its columns disagree with the consortium's."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import NoReturn
+
+from fallowmere.bilevel.problem import Arrays
+from fallowmere.data.bank import find_column_disagreements
+from fallowmere.data.index import BankIndex
+from fallowmere.data.scaling import Scaling
+from fallowmere.events import log_event
+from fallowmere.hashing import compute_digest
+
+CHECK_INTERVAL_SECONDS = 10.0
+
+_logger = logging.getLogger(__name__)
+
+
+class ColumnCheck:
+    """Compares again whenever the tables or the scaling have changed, and reports each finding once.
+
+    Attributes:
+        scaling_arrays: The consortium's latest scaling that the bank has seen. Set by the caller.
+    """
+
+    def __init__(self, get_index: Callable[[], BankIndex]) -> None:
+        self.scaling_arrays: Arrays = {}
+        self._get_index = get_index
+        self._checked_inputs: tuple[object, ...] = ()
+        self._reported: set[str] = set()
+
+    async def check_periodically(self) -> NoReturn:
+        """Call `check_columns` in the background, so that no round waits for it."""
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            await asyncio.to_thread(self.check_columns)
+
+    def check_columns(self) -> None:
+        """Log and print the disagreements that are new."""
+        index, arrays = self._get_index(), self.scaling_arrays
+        digest = compute_digest(*(arrays[name].tobytes() for name in sorted(arrays)))
+        inputs = (index.train.path, index.validation.path, digest)
+        if not arrays or inputs == self._checked_inputs:
+            return
+        self._checked_inputs = inputs
+        for description in find_column_disagreements(index, Scaling.from_arrays(arrays)):
+            if description not in self._reported:
+                self._reported.add(description)
+                log_event("column_disagrees", description=description)
+                _logger.warning("%s", description)

@@ -1,0 +1,153 @@
+"""How a bank reaches one aggregator, and how soon it tries again after a failure."""
+
+import asyncio
+import logging
+import random
+import socket
+import struct
+import time
+from contextlib import closing, suppress
+
+import aiohttp
+
+from fallowmere.client.channel import CHANNEL_ERRORS, Channel
+from fallowmere.client.meter import Meter
+from fallowmere.config import AggregatorConfig, NodeConfig
+from fallowmere.events import log_event
+from fallowmere.protocol.routing import SilenceEstimator
+from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES
+from fallowmere.transport.backoff import Backoff
+from fallowmere.transport.client import create_session
+from fallowmere.transport.diagnosis import diagnose_failure
+from fallowmere.transport.frames import MAX_FRAME_BYTES
+from fallowmere.transport.identity import Role
+from fallowmere.transport.routes import SESSION_PATH
+
+# A failure that cost less than a TLS handshake is retried after this fraction of the outage so far.
+HANDSHAKE_BYTES = 1000
+OUTAGE_RETRY_FRACTION = 0.1
+MIN_RETRY_SECONDS = 0.4
+MAX_RETRY_SECONDS = 30.0
+# Without a proxy, an attempt that finds no server costs no byte.
+MAX_FREE_RETRY_SECONDS = 3.0
+# A channel that lasted this long shows that earlier failures are over.
+STABLE_SECONDS = 10.0
+PROBE_TIMEOUT_SECONDS = 0.5
+
+_TIMEOUT = aiohttp.ClientTimeout(connect=20.0, sock_read=20.0)
+_TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
+
+_logger = logging.getLogger(__name__)
+
+
+class ChannelReplacedError(ConnectionError):
+    """The bank has closed a working channel in favour of another."""
+
+
+class Endpoint:
+    """Opens channels to `aggregator`, one at a time.
+
+    Attributes:
+        round_trip_seconds: The result of `measure_round_trip`, once it has succeeded.
+        retry_at: The monotonic time before which no channel is opened.
+    """
+
+    def __init__(
+        self, node: NodeConfig, aggregator: AggregatorConfig, meter: Meter, silences: SilenceEstimator
+    ) -> None:
+        self.name = aggregator.name
+        self.channel: Channel | None = None
+        self.round_trip_seconds: float | None = None
+        self.retry_at = 0.0
+        self._node = node
+        self._aggregator = aggregator
+        self._meter = meter
+        self._silences = silences
+        self._session: aiohttp.ClientSession | None = None
+        self._reader: asyncio.Task[None] | None = None
+        self._backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
+        self._sent_bytes = 0
+        self._failing_since: float | None = None
+        self._logged_code = ""
+
+    async def measure_round_trip(self) -> None:
+        """Let the kernel time a TCP handshake, which costs no byte of the budget."""
+        loop, aggregator = asyncio.get_running_loop(), self._aggregator
+        with suppress(OSError):
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                transport, _ = await loop.create_connection(
+                    asyncio.Protocol, aggregator.host, aggregator.port
+                )
+            with closing(transport):
+                option = socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size
+                tcp_info = transport.get_extra_info("socket").getsockopt(*option)
+            self.round_trip_seconds = _TCP_INFO_ROUND_TRIP.unpack(tcp_info)[0] / 1e6
+
+    async def open_channel(self, group: asyncio.TaskGroup) -> Channel:
+        """Return the channel that is open, or a new one, whose reader runs in `group`."""
+        if self.channel and not self.channel.error:
+            return self.channel
+        if self._reader:
+            await asyncio.shield(self._reader)
+        await asyncio.sleep(self.retry_at - time.monotonic())
+        await self._meter.wait_for_room(REQUEST_OVERHEAD_BYTES)
+        self._sent_bytes = 0
+        self._session = self._session or self._create_session()
+        try:
+            url = self._aggregator.url + SESSION_PATH
+            websocket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES)
+        except CHANNEL_ERRORS as error:
+            self._record_failure(error)
+            raise
+        self.channel = Channel(self.name, websocket, self._silences)
+        self._reader = group.create_task(self._read_channel(self.channel))
+        return self.channel
+
+    async def close(self) -> None:
+        """Close every connection, once the reader has ended."""
+        if self._session:
+            await self._session.close()
+
+    def _create_session(self) -> aiohttp.ClientSession:
+        def count_bytes(byte_count: int) -> None:
+            self._meter.count_bytes(byte_count)
+            self._sent_bytes += byte_count
+
+        def note_received_bytes() -> None:
+            if self.channel and not self.channel.error:
+                self.channel.note_received_bytes()
+
+        node = self._node
+        return create_session(
+            node.credentials,
+            Role.AGGREGATOR,
+            node.proxy,
+            count_bytes,
+            note_received_bytes,
+            _TIMEOUT,
+            raises_refusals=True,
+        )
+
+    async def _read_channel(self, channel: Channel) -> None:
+        opened_at, self._failing_since = time.monotonic(), None
+        await channel.read_messages()
+        if time.monotonic() > opened_at + STABLE_SECONDS:
+            self._backoff.reset()
+            self._logged_code = ""
+        if channel.error and not isinstance(channel.error, ChannelReplacedError):
+            self._record_failure(channel.error)
+
+    def _record_failure(self, error: Exception) -> None:
+        diagnosis = diagnose_failure(error)
+        log_event("request_failed", aggregator=self.name, reason=diagnosis.code, error=diagnosis.cause)
+        if diagnosis.code != self._logged_code:
+            self._logged_code = diagnosis.code
+            _logger.warning("aggregator %s: %r. %s", self.name, diagnosis.cause, diagnosis.advice)
+        now = time.monotonic()
+        self._failing_since = self._failing_since or now
+        if self._sent_bytes >= HANDSHAKE_BYTES:
+            self.retry_at = now + self._backoff.draw_delay()
+        else:
+            delay = max(MIN_RETRY_SECONDS, OUTAGE_RETRY_FRACTION * (now - self._failing_since))
+            max_delay = MAX_RETRY_SECONDS if self._sent_bytes else MAX_FREE_RETRY_SECONDS
+            self.retry_at = now + min(delay, max_delay) * random.uniform(0.5, 1.0)

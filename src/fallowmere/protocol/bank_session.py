@@ -1,0 +1,158 @@
+"""An aggregator's decisions for one connected bank: what to push to it, and whether it can be selected."""
+
+from dataclasses import dataclass
+
+from fallowmere.codec.view_parts import select_parts
+from fallowmere.protocol.aggregator import AggregatorCore
+from fallowmere.protocol.bank_messages import Decline, Join, Offer, PendingUpload
+from fallowmere.protocol.messages import BankState, Grant
+from fallowmere.protocol.records import CommitRecord
+
+
+@dataclass(frozen=True)
+class SendCatchUp:
+    """Send a `CatchUp` with `state`, and with the proof of `pending_round` unless that is None."""
+
+    state: BankState
+    pending_round: int | None
+
+
+@dataclass(frozen=True)
+class SendOutcome:
+    """Send the `Outcome` of the committed `round`."""
+
+    round: int
+
+
+@dataclass(frozen=True)
+class SendCancellation:
+    """Send a `Cancellation` of `round`."""
+
+    round: int
+
+
+@dataclass(frozen=True)
+class SendPrefetch:
+    """Send `blobs`, then a `Prefetch` of the committed `round`."""
+
+    round: int
+    blobs: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class SendAssignment:
+    """Send `blobs`, then an `Assignment` that is based on the committed `round`."""
+
+    round: int
+    blobs: tuple[str, ...]
+    grant: int
+    attempt: int
+
+
+@dataclass(frozen=True)
+class SendModel:
+    """Send the blob `model`, then `Finished` for the committed `round`."""
+
+    round: int
+    model: str
+
+
+SessionAction = SendCatchUp | SendOutcome | SendCancellation | SendPrefetch | SendAssignment | SendModel
+
+
+class BankSession:
+    """One connection of `bank`, from its `join` until `close`. Call `advance` after every event."""
+
+    def __init__(self, core: AggregatorCore, bank: str, join: Join) -> None:
+        self.is_caught_up = join.is_caught_up
+        self._core = core
+        self._bank = bank
+        self._highest_round = join.highest_round
+        self._view_round = join.view_round
+        self._pending = join.pending
+        self._unanswered_grant: Grant | None = None
+        self._assigned_at = 0.0
+        self._work_seconds = 0.0
+        self._paused_until = 0.0
+        self._cancelled_round = 0
+        self._awaits_prefetch_ack = False
+        self._is_over = False
+
+    @property
+    def is_active(self) -> bool:
+        """Whether a round waits for this bank, or soon will."""
+        return self._unanswered_grant is not None or self._core.is_upcoming(self._bank)
+
+    def accept_bank_state(self, state: BankState) -> SendCatchUp | None:
+        """Return the catch-up with `state`, which was asked for after the join, or None to ask again later.
+
+        The bank may have forgotten a payload for the open round. It gets no work while one can exist.
+        """
+        pending, held = self._pending, state.contribution
+        if state.unresolved_attempt is not None:
+            return None
+        if held is not None and pending != PendingUpload(state.head_round + 1, held.digest):
+            return None
+        self.is_caught_up = True
+        self._highest_round = max(self._highest_round, state.head_round)
+        return SendCatchUp(state, pending.round if pending and pending.round <= state.head_round else None)
+
+    def receive_answer(self, answer: Offer | Decline, now: float) -> None:
+        """Note that the bank has declined its assignment, or that its upload was accepted or refused."""
+        grant = self._unanswered_grant
+        if grant is None or (isinstance(answer, Offer) and answer.grant != grant.sequence):
+            return
+        self._unanswered_grant, self._work_seconds = None, now - self._assigned_at
+        if isinstance(answer, Offer):
+            self._pending = PendingUpload(grant.round, answer.digest)
+            return
+        self._paused_until = now + answer.pause_seconds
+        if grant.round > self._cancelled_round:
+            self._core.decline(self._bank)
+
+    def confirm_prefetch(self) -> None:
+        """Note that the bank has applied the latest `SendPrefetch`."""
+        self._awaits_prefetch_ack = False
+
+    def close(self) -> None:
+        """Withdraw the bank. A later session of the bank may begin only after this."""
+        self._is_over = True
+        self._core.remove_candidate(self._bank)
+
+    def advance(self, now: float) -> list[SessionAction]:
+        """Return what must be sent at `now`, in order."""
+        head, directive = self._core.head, self._core.directive
+        if self._is_over or not self.is_caught_up or head is None or directive is None:
+            return []
+        actions: list[SessionAction] = []
+        if grant := self._unanswered_grant:
+            if self._cancelled_round < grant.round <= head.round:
+                self._cancelled_round = grant.round
+                actions.append(SendCancellation(grant.round))
+        elif head.round >= self._highest_round:
+            if self._pending and self._pending.round <= head.round:
+                actions.append(SendOutcome(self._pending.round))
+                self._pending = None
+            if directive.is_finished and head.model:
+                self._is_over = True
+                actions.append(SendModel(head.round, head.model))
+            elif grant := self._core.get_grant(self._bank, now):
+                self._unanswered_grant, self._assigned_at = grant, now
+                blobs = self._take_missing_blobs(head)
+                actions.append(SendAssignment(head.round, blobs, grant.sequence, directive.attempt))
+            elif self._view_round < head.round and not self._awaits_prefetch_ack and self.is_active:
+                self._awaits_prefetch_ack = True
+                actions.append(SendPrefetch(head.round, self._take_missing_blobs(head)))
+        self._update_candidacy(head, now)
+        return actions
+
+    def _take_missing_blobs(self, head: CommitRecord) -> tuple[str, ...]:
+        view_round, self._view_round = self._view_round, head.round
+        return () if view_round == head.round else (*select_parts(head.view_parts, view_round), head.view)
+
+    def _update_candidacy(self, head: CommitRecord, now: float) -> None:
+        is_late = self._unanswered_grant is not None and self._unanswered_grant.round <= head.round
+        if is_late or now < self._paused_until:
+            self._core.remove_candidate(self._bank)
+        else:
+            self._core.set_candidate(self._bank, self._highest_round, self._work_seconds)

@@ -1,0 +1,52 @@
+"""Which aggregator a bank prefers, and when it suspects the current one (journal/bank-routing.md)."""
+
+from collections.abc import Collection, Mapping
+
+from fallowmere.hashing import compute_digest
+
+# Round trips within this factor and margin of the shortest count as equal, so that the load stays spread.
+NEAR_FACTOR = 1.25
+NEAR_MARGIN_SECONDS = 0.01
+
+MIN_SILENCE_MARGIN_SECONDS = 0.6
+MAX_LATENESS_SECONDS = 15.0
+LATENESS_DECAY = 0.9
+
+
+def rank_aggregators(
+    bank: str, round_trips: Mapping[str, float | None], leaves: Collection[str]
+) -> list[str]:
+    """Order the aggregators in `round_trips` by distance, then with `leaves` first, then by rendezvous hash.
+
+    One whose round trip in seconds is unknown counts as near.
+    """
+    shortest = min((seconds for seconds in round_trips.values() if seconds is not None), default=0.0)
+    near_seconds = NEAR_FACTOR * shortest + NEAR_MARGIN_SECONDS
+    return sorted(
+        round_trips,
+        key=lambda name: (
+            max(round_trips[name] or 0.0, near_seconds),
+            name not in leaves,
+            compute_digest(f"{name}/{bank}".encode()),
+        ),
+    )
+
+
+class SilenceEstimator:
+    """Follows how late the bytes of aggregators arrive at one bank, whichever side is slow."""
+
+    def __init__(self) -> None:
+        self._peak_lateness = 0.0
+
+    def observe_silence(self, silence_seconds: float, interval_seconds: float) -> None:
+        """Note that nothing arrived for `silence_seconds`, with a heartbeat due after `interval_seconds`."""
+        lateness = min(silence_seconds - interval_seconds, MAX_LATENESS_SECONDS)
+        self._peak_lateness = max(self._peak_lateness, lateness)
+
+    def observe_heartbeat(self) -> None:
+        """Let earlier lateness count for less."""
+        self._peak_lateness *= LATENESS_DECAY
+
+    def get_timeout(self, interval_seconds: float) -> float:
+        """Return the silence after which the bank also tries other aggregators."""
+        return interval_seconds + MIN_SILENCE_MARGIN_SECONDS + 2 * self._peak_lateness

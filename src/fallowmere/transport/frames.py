@@ -1,0 +1,42 @@
+"""The frames of the WebSocket between a bank and an aggregator."""
+
+from collections.abc import Iterator
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from fallowmere.hashing import Buffer
+from fallowmere.protocol.bank_messages import Chunk
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.transport.wire import WRITE_CHUNK_BYTES
+
+MAX_FRAME_BYTES = WRITE_CHUNK_BYTES + 1024
+
+WebSocket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
+_Message = TypeVar("_Message")
+
+
+async def send_frame(socket: WebSocket, message: msgspec.Struct) -> None:
+    """Send `message`. This suspends only while the connection's buffer is full."""
+    await socket.send_bytes(msgspec.msgpack.encode(message))
+
+
+async def receive_frame(socket: WebSocket, decoder: msgspec.msgpack.Decoder[_Message]) -> _Message:
+    """Return the next message. Raise `ConnectionError` at the end, and `RefusalError` if it is malformed."""
+    frame = await socket.receive()
+    if frame.type is not aiohttp.WSMsgType.BINARY:
+        raise ConnectionResetError(f"the connection ended with a frame of type {frame.type.name}")
+    try:
+        return decoder.decode(frame.data)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise RefusalError(Reason.MALFORMED, f"invalid message: {error}") from error
+
+
+def split_chunks(buffer: Buffer, is_last: bool = True) -> Iterator[Chunk]:
+    """Yield `buffer` as at least one chunk. Unless `is_last`, further chunks continue it."""
+    content = memoryview(buffer).cast("B")
+    for offset in range(0, max(len(content), 1), WRITE_CHUNK_BYTES):
+        end = offset + WRITE_CHUNK_BYTES
+        yield Chunk(content[offset:end], is_last and end >= len(content))
