@@ -41,7 +41,9 @@ def check_requests(bank: str, log: NodeLog, policy: Policy, findings: Findings) 
     findings.checked["requests"] += len(transfers)
     if any(isinstance(event, MeterRecovered) for process in log.processes for event in process.events):
         findings.add_gap("a request that a crash cut short is not in the log", bank)
-    return _check_peak(f"{bank} logged", transfers, policy, findings)
+    peak = compute_peak_bytes(transfers, policy.window_seconds)
+    check_peak(f"{bank} logged", peak, policy, findings)
+    return peak
 
 
 def check_proxy_counts(path: Path, policy: Policy, findings: Findings) -> None:
@@ -58,16 +60,16 @@ def check_proxy_counts(path: Path, policy: Policy, findings: Findings) -> None:
             transfers[bank].append(Transfer(time, time, byte_count))
             findings.checked["proxy counts"] += 1
     for bank, bank_transfers in transfers.items():
-        _check_peak(f"the proxy counted from {bank}", sorted(bank_transfers), policy, findings)
+        peak = compute_peak_bytes(sorted(bank_transfers), policy.window_seconds)
+        check_peak(f"the proxy counted from {bank}", peak, policy, findings)
 
 
-def _check_peak(source: str, transfers: Sequence[Transfer], policy: Policy, findings: Findings) -> int:
-    peak = compute_peak_bytes(transfers, policy.window_seconds)
+def check_peak(source: str, peak: int, policy: Policy, findings: Findings) -> None:
+    """Check the `peak` bytes in one window, which `source` describes."""
     if peak > policy.budget_bytes:
         findings.add_violation(
             f"{source} {peak} bytes within {policy.window_seconds:g} s; the budget is {policy.budget_bytes}"
         )
-    return peak
 
 
 def _iterate_transfers(log: NodeLog) -> Iterator[Transfer]:

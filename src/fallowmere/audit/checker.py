@@ -2,6 +2,7 @@
 
     run.toml
     coordinators/<name>/    commits.jsonl, blobs/, events.jsonl*
+    aggregators/<name>/     events.jsonl*, optional
     clients/<bank>/         events.jsonl*, payloads/
     faults/traffic.jsonl    optional
 
@@ -17,6 +18,7 @@ from fallowmere.audit.contributions import ContributionChecker
 from fallowmere.audit.event_logs import NodeLog, read_node_log
 from fallowmere.audit.leaders import LeaderEvidence, collect_leader_evidence
 from fallowmere.audit.reads import ReadChecker
+from fallowmere.audit.receipts import ReceiptChecker
 from fallowmere.audit.report import AuditReport, Findings, Promise, Verdict
 from fallowmere.config import RUN_FILE_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
@@ -94,6 +96,10 @@ class _Audit:
         contributions = ContributionChecker(
             records, leaders, self._policy.staleness_limit, findings[Promise.AT_MOST_ONCE]
         )
+        aggregators_directory = self._layout.get_role_directory(Role.AGGREGATOR)
+        receipts = ReceiptChecker(map(read_node_log, aggregators_directory.glob("*/")), self._policy)
+        receipts.check_payloads(findings[Promise.AT_MOST_ONCE])
+        receipts.check_budget(findings[Promise.BUDGET])
         contributors = set(contributions.merged)
         peak_bytes = 0
         for bank in sorted(
@@ -102,7 +108,7 @@ class _Audit:
             log = read_node_log(clients_directory / bank)
             self._note_log_gaps(bank, log, has_contributed=bank in contributors)
             if log.processes:
-                reads.check_bank(bank, log)
+                reads.check_bank(bank, log, receipts)
                 contributions.check_bank(bank, log)
                 peak_bytes = max(
                     peak_bytes, budget.check_requests(bank, log, self._policy, findings[Promise.BUDGET])

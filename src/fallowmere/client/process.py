@@ -45,8 +45,6 @@ async def run_client(node: NodeConfig) -> None:
             node.name,
             node.data_directory,
             cache_directory,
-            get_index=indexer.get_index,
-            category_key=node.load_category_key(),
         )
         # Bad data stops the client before it connects.
         await asyncio.to_thread(indexer.get_index)

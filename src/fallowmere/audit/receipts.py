@@ -1,0 +1,88 @@
+"""What the aggregators accepted. This evidence outlasts a bank's disk, and with it the bank's own log."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import combinations
+from typing import NamedTuple
+
+from fallowmere.audit.budget import check_peak
+from fallowmere.audit.event_logs import NodeLog, ProcessLog, UploadAccepted
+from fallowmere.audit.report import Findings
+from fallowmere.protocol.settings import Policy
+
+
+class _Receipt(NamedTuple):
+    """`may_be_lost`: its process accepted no upload for a later round, and was then restarted."""
+
+    upload: UploadAccepted
+    clock_id: str | None
+    may_be_lost: bool
+
+
+class ReceiptChecker:
+    """Checks the uploads in the `aggregator_logs`."""
+
+    def __init__(self, aggregator_logs: Iterable[NodeLog], policy: Policy) -> None:
+        self._policy = policy
+        self._receipts: defaultdict[str, list[_Receipt]] = defaultdict(list)
+        for log in aggregator_logs:
+            for process in log.processes:
+                uploads = [event for event in process.events if isinstance(event, UploadAccepted)]
+                for upload in uploads:
+                    may_be_lost = process is not log.processes[-1] and upload.round == uploads[-1].round
+                    self._receipts[upload.bank].append(_Receipt(upload, process.clock_id, may_be_lost))
+
+    def check_payloads(self, findings: Findings) -> None:
+        """Check that no bank had a second payload accepted for a round while the first could be merged."""
+        for bank, receipts in self._receipts.items():
+            uploads_by_round = defaultdict(list)
+            for receipt in receipts:
+                findings.checked["receipts"] += 1
+                if not receipt.may_be_lost:
+                    uploads_by_round[receipt.upload.round].append(receipt.upload)
+            for round_number, uploads in uploads_by_round.items():
+                if any(self._are_in_conflict(*pair) for pair in combinations(uploads, 2)):
+                    findings.add_violation(
+                        f"{bank} had two different payloads accepted for round {round_number}"
+                    )
+
+    def check_budget(self, findings: Findings) -> None:
+        """Check the payload bytes that the aggregators with one clock accepted from each bank.
+
+        A payload left its bank before its receipt, but after that of any payload for an earlier round. The
+        first round of each window is therefore not counted, which makes the result a lower bound.
+        """
+        for bank, receipts in self._receipts.items():
+            for clock_id in {receipt.clock_id for receipt in receipts if receipt.clock_id}:
+                uploads = [receipt.upload for receipt in receipts if receipt.clock_id == clock_id]
+                peak = self._compute_proven_peak(uploads)
+                check_peak(f"the aggregators accepted from {bank}", peak, self._policy, findings)
+
+    def get_round_before(self, bank: str, process: ProcessLog) -> int:
+        """Return the highest round that `bank` had provably seen when its `process` began."""
+        return max(
+            (
+                upload.round - 1
+                for upload, clock_id, _ in self._receipts.get(bank, ())
+                if clock_id
+                and clock_id == process.clock_id
+                and upload.monotonic < process.events[0].monotonic
+            ),
+            default=0,
+        )
+
+    def _are_in_conflict(self, first: UploadAccepted, second: UploadAccepted) -> bool:
+        is_replacement = abs(first.attempt - second.attempt) > self._policy.staleness_limit
+        return first.digest != second.digest and not is_replacement
+
+    def _compute_proven_peak(self, uploads: list[UploadAccepted]) -> int:
+        uploads_by_round = {upload.round: upload for upload in uploads}
+        ordered = [uploads_by_round[round_number] for round_number in sorted(uploads_by_round)]
+        peak = total = start = 0
+        for upload in ordered:
+            total += upload.size
+            while ordered[start].monotonic + self._policy.window_seconds <= upload.monotonic:
+                total -= ordered[start].size
+                start += 1
+            peak = max(peak, total - ordered[start].size)
+        return peak
