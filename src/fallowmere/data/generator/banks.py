@@ -15,7 +15,7 @@ from fallowmere.data.generator.fraud import (
     create_consortium_model,
     solve_intercept,
 )
-from fallowmere.data.generator.noise import NoiseModel, create_bank_noise, create_consortium_noise
+from fallowmere.data.generator.noise import SOURCES, NoiseModel, create_bank_noise, create_consortium_noise
 from fallowmere.data.generator.settings import (
     BANK_SIZE_RATIO,
     MAX_FRAUD_RATE,
@@ -24,7 +24,9 @@ from fallowmere.data.generator.settings import (
     GeneratorSettings,
 )
 from fallowmere.data.generator.transactions import (
+    SCHEMA,
     Customers,
+    Indices,
     Market,
     Transactions,
     create_customers,
@@ -39,6 +41,27 @@ _SIZE_TAIL_INDEX = 0.7
 
 
 @dataclass(frozen=True, slots=True)
+class Chunk:
+    """Rows before their conversion to columns. `labels` is recorded, and `is_fraud` is the truth."""
+
+    transactions: Transactions
+    is_missing: NDArray[np.bool_]
+    is_fraud: NDArray[np.bool_]
+    labels: NDArray[np.bool_]
+    sources: Indices | None
+
+    def take_rows(self, indices: Indices) -> "Chunk":
+        """Return the rows at `indices`."""
+        return Chunk(
+            self.transactions.take_rows(indices),
+            self.is_missing[:, indices],
+            self.is_fraud[indices],
+            self.labels[indices],
+            None if self.sources is None else self.sources[indices],
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class Bank:
     """The distribution of one bank's transactions and labels."""
 
@@ -48,15 +71,24 @@ class Bank:
     noise_model: NoiseModel
     fraud_rate: float
 
-    def draw_chunks(
-        self, rng: np.random.Generator, row_count: int
-    ) -> Iterator[tuple[Transactions, dict[str, pa.Array], NDArray[np.bool_]]]:
-        """Yield `row_count` transactions in chunks, with their feature columns and true labels."""
+    def draw_chunks(self, rng: np.random.Generator, row_count: int, is_noisy: bool) -> Iterator[Chunk]:
+        """Yield `row_count` rows in chunks, with sources and label noise if `is_noisy`."""
         for start in range(0, row_count, CHUNK_ROW_COUNT):
             count = min(CHUNK_ROW_COUNT, row_count - start)
             transactions = draw_transactions(rng, self.market, self.customers, count)
             is_fraud = rng.random(count) < compute_sigmoid(self.fraud_model.compute_logits(transactions))
-            yield transactions, record_columns(rng, self.market, self.customers, transactions), is_fraud
+            is_missing = rng.random(transactions.traits.shape) < self.customers.null_rates[:, None]
+            sources, labels = (
+                self.noise_model.draw_labels(rng, transactions, is_fraud) if is_noisy else (None, is_fraud)
+            )
+            yield Chunk(transactions, is_missing, is_fraud, labels, sources)
+
+    def record_table(self, chunk: Chunk) -> pa.Table:
+        """Return the columns that the bank stores for `chunk`."""
+        columns = record_columns(self.market, chunk.transactions, chunk.is_missing)
+        if chunk.sources is not None:
+            columns[SCHEMA.source] = pa.array(SOURCES).take(chunk.sources)
+        return pa.table(columns | {SCHEMA.label: chunk.labels.astype(np.int8)})
 
 
 def draw_bank_sizes(settings: GeneratorSettings) -> list[int]:

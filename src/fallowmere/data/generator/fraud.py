@@ -13,6 +13,7 @@ from fallowmere.data.generator.transactions import (
     REGION_COUNT,
     TRAIT_COUNT,
     Array,
+    Indices,
     Transactions,
 )
 
@@ -21,6 +22,8 @@ REGIONAL_PATTERN_COUNT = 3
 _CONDITIONS_PER_PATTERN = 3
 _CONDITION_SHARPNESS = 4.0
 _SHARED_STRENGTH, _REGIONAL_STRENGTH = 6.0, 6.0
+# The conditions of this many rows fit in the L2 cache.
+_BLOCK_ROW_COUNT = 2_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,11 +40,24 @@ class Patterns:
     thresholds: Array
     channel_affinities: Array
 
-    def compute_activations(self, transactions: Transactions) -> Array:
-        """Return [pattern, row] values in (0, 1)."""
-        margins = self.directions @ transactions.traits - self.thresholds[:, :, None]
-        activations: Array = compute_sigmoid(_CONDITION_SHARPNESS * margins).prod(axis=1)
-        return activations * self.channel_affinities[:, transactions.channels]
+    def __getitem__(self, index: slice | Indices) -> "Patterns":
+        return Patterns(self.directions[index], self.thresholds[index], self.channel_affinities[index])
+
+    def sum_activations(self, weights: Array, traits: Array, channels: Indices) -> Array:
+        """Return each row's sum of the patterns' activations, which are in (0, 1), times `weights`."""
+        directions = -_CONDITION_SHARPNESS * self.directions.reshape(-1, TRAIT_COUNT)
+        thresholds = _CONDITION_SHARPNESS * self.thresholds.reshape(-1, 1)
+        channel_weights = self.channel_affinities.T * weights
+        sums = np.empty(len(channels))
+        for start in range(0, len(channels), _BLOCK_ROW_COUNT):
+            block = slice(start, start + _BLOCK_ROW_COUNT)
+            denominators = directions @ traits[:, block]
+            denominators += thresholds
+            np.exp(denominators, out=denominators)
+            denominators += 1
+            activations = 1 / denominators.reshape(*self.thresholds.shape, -1).prod(axis=1)
+            sums[block] = (channel_weights @ activations)[channels[block], np.arange(activations.shape[1])]
+        return sums
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,7 +77,7 @@ class FraudModel:
         """Return the log-odds of each transaction."""
         logits: Array = (
             self.intercept
-            + self.pattern_weights @ self.patterns.compute_activations(transactions)
+            + self.patterns.sum_activations(self.pattern_weights, transactions.traits, transactions.channels)
             + self.trait_weights @ transactions.traits
             + self.merchant_effects[transactions.merchants]
             + self.category_effects[transactions.categories]
@@ -117,12 +133,9 @@ def create_bank_model(
     weights[:SHARED_PATTERN_COUNT] *= np.where(
         rng.random(SHARED_PATTERN_COUNT) < regime.conflict_share, -0.5, 1
     )
-    patterns = consortium.patterns
     return replace(
         consortium,
-        patterns=Patterns(
-            patterns.directions[kept], patterns.thresholds[kept], patterns.channel_affinities[kept]
-        ),
+        patterns=consortium.patterns[kept],
         pattern_weights=weights,
         trait_weights=consortium.trait_weights + rng.normal(0, 0.05, TRAIT_COUNT),
     )

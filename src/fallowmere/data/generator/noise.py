@@ -48,23 +48,23 @@ class NoiseModel:
     ) -> tuple[Indices, NDArray[np.bool_]]:
         """Return the source and the recorded label of each transaction."""
         count = len(is_fraud)
-        odds = self.channel_odds[:, transactions.channels] * np.where(is_fraud, _FRAUD_ODDS[:, None], 1)
-        cumulative = odds.cumsum(axis=0)
+        odds = np.hstack([self.channel_odds, self.channel_odds * _FRAUD_ODDS[:, None]])
+        cumulative = odds.cumsum(axis=0).take(transactions.channels + len(CHANNELS) * is_fraud, axis=1)
         sources = (cumulative < rng.random(count) * cumulative[-1]).sum(axis=0)
         miss_logits = np.log(self.miss_rates / (1 - self.miss_rates))[sources]
         miss_logits -= 0.8 * transactions.traits[AMOUNT_TRAIT]
-        false_positive_logits = self.compute_pattern_logits(transactions)[sources, np.arange(count)]
-        false_positive_logits += self.false_positive_intercepts[sources]
+        false_positive_logits = self.false_positive_intercepts[sources]
+        for source in range(len(SOURCES)):
+            rows = np.flatnonzero(sources == source)
+            false_positive_logits[rows] += self.compute_pattern_logits(source, transactions.take_rows(rows))
         flip_probabilities = compute_sigmoid(np.where(is_fraud, miss_logits, false_positive_logits))
         return sources, is_fraud ^ (rng.random(count) < flip_probabilities)
 
-    def compute_pattern_logits(self, transactions: Transactions) -> Array:
-        """Return [source, row] log-odds of a false positive, without the intercept."""
-        activations = self.patterns.compute_activations(transactions)
-        logits: Array = _PATTERN_STRENGTH * activations.reshape(len(SOURCES), _PATTERNS_PER_SOURCE, -1).sum(
-            axis=1
-        )
-        return logits
+    def compute_pattern_logits(self, source: int, transactions: Transactions) -> Array:
+        """Return each row's log-odds of a false positive from `source`, without the intercept."""
+        patterns = self.patterns[source * _PATTERNS_PER_SOURCE : (source + 1) * _PATTERNS_PER_SOURCE]
+        weights = np.full(_PATTERNS_PER_SOURCE, _PATTERN_STRENGTH)
+        return patterns.sum_activations(weights, transactions.traits, transactions.channels)
 
 
 def create_consortium_noise(rng: np.random.Generator, regime: Regime) -> NoiseModel:
@@ -91,7 +91,7 @@ def create_bank_noise(
     miss_rates = np.minimum(consortium.miss_rates * scales[0], _CORRUPTED_MISS_RATE)
     ratios = np.minimum(_FALSE_POSITIVE_RATIOS * scales[1], _CORRUPTED_FALSE_POSITIVE_RATIO)
     rates = fraud_rate * _FRAUD_ODDS * np.where(is_corrupted, _CORRUPTED_FALSE_POSITIVE_RATIO, ratios)
-    logits = consortium.compute_pattern_logits(pilot)
+    logits = [consortium.compute_pattern_logits(source, pilot) for source in range(len(SOURCES))]
     return replace(
         consortium,
         channel_odds=consortium.channel_odds * rng.gamma(3, size=(len(SOURCES), 1)),

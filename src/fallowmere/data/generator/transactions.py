@@ -1,6 +1,6 @@
 """Card transactions: hidden standard normal traits, and the raw columns that a bank records of them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 
 import numpy as np
 import pyarrow as pa
@@ -81,6 +81,10 @@ class Transactions:
     channels: Indices
     products: Indices
 
+    def take_rows(self, indices: Indices) -> "Transactions":
+        """Return the transactions at `indices`."""
+        return Transactions(*(getattr(self, field.name).take(indices, axis=-1) for field in fields(self)))
+
 
 def create_market(rng: np.random.Generator) -> Market:
     """Draw the merchants and the correlation of the traits."""
@@ -128,17 +132,16 @@ def draw_transactions(
     pools = np.where(rng.random(count) < 0.03, rng.integers(REGION_COUNT, size=count), pools)
     merchants = pools * _MERCHANTS_PER_POOL + _draw_zipf(rng, _MERCHANTS_PER_POOL, count)
     categories = market.merchant_categories[merchants]
-    traits = market.trait_mixing @ rng.standard_normal((TRAIT_COUNT, count)) + customers.trait_shifts[:, None]
+    traits = market.trait_mixing @ rng.standard_normal((TRAIT_COUNT, count))
+    traits += customers.trait_shifts[:, None]
     traits[AMOUNT_TRAIT] += market.category_amount_shifts[categories]
     products = rng.choice(len(CARD_PRODUCTS), count, p=customers.product_shares)
     return Transactions(traits, merchants, categories, channels, products)
 
 
-def record_columns(
-    rng: np.random.Generator, market: Market, customers: Customers, transactions: Transactions
-) -> dict[str, pa.Array]:
+def record_columns(market: Market, transactions: Transactions, is_missing: NDArray[np.bool_]) -> dict[str, pa.Array]:
     """Return the feature columns of `SCHEMA`: skewed, rounded and partly null views of the traits."""
-    is_null = rng.random(transactions.traits.shape) < customers.null_rates[:, None]
+    is_null = is_missing.copy()
     is_remote = IS_REMOTE_CHANNEL[transactions.channels]
     is_null[SCHEMA.numeric.index("distance_km")] |= is_remote
     is_null[SCHEMA.numeric.index("device_age_days")] |= ~is_remote

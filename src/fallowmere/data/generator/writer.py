@@ -59,8 +59,7 @@ class _TableWriter:
         self._path = path
         self._writer: pq.ParquetWriter | None = None
 
-    def write_columns(self, columns: dict[str, pa.Array]) -> None:
-        table = pa.table(columns)
+    def write_table(self, table: pa.Table) -> None:
         if self._writer is None:
             self._writer = pq.ParquetWriter(self._path, table.schema, compression="zstd")
         self._writer.write_table(table)
@@ -95,8 +94,8 @@ def write_bank(
 
 def _write_trusted(path: Path, bank: Bank, rng: np.random.Generator, row_count: int) -> None:
     with closing(_TableWriter(path)) as writer:
-        for _, columns, is_fraud in bank.draw_chunks(rng, row_count):
-            writer.write_columns(columns | {SCHEMA.label: pa.array(is_fraud.astype(np.int8))})
+        for chunk in bank.draw_chunks(rng, row_count, is_noisy=False):
+            writer.write_table(bank.record_table(chunk))
 
 
 def _write_train(
@@ -107,11 +106,11 @@ def _write_train(
         closing(_TableWriter(directory / bank_id / f"{TRAIN}.parquet")) as writer,
         closing(_TableWriter(get_true_labels_path(directory, bank_id))) as truth_writer,
     ):
-        for transactions, columns, is_fraud in bank.draw_chunks(rng, row_count):
-            sources, labels = bank.noise_model.draw_labels(rng, transactions, is_fraud)
-            columns[SCHEMA.source] = pa.array(SOURCES).take(sources)
-            writer.write_columns(columns | {SCHEMA.label: pa.array(labels.astype(np.int8))})
-            truth_writer.write_columns({SCHEMA.label: pa.array(is_fraud.astype(np.int8))})
-            confusion += np.bincount(4 * sources + 2 * is_fraud + labels, minlength=len(confusion))
+        for chunk in bank.draw_chunks(rng, row_count, is_noisy=True):
+            writer.write_table(bank.record_table(chunk))
+            truth_writer.write_table(pa.table({SCHEMA.label: chunk.is_fraud.astype(np.int8)}))
+            assert chunk.sources is not None
+            cells = 4 * chunk.sources + 2 * chunk.is_fraud + chunk.labels
+            confusion += np.bincount(cells, minlength=len(confusion))
     matrices = confusion.reshape(len(SOURCES), 4).tolist()
     return {name: SourceTruth(*matrix) for name, matrix in zip(SOURCES, matrices, strict=True)}
