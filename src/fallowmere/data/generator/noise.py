@@ -10,11 +10,19 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.generator.fraud import Patterns, compute_sigmoid, create_patterns, solve_intercept
+from fallowmere.data.generator.error_forms import (
+    PATTERNS_PER_SOURCE,
+    ErrorForms,
+    PatternErrors,
+    create_irregular_errors,
+)
+from fallowmere.data.generator.fraud import compute_sigmoid, create_patterns, solve_intercept
 from fallowmere.data.generator.settings import Regime
-from fallowmere.data.generator.transactions import AMOUNT_TRAIT, CHANNELS, Array, Indices, Transactions
+from fallowmere.data.generator.transactions import CHANNELS, Array, Indices, Transactions
 
 SOURCES = ("analyst_review", "network_alert", "customer_report", "chargeback", "rule_engine", "legacy_import")
+UNDISPUTED = "undisputed"
+_ANALYST_REVIEW, _RULE_ENGINE = SOURCES.index("analyst_review"), SOURCES.index("rule_engine")
 _SHARES = np.array([0.10, 0.12, 0.20, 0.33, 0.15, 0.10])
 _MISS_RATES = np.array([0.03, 0.10, 0.30, 0.20, 0.35, 0.45])
 # False positives per true fraud among the rows of the source.
@@ -24,8 +32,9 @@ _FRAUD_ODDS = np.array([1.6, 1.3, 1.0, 1.2, 0.7, 0.5])
 _CORRUPTED_MISS_RATE, _CORRUPTED_FALSE_POSITIVE_RATIO = 0.7, 6.0
 # One source is corrupted at every bank, and another at this share of the banks.
 _PARTLY_CORRUPTED_SHARE = 0.4
-_PATTERNS_PER_SOURCE = 2
-_PATTERN_STRENGTH = 6.0
+_PERMUTED_BANK_SHARE = 0.5
+# Log-odds that a row which matches none of the rule engine's patterns is sent to an analyst.
+_REVIEW_INTERCEPT = -3.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,11 +46,17 @@ class NoiseModel:
         corruption_shares: The share of the banks at which each source is corrupted.
     """
 
-    patterns: Patterns
+    error_forms: ErrorForms
     channel_odds: Array
     corruption_shares: Array
     miss_rates: Array
     false_positive_intercepts: Array
+    has_outcome_sources: bool
+
+    @property
+    def source_names(self) -> tuple[str, ...]:
+        """The values of the source column, by source index."""
+        return (*SOURCES, UNDISPUTED) if self.has_outcome_sources else SOURCES
 
     def draw_labels(
         self, rng: np.random.Generator, transactions: Transactions, is_fraud: NDArray[np.bool_]
@@ -51,20 +66,23 @@ class NoiseModel:
         odds = np.hstack([self.channel_odds, self.channel_odds * _FRAUD_ODDS[:, None]])
         cumulative = odds.cumsum(axis=0).take(transactions.channels + len(CHANNELS) * is_fraud, axis=1)
         sources = (cumulative < rng.random(count) * cumulative[-1]).sum(axis=0)
-        miss_logits = np.log(self.miss_rates / (1 - self.miss_rates))[sources]
-        miss_logits -= 0.8 * transactions.traits[AMOUNT_TRAIT]
-        false_positive_logits = self.false_positive_intercepts[sources]
+        miss_intercepts = np.log(self.miss_rates / (1 - self.miss_rates))
+        flip_logits = np.empty(count)
         for source in range(len(SOURCES)):
-            rows = np.flatnonzero(sources == source)
-            false_positive_logits[rows] += self.compute_pattern_logits(source, transactions.take_rows(rows))
-        flip_probabilities = compute_sigmoid(np.where(is_fraud, miss_logits, false_positive_logits))
-        return sources, is_fraud ^ (rng.random(count) < flip_probabilities)
-
-    def compute_pattern_logits(self, source: int, transactions: Transactions) -> Array:
-        """Return each row's log-odds of a false positive from `source`, without the intercept."""
-        patterns = self.patterns[source * _PATTERNS_PER_SOURCE : (source + 1) * _PATTERNS_PER_SOURCE]
-        weights = np.full(_PATTERNS_PER_SOURCE, _PATTERN_STRENGTH)
-        return patterns.sum_activations(weights, transactions.traits, transactions.channels)
+            indices = np.flatnonzero(sources == source)
+            rows = transactions.take_rows(indices)
+            flip_logits[indices] = np.where(
+                is_fraud[indices],
+                miss_intercepts[source] + self.error_forms.compute_miss_logits(source, rows),
+                self.false_positive_intercepts[source]
+                + self.error_forms.compute_false_positive_logits(source, rows),
+            )
+        labels = is_fraud ^ (rng.random(count) < compute_sigmoid(flip_logits))
+        if self.has_outcome_sources:
+            alert_logits = self.error_forms.compute_false_positive_logits(_RULE_ENGINE, transactions)
+            has_alert = rng.random(count) < compute_sigmoid(_REVIEW_INTERCEPT + alert_logits)
+            sources = np.where(labels | (has_alert & (sources == _ANALYST_REVIEW)), sources, len(SOURCES))
+        return sources, labels
 
 
 def create_consortium_noise(rng: np.random.Generator, regime: Regime) -> NoiseModel:
@@ -73,12 +91,15 @@ def create_consortium_noise(rng: np.random.Generator, regime: Regime) -> NoiseMo
     corrupted = rng.choice(len(SOURCES), 2, replace=False)
     if regime.has_corrupted_sources:
         corruption_shares[corrupted] = 1, _PARTLY_CORRUPTED_SHARE
+    patterns = create_patterns(rng, len(SOURCES) * PATTERNS_PER_SOURCE)
+    channel_odds = _SHARES[:, None] * rng.lognormal(0, 0.3, (len(SOURCES), len(CHANNELS)))
     return NoiseModel(
-        patterns=create_patterns(rng, len(SOURCES) * _PATTERNS_PER_SOURCE),
-        channel_odds=_SHARES[:, None] * rng.lognormal(0, 0.3, (len(SOURCES), len(CHANNELS))),
+        error_forms=create_irregular_errors(rng) if regime.has_irregular_errors else PatternErrors(patterns),
+        channel_odds=channel_odds,
         corruption_shares=corruption_shares,
         miss_rates=_MISS_RATES,
         false_positive_intercepts=np.zeros(len(SOURCES)),
+        has_outcome_sources=regime.has_outcome_sources,
     )
 
 
@@ -88,10 +109,15 @@ def create_bank_noise(
     """Draw one bank's mix of sources and their error rates, calibrated on the transactions `pilot`."""
     scales = regime.noise_scale * rng.lognormal(0, 0.3) * rng.lognormal(0, 0.5, (2, len(SOURCES)))
     is_corrupted = rng.random(len(SOURCES)) < consortium.corruption_shares
-    miss_rates = np.minimum(consortium.miss_rates * scales[0], _CORRUPTED_MISS_RATE)
-    ratios = np.minimum(_FALSE_POSITIVE_RATIOS * scales[1], _CORRUPTED_FALSE_POSITIVE_RATIO)
+    order = np.arange(len(SOURCES))
+    if regime.has_irregular_errors and rng.random() < _PERMUTED_BANK_SHARE:
+        rng.shuffle(order)
+    miss_rates = np.minimum(consortium.miss_rates[order] * scales[0], _CORRUPTED_MISS_RATE)
+    ratios = np.minimum(_FALSE_POSITIVE_RATIOS[order] * scales[1], _CORRUPTED_FALSE_POSITIVE_RATIO)
     rates = fraud_rate * _FRAUD_ODDS * np.where(is_corrupted, _CORRUPTED_FALSE_POSITIVE_RATIO, ratios)
-    logits = [consortium.compute_pattern_logits(source, pilot) for source in range(len(SOURCES))]
+    logits = [
+        consortium.error_forms.compute_false_positive_logits(source, pilot) for source in range(len(SOURCES))
+    ]
     return replace(
         consortium,
         channel_odds=consortium.channel_odds * rng.gamma(3, size=(len(SOURCES), 1)),

@@ -18,11 +18,26 @@ class Regime:
         noise_scale: Multiplies the error rates of every source.
         conflict_share: The probability that a shared pattern marks legitimate rows at a bank, not fraud.
         has_corrupted_sources: Whether a few sources are close to useless.
+        has_outcome_sources: Whether only a disputed or reviewed row has a source other than `undisputed`.
+        has_irregular_errors: Whether errors have the forms of `IrregularErrors`, and half of the banks
+            permute the error rates of the sources, so that no source is accurate everywhere.
+        has_drift: Whether the test rows follow a changed distribution.
+        has_extra_columns: Whether uninformative columns bring the number of features to 430.
+        has_wrong_labels: Whether every fifth bank exports another column as its label.
     """
 
     noise_scale: float
     conflict_share: float = 0.0
     has_corrupted_sources: bool = False
+    has_outcome_sources: bool = False
+    has_irregular_errors: bool = False
+    has_drift: bool = False
+    has_extra_columns: bool = False
+    has_wrong_labels: bool = False
+
+    def is_misconfigured(self, bank_index: int) -> bool:
+        """Return whether the training and validation labels of bank `bank_index` are another column."""
+        return self.has_wrong_labels and bank_index % 5 == 2
 
 
 REGIMES = {
@@ -30,6 +45,11 @@ REGIMES = {
     "conflicting": Regime(noise_scale=1.0, conflict_share=0.4),
     "corrupted": Regime(noise_scale=0.2, has_corrupted_sources=True),
     "clean": Regime(noise_scale=0.03),
+    "disputed": Regime(noise_scale=1.0, has_outcome_sources=True),
+    "irregular": Regime(noise_scale=1.0, has_irregular_errors=True),
+    "drifting": Regime(noise_scale=1.0, has_drift=True),
+    "wide": Regime(noise_scale=1.0, has_extra_columns=True),
+    "misconfigured": Regime(noise_scale=1.0, has_wrong_labels=True),
 }
 
 

@@ -139,7 +139,9 @@ def draw_transactions(
     return Transactions(traits, merchants, categories, channels, products)
 
 
-def record_columns(market: Market, transactions: Transactions, is_missing: NDArray[np.bool_]) -> dict[str, pa.Array]:
+def record_columns(
+    market: Market, transactions: Transactions, is_missing: NDArray[np.bool_]
+) -> dict[str, pa.Array]:
     """Return the feature columns of `SCHEMA`: skewed, rounded and partly null views of the traits."""
     is_null = is_missing.copy()
     is_remote = IS_REMOTE_CHANNEL[transactions.channels]
