@@ -1,39 +1,50 @@
-"""One training run in the simulator, and the quality that it reaches over its rounds."""
+"""One training run in the simulator, and the quality that it reaches over its rounds.
 
+python -m benchmarks.learning.runs real-typical-100 typical-100-20 --set head=local --rounds 80
+"""
+
+import statistics
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 
+import click
 import msgspec
+import numpy as np
 
-from benchmarks.learning.storage import Dataset, load_or_compute
+from benchmarks.learning.reporting import map_in_processes
+from benchmarks.learning.scores import PackedScores, pack_scores
+from benchmarks.learning.storage import Dataset, load_or_compute, parse_dataset, select_evaluated_banks
+from fallowmere.bilevel.registry import complete_options
+from fallowmere.data.generator.settings import REGIMES
+from fallowmere.data.layout import TEST, list_banks, require_table
+from fallowmere.data.reader import iterate_rows
+from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE, is_final_round
 from fallowmere.training.quality import Quality
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 
-COHORT_SIZE = 30
-EVALUATED_BANK_COUNT = 120
-# What a bank's meter counts on a real cluster beyond its payloads (journal/upload-size.md): the handshake
-# and first poll, and the three requests of each contribution.
-CONNECTION_BYTES, CONTRIBUTION_BYTES = 1675, 790
+COHORT_SIZE = DEFAULT_COHORT_SIZE
+EVALUATED_ROUNDS = (10, 20, 40, 60, 80, 120, 160, 240)
+# This share of the banks that drop out stay absent for `ABSENCE_ROUNDS`; the others return at once.
+LONG_ABSENCE_SHARE, ABSENCE_ROUNDS = 1 / 3, 50
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
     """A run after `round_count` rounds, the first of which fits the scaling.
 
     Attributes:
-        upload_count: The uploads of all banks.
-        busiest_bytes: The most that one bank has sent, protocol overhead included.
-        total_bytes: What all banks together have sent.
-        compute_seconds: The sum over the rounds of the simulator's CPU time divided by the cohort size,
-            which stands in for wall time with one machine per bank and no network.
+        busiest_bytes: The most payload bytes that one bank has sent.
+        bank_seconds: The median over the rounds of the simulator's CPU time for each contributor. It
+            includes the servers' work, so it is an upper bound on the time of a bank.
+        scores: The scores of the test rows, in the last checkpoint of a run only.
     """
 
     round_count: int
-    upload_count: int
     busiest_bytes: int
-    total_bytes: int
-    compute_seconds: float
+    bank_seconds: float
     quality: Quality
+    scores: PackedScores = {}
 
     @property
     def average_precision(self) -> float:
@@ -42,71 +53,150 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
 
 class Run(msgspec.Struct, frozen=True):
-    """What to train, and after which rounds to evaluate it."""
+    """What to train, and after which rounds to evaluate it.
+
+    Attributes:
+        stops_itself: Whether the algorithm ends the run. Otherwise the last of `evaluated_rounds` does.
+        dropout_rate: The share of each cohort that drops out and is not replaced.
+        omits_misconfigured: Whether the banks that the `misconfigured` regime affects never take part.
+    """
 
     dataset: Dataset
     settings: TrainingSettings
-    evaluated_rounds: tuple[int, ...]
+    evaluated_rounds: tuple[int, ...] = EVALUATED_ROUNDS
     cohort_size: int = COHORT_SIZE
+    stops_itself: bool = False
+    dropout_rate: float = 0.0
+    omits_misconfigured: bool = False
 
 
-def select_evaluated_banks(bank_ids: Sequence[str]) -> list[str]:
-    """Return the banks whose test rows measure quality: at most `EVALUATED_BANK_COUNT`, evenly spaced."""
-    return list(bank_ids[:: -(-len(bank_ids) // EVALUATED_BANK_COUNT)])
+def create_run(dataset: Dataset, evaluated_rounds: tuple[int, ...] = (), **settings: object) -> Run:
+    """Return a run with `settings` and otherwise the defaults, which stops itself if no rounds are given."""
+    model = {"model": "full"} if dataset.is_real_size else {}
+    training = msgspec.convert({"seed": dataset.seed} | model | settings, TrainingSettings)
+    return Run(dataset, training, evaluated_rounds or EVALUATED_ROUNDS, stops_itself=not evaluated_rounds)
 
 
-def list_evaluated_rounds(round_count: int) -> tuple[int, ...]:
-    """Return multiples of 5 that are further apart once they are large, then `round_count`.
-
-    Every multiple of 20 is included. Those are the last rounds before the busiest of 600 banks uploads
-    again, so no method is charged for an upload because of a late evaluation.
-    """
-    rounds = [5]
-    while rounds[-1] < round_count:
-        rounds.append(rounds[-1] + (5 if rounds[-1] < 50 else 10 if rounds[-1] < 80 else 20))
-    return (*rounds[:-1], round_count)
+def list_misconfigured_banks(bank_ids: Sequence[str]) -> list[str]:
+    """Return those of a consortium's banks that have a wrong label column in the `misconfigured` regime."""
+    return [name for index, name in enumerate(bank_ids) if REGIMES["misconfigured"].is_misconfigured(index)]
 
 
-def list_sent_bytes(simulator: Simulator) -> list[int]:
-    """Return what each bank's meter would show on a cluster without faults."""
-    return [
-        CONNECTION_BYTES
-        + CONTRIBUTION_BYTES * simulator.selection_counts[name]
-        + simulator.uploaded_bytes[name]
-        for name in simulator.bank_ids
-    ]
+def create_simulator(run: Run) -> Simulator:
+    """Return the simulator of `run`, with the size-dependent defaults that `simulate` gives a baseline."""
+    options = complete_options(
+        run.settings.algorithm,
+        run.settings.options,
+        round_count=run.evaluated_rounds[-1],
+        bank_count=len(list_banks(run.dataset.directory)),
+    )
+    settings = msgspec.structs.replace(run.settings, options=options)
+    return Simulator(settings, run.dataset.directory, run.dataset.cache_directory)
 
 
-def record_checkpoints(
-    simulator: Simulator, evaluated_rounds: Sequence[int], draw_cohort: Callable[[], Sequence[str]]
-) -> list[Checkpoint]:
-    """Train up to the last of `evaluated_rounds`, and evaluate after each of them."""
-    checkpoints, compute_seconds = [], 0.0
-    for round_count in evaluated_rounds:
-        while simulator.round < round_count:
-            cohort, start_time = draw_cohort(), time.process_time()
-            simulator.run_round(cohort)
-            compute_seconds += (time.process_time() - start_time) / len(cohort)
-        quality = simulator.evaluate(select_evaluated_banks(simulator.bank_ids))
-        upload_count, sent_bytes = simulator.selection_counts.total(), list_sent_bytes(simulator)
-        checkpoints.append(
-            Checkpoint(round_count, upload_count, max(sent_bytes), sum(sent_bytes), compute_seconds, quality)
+def compute_test_scores(simulator: Simulator, dataset: Dataset, bank_ids: Sequence[str]) -> PackedScores:
+    """Return the scores that each of `bank_ids` gives its test rows."""
+    model, scores = simulator.get_model(), {}
+    for bank_id in bank_ids:
+        parameters = simulator.clients[bank_id].personalize_model(
+            model, simulator.private_states.get(bank_id)
         )
-    return checkpoints
+        path = require_table(dataset.directory / bank_id, TEST)
+        batches = iterate_rows(path, simulator.schema, model.scaling, with_label=True)
+        scores[bank_id] = np.concatenate(
+            [simulator.learner.model.score(parameters, rows) for rows in batches]
+        )
+    return pack_scores(scores)
+
+
+def iterate_checkpoints(run: Run, simulator: Simulator) -> Iterator[Checkpoint]:
+    """Train `simulator`, and yield a checkpoint after each evaluated round and after the last round."""
+    rng, bank_seconds, is_final = np.random.default_rng(run.settings.seed), [], False
+    omitted = list_misconfigured_banks(simulator.bank_ids) if run.omits_misconfigured else []
+    return_rounds = dict.fromkeys(omitted, np.inf)
+    while not is_final:
+        absent, cohort = {name for name, due in return_rounds.items() if simulator.round < due}, []
+        for bank_id in simulator.draw_cohort(run.cohort_size, absent=absent):
+            if rng.random() >= run.dropout_rate:
+                cohort.append(bank_id)
+            elif rng.random() < LONG_ABSENCE_SHARE:
+                return_rounds[bank_id] = simulator.round + ABSENCE_ROUNDS
+        start_time = time.process_time()
+        metrics = simulator.run_round(cohort)
+        bank_seconds.append((time.process_time() - start_time) / len(cohort))
+        round_limit = None if run.stops_itself else run.evaluated_rounds[-1]
+        is_final = is_final_round(round_limit, simulator.round, metrics)
+        if is_final or simulator.round in run.evaluated_rounds:
+            quality = simulator.evaluate(select_evaluated_banks(simulator.bank_ids))
+            yield Checkpoint(
+                simulator.round,
+                max(simulator.uploaded_bytes.values()),
+                statistics.median(bank_seconds),
+                quality,
+                compute_test_scores(simulator, run.dataset, list(quality.banks)) if is_final else {},
+            )
 
 
 def measure_run(run: Run) -> list[Checkpoint]:
     """Return the checkpoints of `run`, from disk if it has been measured."""
-
-    def train() -> list[Checkpoint]:
-        simulator = Simulator(run.settings, run.dataset.directory, run.dataset.cache_directory)
-        return record_checkpoints(
-            simulator, run.evaluated_rounds, lambda: simulator.draw_cohort(run.cohort_size)
-        )
-
-    return load_or_compute("runs", run, list[Checkpoint], train)
+    return load_or_compute(
+        "runs", run, list[Checkpoint], lambda: list(iterate_checkpoints(run, create_simulator(run)))
+    )
 
 
 def find_best_checkpoint(checkpoints: Sequence[Checkpoint]) -> Checkpoint:
     """Return the checkpoint with the highest mean average precision."""
     return max(checkpoints, key=lambda checkpoint: checkpoint.average_precision)
+
+
+def print_run(run: Run) -> None:
+    """Train `run` and print a line for each checkpoint. Nothing is stored."""
+    for checkpoint in iterate_checkpoints(run, create_simulator(run)):
+        print(
+            f"{run.dataset.name} round {checkpoint.round_count}: AP {checkpoint.average_precision:.4f}, "
+            f"p10 {checkpoint.quality.p10_average_precision:.4f}, "
+            f"{checkpoint.bank_seconds:.3f} s for each bank and round, "
+            f"busiest bank {checkpoint.busiest_bytes / 1e6:.2f} MB",
+            flush=True,
+        )
+
+
+def parse_assignments(assignments: Sequence[str]) -> dict[str, object]:
+    """Return the table of `NAME=VALUE` arguments. A value that is not JSON is a string."""
+    table = dict(assignment.split("=", 1) for assignment in assignments)
+    for name, text in table.items():
+        with suppress(msgspec.DecodeError):
+            table[name] = msgspec.json.decode(text)
+    return table
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("datasets", nargs=-1, required=True, type=parse_dataset)
+@click.option("--set", "settings", multiple=True, metavar="NAME=VALUE", help="A setting of [training].")
+@click.option("--option", "options", multiple=True, metavar="NAME=VALUE", help="An option of the algorithm.")
+@click.option("--rounds", "round_count", type=int, help="By default the algorithm ends the run.")
+@click.option("--evaluate", "evaluated_rounds", multiple=True, default=EVALUATED_ROUNDS, metavar="ROUND")
+@click.option("--cohort", "cohort_size", default=COHORT_SIZE)
+@click.option("--dropout", "dropout_rate", default=0.0)
+@click.option("--omit-misconfigured", "omits_misconfigured", is_flag=True)
+def main(
+    datasets: Sequence[Dataset],
+    settings: Sequence[str],
+    options: Sequence[str],
+    round_count: int | None,
+    evaluated_rounds: tuple[int, ...],
+    **scenario: float,
+) -> None:
+    """Print the quality by round on each of DATASETS, which are named [real-]REGIME-SEED[-BANK_COUNT]."""
+    table, runs = parse_assignments(settings) | {"options": parse_assignments(options)}, []
+    if round_count:
+        evaluated_rounds = (*(count for count in evaluated_rounds if count < round_count), round_count)
+    for dataset in datasets:
+        dataset.generate()
+        run = create_run(dataset, evaluated_rounds, **table)
+        runs.append(msgspec.structs.replace(run, stops_itself=not round_count, **scenario))
+    map_in_processes(print_run, runs)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,4 +1,6 @@
-"""Joint search over the baselines' options on the tuning seed: an evolution strategy with successive halving.
+"""Joint search over the baselines' options: an evolution strategy with successive halving.
+
+python -m benchmarks.learning.tuning real-typical-100 fedadam fedadam-finetune [--trials 40]
 
 A trial perturbs all options at once around the best trials so far, and stops at the first evaluation at which
 it is not among the best recent ones. Trials are stored, so a search resumes. Parallel trials finish in any
@@ -14,21 +16,17 @@ import msgspec
 import numpy as np
 
 from benchmarks.learning.reporting import map_in_processes, print_table
-from benchmarks.learning.runs import select_evaluated_banks
-from benchmarks.learning.setups import ECONOMICAL, STANDARD, Setup
-from benchmarks.learning.storage import TUNING_SEED, Dataset, get_root_directory
+from benchmarks.learning.runs import create_run, create_simulator, iterate_checkpoints
+from benchmarks.learning.storage import Dataset, get_root_directory, parse_dataset
 from fallowmere.bilevel.problem import HeadMode
 from fallowmere.bilevel.registry import parse_options
 from fallowmere.files import write_atomically
-from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.simulator import Simulator
 
 Options = dict[str, int | float]
 
 ELITE_COUNT = 6
 RECENT_TRIAL_COUNT = 24
 PROMOTED_SHARE = 0.4
-PRETRAINING_ROUNDS = 40
 # These set the length of a run or of an iteration, so trials that differ in them are not comparable.
 FIXED_OPTIONS = ("pretraining_rounds", "inner_iterations", "neumann_steps")
 PRIVATE_HEAD_OPTIONS = ("head_warmup_steps", "head_fit_steps", "neumann_terms")
@@ -56,63 +54,34 @@ class Trial(msgspec.Struct, frozen=True):
 class Search(msgspec.Struct, frozen=True):
     """The search for one algorithm's defaults in one head mode."""
 
+    dataset: Dataset
     algorithm: str
     head: HeadMode
-    trial_count: int
-    setup: Setup = STANDARD
-
-    @property
-    def dataset(self) -> Dataset:
-        """The tuning data. Private heads are tuned in the regime in which they are compared."""
-        return Dataset("typical" if self.head == "global" else "conflicting", TUNING_SEED)
 
     @property
     def directory(self) -> Path:
         """The directory with one file for each finished trial."""
-        name = f"{self.algorithm}-{self.head}-{self.setup.cohort_size}-{self.setup.bits}"
-        return get_root_directory() / "results" / "tuning" / name
+        return (
+            get_root_directory() / "results" / "tuning" / f"{self.dataset.name}-{self.algorithm}-{self.head}"
+        )
 
     @property
     def evaluated_rounds(self) -> tuple[int, ...]:
-        """The rounds of the standard cohort after which a trial is evaluated and may be stopped."""
-        if self.algorithm == "fedadam-finetune":
-            return (20, PRETRAINING_ROUNDS + 10, PRETRAINING_ROUNDS + 20, PRETRAINING_ROUNDS + 40)
-        if self.algorithm == "trusted-only":
-            return (15, 20, 30, 40)  # It overfits later, and the comparison takes its best stopping point.
-        if self.head == "local":
-            return (20, 40, 80)
-        return (70, 140, 280, 560) if self.algorithm == "fednest" else (20, 40, 80, 160)
+        """The rounds after which a trial is evaluated and may be stopped. A FedNest iteration has 7."""
+        return (70, 140, 280) if self.algorithm == "fednest" else (20, 40, 80)
 
     def get_defaults(self) -> Options:
         """Return the default of each searched option."""
         excluded = FIXED_OPTIONS + (PRIVATE_HEAD_OPTIONS if self.head == "global" else ())
         if self.algorithm == "trusted-only":
             excluded += ("half_weight_batches",)
-        defaults = msgspec.structs.asdict(parse_options(self.algorithm, self.head, self.setup.options))
+        defaults = msgspec.structs.asdict(parse_options(self.algorithm, self.head, {}))
         return {name: value for name, value in defaults.items() if name not in excluded}
 
     def load_trials(self) -> list[Trial]:
         """Return the finished trials in the order in which they started."""
         paths = sorted(self.directory.glob("*.json"))
         return [msgspec.json.decode(path.read_bytes(), type=Trial) for path in paths]
-
-
-SEARCHES = (
-    Search("simfbo", "global", 160),
-    Search("fedbioacc", "global", 110),
-    Search("fedadam-finetune", "global", 140),
-    Search("fedbio", "global", 70),
-    Search("trusted-only", "global", 70),
-    Search("fedadam", "global", 55),
-    Search("fednest", "global", 40),
-    Search("fedavg", "global", 30),
-    Search("fedadam-finetune", "global", 72, ECONOMICAL["fedadam-finetune"]),
-    Search("simfbo", "global", 48, ECONOMICAL["simfbo"]),
-    Search("simfbo", "local", 80),
-    Search("fedbioacc", "local", 36),
-    Search("fedadam-finetune", "local", 55),
-    Search("fedadam", "local", 40),
-)
 
 
 def encode_options(options: Options) -> np.ndarray:
@@ -165,24 +134,12 @@ def is_promoted(trial: Trial, trials: Sequence[Trial]) -> bool:
 
 def measure_trial(search: Search, options: Options, *, may_stop: bool) -> Trial:
     """Train with `options` up to the last evaluation or, if `may_stop`, until the trial is not promoted."""
-    setup = search.setup
-    switch = {"pretraining_rounds": setup.scale_rounds(PRETRAINING_ROUNDS)}
-    settings = setup.apply(
-        TrainingSettings(
-            algorithm=search.algorithm,
-            head=search.head,
-            seed=TUNING_SEED,
-            options=options | switch if search.algorithm == "fedadam-finetune" else options,
-        )
+    run = create_run(
+        search.dataset, search.evaluated_rounds, algorithm=search.algorithm, head=search.head, options=options
     )
-    simulator = Simulator(settings, search.dataset.directory, search.dataset.cache_directory)
-    # Fitting the private heads of all evaluated banks would take as long as the training.
-    bank_ids = select_evaluated_banks(simulator.bank_ids)[:: 1 if search.head == "global" else 2]
     trial = Trial(options, [])
-    for round_count in search.evaluated_rounds:
-        while simulator.round < setup.scale_rounds(round_count):
-            simulator.run_round(simulator.draw_cohort(setup.cohort_size))
-        trial = Trial(options, [*trial.precisions, simulator.evaluate(bank_ids).mean_average_precision])
+    for checkpoint in iterate_checkpoints(run, create_simulator(run)):
+        trial = Trial(options, [*trial.precisions, checkpoint.average_precision])
         if may_stop and not is_promoted(trial, search.load_trials()):
             break
     return trial
@@ -210,7 +167,6 @@ def format_result(search: Search) -> list[object]:
     return [
         search.algorithm,
         search.head,
-        search.setup,
         len(trials),
         search.evaluated_rounds,
         *precisions,
@@ -219,19 +175,19 @@ def format_result(search: Search) -> list[object]:
 
 
 @click.command()
-@click.argument("algorithms", nargs=-1, type=click.Choice(sorted({search.algorithm for search in SEARCHES})))
-def main(algorithms: Sequence[str]) -> None:
-    """Tune ALGORITHMS, by default all baselines, and print their best options."""
-    searches = [search for search in SEARCHES if not algorithms or search.algorithm in algorithms]
-    for search in searches:
-        search.dataset.generate()
-    jobs = [(search, index) for search in searches for index in range(search.trial_count)]
+@click.argument("dataset", type=parse_dataset)
+@click.argument("algorithms", nargs=-1, required=True)
+@click.option("--head", "heads", multiple=True, default=("global", "local"))
+@click.option("--trials", "trial_count", default=40, help="For each algorithm and head mode.")
+def main(dataset: Dataset, algorithms: Sequence[str], heads: Sequence[HeadMode], trial_count: int) -> None:
+    """Tune ALGORITHMS on DATASET, and print their best options."""
+    dataset.generate()
+    searches = [Search(dataset, algorithm, head) for algorithm in algorithms for head in heads]
     # Interleaving the searches lets each trial see more finished ones.
-    map_in_processes(run_trial, sorted(jobs, key=lambda job: job[1] / job[0].trial_count))
+    map_in_processes(run_trial, [(search, index) for index in range(trial_count) for search in searches])
     header = [
         "Algorithm",
         "Head",
-        "Setup",
         "Trials",
         "Rounds",
         "AP of trial 0",

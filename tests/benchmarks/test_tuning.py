@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
+from benchmarks.learning.storage import Dataset
 from benchmarks.learning.tuning import (
-    SEARCHES,
+    Search,
     Trial,
     decode_options,
     encode_options,
@@ -12,11 +13,13 @@ from benchmarks.learning.tuning import (
     propose_options,
     rank_trials,
 )
-from fallowmere.bilevel.registry import parse_options
+from fallowmere.bilevel.registry import ALGORITHMS, parse_options
 
 
-@pytest.mark.parametrize("search", SEARCHES, ids=lambda search: search.directory.name)
-def test_proposals_are_valid_options(search):
+@pytest.mark.parametrize("head", ["global", "local"])
+@pytest.mark.parametrize("algorithm", [name for name in ALGORITHMS if name != "default"])
+def test_proposals_are_valid_options(algorithm, head):
+    search = Search(Dataset(), algorithm, head)
     defaults = search.get_defaults()
     assert decode_options(list(defaults), encode_options(defaults)) == pytest.approx(defaults)
     for seed in range(20):
