@@ -47,7 +47,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         open_event_log(node.state_directory)
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = Replica(node, force_recovery=force_recovery)
-        election = Election(node.run, policy, replica, session)
+        election = Election(node, policy, replica, session)
         telemetry = Telemetry(election.get_status, list_coordinator_metrics)
         revoked_serials: set[int] = set()
 
