@@ -36,8 +36,9 @@ class CandidateTable:
 
     def set_bank(self, bank: str, highest_round: int, work_seconds: float) -> None:
         """Offer `bank` while the head is at `highest_round` or later."""
-        self._banks[bank] = _Bank(highest_round, work_seconds)
-        self._dirty_banks.add(bank)
+        if self._banks.get(bank) != (highest_round, work_seconds):
+            self._banks[bank] = _Bank(highest_round, work_seconds)
+            self._dirty_banks.add(bank)
 
     def remove_bank(self, bank: str) -> None:
         """Stop offering `bank`."""
