@@ -61,15 +61,15 @@ async def follow_leaders(
         group.create_task(state.run())
         for coordinator in node.run.coordinators:
             group.create_task(
-                follow_coordinator(state, session, coordinator, partial(receive_directive, coordinator.name))
+                _follow_coordinator(state, session, coordinator, partial(receive_directive, coordinator.name))
             )
 
 
-async def follow_coordinator(
+async def _follow_coordinator(
     state: AggregatorState,
     session: aiohttp.ClientSession,
     coordinator: ServerConfig,
-    receive_directive: Callable[[Directive], None] | None = None,
+    receive_directive: Callable[[Directive], None],
 ) -> None:
     """Hold a link to `coordinator` whenever it leads.
 
@@ -87,7 +87,6 @@ async def follow_coordinator(
                     max_msg_size=MAX_LINK_MESSAGE_BYTES,
                 )
             async with socket:
-                receive_directive = receive_directive or partial(state.receive_directive, coordinator.name)
                 await exchange_messages(
                     socket, state.changes, _Reporter(state).create_report, Directive, receive_directive
                 )

@@ -134,10 +134,11 @@ class RoundMerged(_Event, tag="round_merged"):
 
 
 class RoundCommitted(_Event, tag="round_committed"):
-    """A leader's commit of `round` with `state` was acknowledged."""
+    """A leader's commit of `round` with `state` was acknowledged by `replicas`."""
 
     round: int
     state: str
+    replicas: tuple[str, ...] = ()
 
 
 Event = (

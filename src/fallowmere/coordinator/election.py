@@ -8,7 +8,7 @@ from functools import partial
 import aiohttp
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
-from fallowmere.config import NodeConfig, RunConfig
+from fallowmere.config import NodeConfig
 from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.epoch import EpochRunner, create_leader
 from fallowmere.coordinator.status import CoordinatorStatus
@@ -31,9 +31,9 @@ class Election:
     """Holds the runner of the current epoch, if this replica leads."""
 
     def __init__(
-        self, node: NodeConfig | RunConfig, policy: Policy, replica: Replica, session: aiohttp.ClientSession
+        self, node: NodeConfig, policy: Policy, replica: Replica, session: aiohttp.ClientSession
     ) -> None:
-        self.node = node = replica._node
+        self.node = node
         self.runner: EpochRunner | None = None
         self._policy = policy
         self._replica = replica

@@ -32,7 +32,9 @@ from fallowmere.replication.leadership import Leadership, LeadershipLostError
 from fallowmere.transport.sums import SumUnavailableError
 
 # A leader that hears from no aggregator for this long may be cut off from them, and lets another replica try.
-ISOLATION_SECONDS = 15.0
+ISOLATION_SECONDS = 2.0
+# Before its first report, the aggregators may still be starting.
+INITIAL_ISOLATION_SECONDS = 15.0
 # A directive carries a round's client blobs up to this total size. Aggregators fetch the others.
 MAX_ATTACHED_BLOB_BYTES = 1_000_000
 
@@ -106,7 +108,7 @@ class EpochRunner:
         self._wakeup = asyncio.Event()
         self._is_over = False
         self._granted_round = 0
-        self._reported_at = get_loop_time()
+        self._remaining_silence_seconds = INITIAL_ISOLATION_SECONDS
         self._links: dict[str, Link] = {}
         self._pushed_sums: dict[str, tuple[frozenset[Contribution], bytes]] = {}
         self._head_blobs: dict[str, bytes] = {}
@@ -138,7 +140,7 @@ class EpochRunner:
         """Take in `report`, or raise `RefusalError` or `ConnectionError` to end `link`."""
         self._check_link(link)
         self.leader.receive_report(link.aggregator, link.serial, report, get_loop_time())
-        self._reported_at = get_loop_time()
+        self._remaining_silence_seconds = ISOLATION_SECONDS
         if report.batch and report.batch_sum is not None and report.head_round == self.leader.head.round:
             self._pushed_sums[link.aggregator] = frozenset(report.batch), report.batch_sum
         link.reported_round = report.head_round
@@ -179,9 +181,10 @@ class EpochRunner:
         merge_task = None
         while True:
             self._wakeup.clear()
-            if get_loop_time() > self._reported_at + ISOLATION_SECONDS:
-                self._leadership.resign(f"no aggregator has reported for {ISOLATION_SECONDS:g} seconds")
-            for action in self.leader.advance(get_loop_time()):
+            now = get_loop_time()
+            if self._remaining_silence_seconds <= 0:
+                self._leadership.resign("no aggregator reports")
+            for action in self.leader.advance(now):
                 match action:
                     case WriteEntry():
                         group.create_task(self._write_entry(action))
@@ -195,7 +198,9 @@ class EpochRunner:
                     case Suspension():
                         log_event("aggregator_suspended", round=self.leader.round, **vars(action))
                 self.changes.notify()
-            await wait_for_event(self._wakeup, self.leader.wakeup_time - get_loop_time())
+            if not await wait_for_event(self._wakeup, timeout_seconds := self.leader.wakeup_time - now):
+                # Counting timeouts, not elapsed time, leaves out the pauses of this process.
+                self._remaining_silence_seconds -= timeout_seconds
 
     def _announce_change(self) -> None:
         self._wakeup.set()

@@ -10,8 +10,6 @@ from fallowmere.replication.replica import Replica
 
 _LEDGER_PREFIX = "ledger/"
 _REVOKED_PREFIX = "revoked/"
-# etcd accepts 128 operations in a transaction.
-_MAX_PUTS_PER_WRITE = 64
 
 
 def _format_ledger_key(sequence: int) -> str:
@@ -36,7 +34,5 @@ async def read_revoked_serials(source: Leadership | Replica) -> set[int]:
 
 
 async def write_revoked_serials(leadership: Leadership, serials: Iterable[int]) -> None:
-    """Durably revoke the certificates with the serial numbers `serials`, in at least one write."""
-    keys = [f"{_REVOKED_PREFIX}{serial}" for serial in sorted(serials)]
-    for start in range(0, max(len(keys), 1), _MAX_PUTS_PER_WRITE):
-        await leadership.write(dict.fromkeys(keys[start : start + _MAX_PUTS_PER_WRITE], b""), ())
+    """Durably revoke the certificates with the serial numbers `serials`, in one write."""
+    await leadership.write({f"{_REVOKED_PREFIX}{serial}": b"" for serial in sorted(serials)}, ())

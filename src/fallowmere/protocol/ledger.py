@@ -18,7 +18,7 @@ from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, SlidingWindow
 
 # Format 2 added two fields with defaults to `Grant`, so format 1 decodes as it is.
 LEDGER_FORMAT_VERSION = 2
-# etcd accepts 128 operations in a transaction.
+# Bounds the size of the write after a long wait.
 MAX_DELETIONS_PER_ENTRY = 64
 
 
