@@ -112,7 +112,10 @@ class _Connection:
             transport.abort()
 
     async def _receive_requests(self) -> None:
-        session = self._open_session(await receive_request(self._socket))
+        first_request = await self._receive_first_request()
+        if isinstance(first_request, messages.ModelRequest):
+            return await self._answer_model_request()
+        session = self._open_session(first_request)
         if not session.is_caught_up:
             await self._catch_up(session)
         request: messages.Request | None = None
@@ -132,16 +135,30 @@ class _Connection:
                 case messages.Join():
                     raise RefusalError(Reason.MALFORMED, "the bank has already joined on this connection")
 
-    def _open_session(self, join: messages.Request) -> BankSession:
-        if not isinstance(join, messages.Join):
-            raise RefusalError(Reason.MALFORMED, f"the first message is {type(join).__name__}, expected Join")
-        core, bank = self._state.core, self._peer.name
-        if join.job != core.policy.job:
+    async def _receive_first_request(self) -> messages.Join | messages.ModelRequest:
+        request, job = await receive_request(self._socket), self._state.core.policy.job
+        if not isinstance(request, messages.Join | messages.ModelRequest):
+            raise RefusalError(Reason.MALFORMED, f"{type(request).__name__} was sent before Join")
+        if request.job != job:
             raise RefusalError(
                 Reason.MODEL_MISMATCH,
-                f"the bank's training settings or schema (job {join.job[:64]!r}) differ from the "
-                f"consortium's (job {core.policy.job!r})",
+                f"the bank's training settings or schema (job {request.job[:64]!r}) differ from the "
+                f"consortium's (job {job!r})",
             )
+        return request
+
+    async def _answer_model_request(self) -> None:
+        # The leader's answer proves that this aggregator's head is not an old one.
+        leader_round = (await self._state.fetch_bank_state(self._peer.name)).head_round
+        head = self._state.core.head
+        if head is None or head.round < leader_round:
+            raise RefusalError(Reason.UNAVAILABLE, f"this aggregator has not reached round {leader_round}")
+        self._actions.put_nowait(actions.answer_model_request(head))
+        request = await receive_request(self._socket)
+        raise RefusalError(Reason.MALFORMED, f"{type(request).__name__} was sent after ModelRequest")
+
+    def _open_session(self, join: messages.Join) -> BankSession:
+        core, bank = self._state.core, self._peer.name
         if previous := self._server.joined_connections.get(bank):
             previous.abort_connection()
         self._server.joined_connections[bank] = self

@@ -30,6 +30,13 @@ Blobs = dict[str, Buffer]
 _decoder: msgspec.msgpack.Decoder[messages.Response] = msgspec.msgpack.Decoder(messages.Response)
 
 
+def get_signed_blob(blobs: Blobs, digest: str | None) -> Buffer:
+    """Return the one of `blobs` that has the `digest` of a verified statement."""
+    if digest is None or digest not in blobs:
+        raise ProtocolViolationError(f"no blob with the signed digest {digest} was sent")
+    return blobs[digest]
+
+
 class Channel:
     """Reads in the background, so that it notices a silent aggregator while the bank computes.
 

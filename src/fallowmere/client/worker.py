@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel
+from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel, get_signed_blob
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.meter import Meter
 from fallowmere.client.router import Router
@@ -91,7 +91,7 @@ class Worker:
                     self._accept_round("work_received", channel, statement, model=statement.model)
                     # An export has nobody to ask for the last outcome.
                     self.progress_file.write_progress(self.progress)
-                    return _get_blob(blobs, statement.model)
+                    return get_signed_blob(blobs, statement.model)
 
     async def _receive_notice(self, channel: Channel) -> tuple[messages.Notice, Blobs]:
         release = asyncio.get_running_loop().call_later(VIEW_RELEASE_SECONDS, self._views.release)
@@ -133,7 +133,7 @@ class Worker:
     def _update_view(self, statement: RoundStatement, blobs: Blobs) -> None:
         if statement.view != self._view_digest:
             try:
-                self._views.update(_get_blob(blobs, statement.view), blobs)
+                self._views.update(get_signed_blob(blobs, statement.view), blobs)
             except ContainerError as error:
                 raise ProtocolViolationError(f"invalid view of round {statement.round}: {error}") from error
             self._view_digest = statement.view
@@ -193,9 +193,3 @@ class Worker:
                 raise
         else:
             log_event("upload_answered", answer="duplicate" if receipt.is_duplicate else "accepted", **fields)
-
-
-def _get_blob(blobs: Blobs, digest: str | None) -> Buffer:
-    if digest is None or digest not in blobs:
-        raise ProtocolViolationError(f"no blob with the signed digest {digest} was sent")
-    return blobs[digest]

@@ -53,6 +53,12 @@ class Join(_Message, frozen=True):
     is_caught_up: bool = False
 
 
+class ModelRequest(_Message, frozen=True):
+    """Sent in place of `Join`. The answer is `Finished`, or a `Prefetch` with the whole latest view."""
+
+    job: str
+
+
 class Offer(_Message, frozen=True):
     """Answers an `Assignment` with a payload, whose chunks follow.
 
@@ -86,7 +92,7 @@ class PrefetchAck(_Message, frozen=True):
     """Answers a `Prefetch`. Until then the bank gets no other, so none queue up on a slow link."""
 
 
-Request = Join | Offer | Chunk | Decline | PrefetchAck
+Request = Join | ModelRequest | Offer | Chunk | Decline | PrefetchAck
 
 
 # Aggregator to bank. A `proof` is a coordinator's signed statement of one committed round.

@@ -60,6 +60,17 @@ class SendModel:
 SessionAction = SendCatchUp | SendOutcome | SendCancellation | SendPrefetch | SendAssignment | SendModel
 
 
+def answer_model_request(head: CommitRecord) -> SendModel | SendPrefetch:
+    """Return what gives the model of `head` to a process that has no view."""
+    return (
+        SendModel(head.round, head.model) if head.model else SendPrefetch(head.round, _list_blobs(head, -1))
+    )
+
+
+def _list_blobs(head: CommitRecord, view_round: int) -> tuple[str, ...]:
+    return () if view_round == head.round else (*select_parts(head.view_parts, view_round), head.view)
+
+
 class BankSession:
     """One connection of `bank`, from its `join` until `close`. Call `advance` after every event."""
 
@@ -148,7 +159,7 @@ class BankSession:
 
     def _take_missing_blobs(self, head: CommitRecord) -> tuple[str, ...]:
         view_round, self._view_round = self._view_round, head.round
-        return () if view_round == head.round else (*select_parts(head.view_parts, view_round), head.view)
+        return _list_blobs(head, view_round)
 
     def _update_candidacy(self, head: CommitRecord, now: float) -> None:
         is_late = self._unanswered_grant is not None and self._unanswered_grant.round <= head.round
