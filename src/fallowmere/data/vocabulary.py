@@ -1,7 +1,7 @@
 """The category values that enough banks share, and the ids under which a model reads them."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
 
@@ -14,6 +14,7 @@ HASHES = "vocabulary_hashes"
 TOKENS = "vocabulary_tokens"
 SALT = "vocabulary_salt"
 KEY_FINGERPRINT = "vocabulary_key_fingerprint"
+BASE_PREFIX = "vocabulary_base_"
 
 Words = NDArray[np.uint32]
 
@@ -26,11 +27,13 @@ class Vocabulary:
         values: Distinct category hashes or, in the form that servers hold, their tokens.
         salt: The salt of the tokens; None if `values` holds plain hashes.
         key_fingerprint: That of the tokens' key; None for plain hashes, and before the first census.
+        base: The frozen tables of a warm start, which a bank adds when it decrypts (`privacy.base_tables`).
     """
 
     values: Words
     salt: bytes | None = None
     key_fingerprint: int | None = None
+    base: Mapping[str, Words] = field(default_factory=dict)
 
     @property
     def is_encrypted(self) -> bool:
@@ -45,7 +48,7 @@ class Vocabulary:
                 "be a warm_start; to score, export from a bank's bundle"
             )
         column_count = category_hashes.shape[1]
-        positions = self._find_positions(category_hashes.ravel()).reshape(category_hashes.shape)
+        positions = self.find_positions(category_hashes.ravel()).reshape(category_hashes.shape)
         column_indices = np.arange(column_count, dtype=np.int32)
         return np.where(positions < 0, column_indices, positions + column_count).view(np.uint32)
 
@@ -58,6 +61,7 @@ class Vocabulary:
             TOKENS: self.values,
             SALT: np.frombuffer(self.salt, "<u4"),
             KEY_FINGERPRINT: np.array(fingerprints, np.uint32),
+            **{BASE_PREFIX + name: array for name, array in self.base.items()},
         }
 
     @classmethod
@@ -71,7 +75,9 @@ class Vocabulary:
 
         if has_encrypted_vocabulary(arrays):
             fingerprint = next(map(int, get_vector(KEY_FINGERPRINT)), None)
-            return cls(get_vector(TOKENS), get_vector(SALT).tobytes(), fingerprint)
+            base_names = (name for name in arrays if name.startswith(BASE_PREFIX))
+            base = {name.removeprefix(BASE_PREFIX): get_vector(name) for name in base_names}
+            return cls(get_vector(TOKENS), get_vector(SALT).tobytes(), fingerprint, base)
         return cls(get_vector(HASHES)) if HASHES in arrays else None
 
     @cached_property
@@ -88,7 +94,7 @@ class Vocabulary:
         starts = (np.cumsum(sizes) - sizes).astype(np.int32)
         return sorted_values, entries.astype(np.int32), starts, 32 - bucket_bits
 
-    def _find_positions(self, queries: Words) -> NDArray[np.int32]:
+    def find_positions(self, queries: Words) -> NDArray[np.int32]:
         """Return the position of each of `queries` in `values`, or -1.
 
         Hashes are uniform, so a bucket holds about one. Scanning it is several times faster than bisection.

@@ -69,7 +69,7 @@ def extend_vocabulary(vocabulary: Vocabulary, sums: Mapping[str, RowValues], ban
     fingerprint = vocabulary.key_fingerprint
     if fingerprint is None and len(fingerprints.indices):
         fingerprint = int(fingerprints.indices[fingerprints.values.argmax()])
-    return Vocabulary(tokens[:MAX_VOCABULARY_SIZE], vocabulary.salt, fingerprint)
+    return replace(vocabulary, values=tokens[:MAX_VOCABULARY_SIZE], key_fingerprint=fingerprint)
 
 
 def decrypt_scaling(scaling: Scaling, key: CategoryKey | None) -> Scaling:

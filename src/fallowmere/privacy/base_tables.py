@@ -1,0 +1,70 @@
+"""Warm starts from an export whose categories are not encrypted.
+
+The coordinator knows which value each row of such a table belongs to, and would recognize the rows under
+any permutation. So it keeps them frozen, as base tables, and trains tables that start at zero. Only a bank
+can add the two.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, Arrays
+from fallowmere.data.scaling import Scaling
+from fallowmere.data.vocabulary import BASE_PREFIX, HASHES, Vocabulary, Words, has_encrypted_vocabulary
+from fallowmere.privacy.census import decrypt_scaling
+from fallowmere.privacy.keys import CategoryKey
+
+_TABLES = (EMBEDDING, EFFECTS)
+# The other arrays of `Vocabulary.base`: the export's vocabulary if it has one, the indices of the tables'
+# nonzero rows, and the numbers of categorical columns and of table rows.
+_HASHES, _INDICES, _SHAPE = "hashes", "indices", "shape"
+
+
+def detach_tables(
+    parameters: Arrays, scaling: Arrays, column_count: int, row_count: int
+) -> tuple[Arrays, Arrays]:
+    """Move the tables of a built-in model's export into its `scaling` arrays, unless they are encrypted."""
+    if has_encrypted_vocabulary(scaling):
+        return parameters, scaling
+    tables = {name: parameters[name].reshape(row_count, -1) for name in _TABLES if name in parameters}
+    indices = np.flatnonzero(np.hstack([*tables.values()]).any(axis=1))
+    base: dict[str, NDArray[Any]] = {
+        name: table[indices].ravel().view(np.uint32) for name, table in tables.items()
+    }
+    base |= {_INDICES: indices.astype(np.uint32), _SHAPE: np.array([column_count, row_count], np.uint32)}
+    if HASHES in scaling:
+        base[_HASHES] = scaling[HASHES].view(np.uint32)
+    zeros = {name: np.zeros(table.size, np.float32) for name, table in tables.items()}
+    return parameters | zeros, scaling | {BASE_PREFIX + name: array for name, array in base.items()}
+
+
+def decrypt_model(parameters: Arrays, scaling: Scaling, key: CategoryKey | None) -> tuple[Arrays, Scaling]:
+    """Return the arrays of a view or of a model, and their scaling, as a bank uses them."""
+    plain_scaling = decrypt_scaling(scaling, key)
+    if scaling.vocabulary is None or not (base := scaling.vocabulary.base):
+        return parameters, plain_scaling
+    assert plain_scaling.vocabulary is not None
+    column_count, row_count = base[_SHAPE].tolist()
+    # Where several ids share a row, the first, which is the most widely held value, decides its base.
+    base_ids = _find_base_ids(base, plain_scaling.vocabulary.values, column_count)[:row_count]
+    positions = np.full(row_count, -1, np.int32)
+    positions[base[_INDICES]] = np.arange(len(base[_INDICES]))
+    positions = np.where(base_ids < 0, -1, positions[base_ids % row_count])
+    indices = np.flatnonzero(positions >= 0)
+    sums = {}
+    for name in base.keys() & parameters.keys() & set(_TABLES):
+        table = parameters[name].reshape(row_count, -1).copy()
+        table[indices] += base[name].view(np.float32).reshape(-1, table.shape[1])[positions[indices]]
+        sums[name] = table.ravel()
+    return parameters | sums, plain_scaling
+
+
+def _find_base_ids(base: Mapping[str, Words], category_hashes: Words, column_count: int) -> NDArray[np.int64]:
+    """Return the export's id for each id of a vocabulary of `category_hashes`, or -1 if it has none."""
+    if _HASHES not in base:
+        return np.concatenate([np.full(column_count, -1), category_hashes])
+    positions = Vocabulary(base[_HASHES]).find_positions(category_hashes)
+    return np.concatenate([np.arange(column_count), np.where(positions < 0, -1, positions + column_count)])
