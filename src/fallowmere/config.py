@@ -13,7 +13,7 @@ import msgspec
 
 from fallowmere.data.schema import Schema, load_schema
 from fallowmere.errors import InputError
-from fallowmere.privacy.keys import CategoryKey, read_category_key
+from fallowmere.privacy.keys import CategoryKey, find_category_key, read_category_key
 from fallowmere.protocol.settings import (
     BudgetSettings,
     Policy,
@@ -267,8 +267,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     def load_category_key(self) -> CategoryKey | None:
         """Return the key at `category_key_path`, or else the bundle's, or None if the bundle has none."""
-        path = self.category_key_path or self.bundle_directory / CATEGORY_KEY_FILE_NAME
-        return read_category_key(path) if self.category_key_path or path.exists() else None
+        if self.category_key_path is not None:
+            return read_category_key(self.category_key_path)
+        return find_category_key(self.bundle_directory / CATEGORY_KEY_FILE_NAME)
 
     @property
     def etcd_credentials(self) -> Credentials:

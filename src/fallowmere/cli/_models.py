@@ -1,6 +1,7 @@
 """How `export` and `explain` find a committed model and a bank's files."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 import click
@@ -8,10 +9,14 @@ import msgspec
 
 from fallowmere.cli._nodes import state_directory_option
 from fallowmere.cli._options import EXISTING_DIRECTORY
+from fallowmere.client.latest_model import load_latest_model
 from fallowmere.cluster.run_directory import RunDirectory
-from fallowmere.config import NODE_FILE_NAME, NodeConfig, load_node, load_run
+from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, NodeConfig, load_node, load_run
 from fallowmere.errors import InputError
-from fallowmere.serving.checkpoints import LocalBank, read_committed_model, read_downloaded_model
+from fallowmere.privacy.base_tables import decrypt_model
+from fallowmere.privacy.keys import CategoryKey, find_category_key
+from fallowmere.provisioning.provision import get_bundle_directory
+from fallowmere.serving.checkpoints import LocalBank, read_committed_model
 from fallowmere.training.blobs import SharedModel
 from fallowmere.transport.identity import Role
 
@@ -44,7 +49,10 @@ def add_location_options(function: Callable[..., None]) -> Callable[..., None]:
 
 
 def load_model(location: ModelLocation) -> tuple[SharedModel, LocalBank | None]:
-    """Return the model in a run directory or of a node's bundle, and the bank if `location` names one."""
+    """Return the model in a run directory or of a node's bundle, and the bank if `location` names one.
+
+    The model's categories are decrypted, except at a coordinator.
+    """
     if not (location.directory / NODE_FILE_NAME).exists():
         return _load_from_run(RunDirectory(location.directory), location)
     node = load_node(
@@ -62,6 +70,8 @@ def _load_from_run(directory: RunDirectory, location: ModelLocation) -> tuple[Sh
         raise InputError(f"the run has no bank {name!r}; its first banks are {list(run.banks[:5])}")
     replicas = [directory.get_state_directory(Role.COORDINATOR, replica.name) for replica in run.coordinators]
     model = read_committed_model(run, replicas, location.round_number)
+    key_path = get_bundle_directory(directory.path, name or run.banks[0]) / CATEGORY_KEY_FILE_NAME
+    model = _decrypt_categories(model, find_category_key(key_path))
     if name is None:
         return model, None
     return model, LocalBank(
@@ -81,5 +91,14 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
         raise InputError(f"{description}; only banks and coordinators store models")
     if node.data_directory is None:
         raise InputError(f"{description}, and names no data: pass --data")
-    model = read_downloaded_model(node.state_directory, location.round_number)
+    model = _decrypt_categories(load_latest_model(node), node.load_category_key())
+    if location.round_number not in (None, model.header.round):
+        raise InputError(
+            f"a bank has only the latest round, {model.header.round}, not round {location.round_number}"
+        )
     return model, LocalBank(node.name, node.data_directory, node.state_directory)
+
+
+def _decrypt_categories(model: SharedModel, key: CategoryKey | None) -> SharedModel:
+    parameters, scaling = decrypt_model(model.parameters, model.scaling, key)
+    return replace(model, parameters=parameters, scaling=scaling)

@@ -23,7 +23,10 @@ def command(output_directory: Path, **location: Any) -> None:
     """Write a committed round as safetensors and ONNX, with its preprocessing.
 
     With --bank or a bank's bundle, the model has that bank's own calibrated head. Otherwise it has the
-    shared head, and is meant for warm starts.
+    shared head, and is meant for warm starts. A coordinator's export has encrypted categories, so it has no
+    ONNX form and cannot score.
+
+    During a run, a bank's bundle downloads the latest committed round from an aggregator.
     """
     model, bank = load_model(ModelLocation(**location))
     paths = export_model(model, bank, output_directory)

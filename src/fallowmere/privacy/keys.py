@@ -76,6 +76,11 @@ def read_category_key(path: Path) -> CategoryKey:
     return CategoryKey(secret)
 
 
+def find_category_key(path: Path) -> CategoryKey | None:
+    """Return the key in the file `path`, or None if there is no such file."""
+    return read_category_key(path) if path.exists() else None
+
+
 def encode_category_key(key: CategoryKey) -> bytes:
     """Return the content of a file for `read_category_key`."""
     return key.secret.hex().encode() + b"\n"
