@@ -17,11 +17,11 @@ from fallowmere.codec.payload import encode_payload, get_bucket, parse_payload
 from fallowmere.codec.row_capacities import (
     choose_encoding,
     estimate_row_count,
-    guess_row_count,
-    has_enough_rows,
 )
+from fallowmere.codec.row_indices import pack_indices, parse_indices
+from fallowmere.row_values import RowValues
 
-SIZE = 600 * ROW_WIDTH - 3  # Three index groups; the last row is incomplete.
+SIZE = 600 * ROW_WIDTH - 3  # The last row is incomplete.
 
 
 def create_layout(bits, capacity, norm_limit=1000.0):
@@ -102,17 +102,64 @@ def test_non_finite_row_is_found_although_most_rows_are_dropped():
 
 
 @pytest.mark.parametrize(
-    "indices",
-    [[129, 0, 0], [2, 0, 0, 5, 5], [2, 0, 0, 5, 4], [1, 1, 0, 255, 0], [0, 0, 1, 90]],
-    ids=["too many", "repeated", "descending", "repeated across groups", "beyond the end"],
+    ("row_count", "capacity"), [(1, 1), (7, 0), (7, 9), (600, 128), (601, 601), (2**32, 50)]
 )
-def test_invalid_indices_are_refused(indices):
+def test_indices_round_trip(row_count, capacity):
+    rng = np.random.default_rng(0)
+    for count in (0, min(capacity, 2), capacity):
+        indices = np.unique(np.r_[row_count - 1, 0, rng.integers(row_count, size=count)][:count])
+        np.testing.assert_array_equal(
+            parse_indices(pack_indices(indices, row_count, capacity), row_count, capacity), indices
+        )
+
+
+@pytest.mark.parametrize(
+    "encoded",
+    [b"\xff" * 17, *(pack_indices(np.array(indices), 600, 128) for indices in ([5, 5], [5, 4], [600]))],
+    ids=["too many", "repeated", "descending", "beyond the end"],
+)
+def test_invalid_indices_are_refused(encoded):
     layout = create_layout(2, 128)
     payload = bytearray(encode_payload(layout, {"x": create_values([1])}, 0))
-    payload[PAYLOAD_HEADER_SIZE : PAYLOAD_HEADER_SIZE + len(indices)] = indices
+    payload[PAYLOAD_HEADER_SIZE : PAYLOAD_HEADER_SIZE + len(encoded)] = encoded
     with pytest.raises(PayloadError) as error:
         parse_payload(layout, payload)
     assert error.value.kind == "malformed"
+
+
+TABLE_LAYOUT = UploadLayout((Segment("x", 2 * 2**32, 16, 2048.0, row_capacity=3, table_width=2),), 0)
+
+
+def test_table_stays_sparse_and_keeps_small_rows_beside_large_ones():
+    """The dense form of this table would take 64 GiB."""
+    root = IntegerSum(TABLE_LAYOUT)
+    for indices, values in (([5, 2**32 - 1], [[1024, 0], [-1, 2**-10]]), ([0, 5], [[0, 3], [2, 1]])):
+        leaf = IntegerSum(TABLE_LAYOUT)
+        leaf.add_payload(
+            encode_payload(TABLE_LAYOUT, {"x": RowValues(np.array(indices), np.float32(values))}, 0)
+        )
+        root.add_bytes(leaf.to_bytes(), 1)
+    rows = root.decode()["x"]
+    assert rows.indices.tolist() == [0, 5, 2**32 - 1]
+    assert rows.values.tolist() == [[0, 3], [1026, 1], [-1, 2**-10]]
+
+
+@pytest.mark.parametrize(
+    ("indices", "shape"), [([2, 1], (2, 2)), ([-1], (1, 2)), ([2**32], (1, 2)), ([1], (1, 3))]
+)
+def test_invalid_rows_are_not_encoded(indices, shape):
+    with pytest.raises(PayloadError, match="not ascending rows"):
+        encode_payload(TABLE_LAYOUT, {"x": RowValues(np.array(indices), np.ones(shape, np.float32))}, 0)
+
+
+@pytest.mark.parametrize("gap", [0, 255])
+def test_frame_with_unordered_rows_is_refused(gap):
+    total = IntegerSum(TABLE_LAYOUT)
+    total.add_payload(
+        encode_payload(TABLE_LAYOUT, {"x": RowValues(np.arange(2), np.ones((2, 2), np.float32))}, 0)
+    )
+    with pytest.raises(PayloadError, match="do not ascend"):
+        IntegerSum(TABLE_LAYOUT).add_bytes(total.to_bytes()[:-1] + bytes([gap]), 1)
 
 
 def test_the_smaller_encoding_is_chosen():
@@ -120,8 +167,7 @@ def test_the_smaller_encoding_is_chosen():
     assert choose_encoding(dense, 1000, 1).row_capacity == 1024
     assert choose_encoding(dense, dense.row_count // 2, 1) == dense
     assert choose_encoding(Segment("x", 2**20, 32, 1.0), 1000, 32).row_capacity is None
-    assert not has_enough_rows(choose_encoding(dense, guess_row_count(dense), 1), dense.row_count)
-    assert has_enough_rows(dense, dense.row_count)
+    assert choose_encoding(dense, None, 1).row_capacity == 4096
 
 
 def test_dense_layers_with_some_zero_rows_keep_their_bits():

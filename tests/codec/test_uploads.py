@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.kernels import MAX_TERM, accumulate_blocks
+from fallowmere.codec.integer_sum import IntegerSum, get_max_sum_size
+from fallowmere.codec.kernels import MAX_TERM
 from fallowmere.codec.layout import (
     BLOCK_SIZE,
     MAX_CONTRIBUTORS,
@@ -15,17 +15,16 @@ from fallowmere.codec.layout import (
     PayloadError,
     Segment,
     UploadLayout,
-    get_sum_size,
 )
 from fallowmere.codec.payload import (
-    ABSTENTION_BUCKET,
     encode_abstention,
     encode_payload,
     get_bucket,
     get_bucket_edge,
+    is_abstention,
     parse_payload,
 )
-from tests.support.sums import add_serialized_sum, serialize_sum
+from fallowmere.codec.quantizer import load_kernels
 
 # The squared error of unbiased uniform quantization of a normal variable, by bits.
 EXPECTED_ERRORS = {1: 0.571, 2: 0.135, 3: 0.0389, 4: 0.0117, 5: 0.0035, 6: 0.00104, 7: 0.0003, 8: 0.00009}
@@ -35,10 +34,18 @@ MIXED_LAYOUT = UploadLayout(
         Segment("empty", 0, 2, 1),
         Segment("b", 1024, 5, 200),
         Segment("sparse", 3001, 2, 900, row_capacity=128),
+        Segment("calibrating", 1500, 3, 2.0**16, is_calibrating=True),
+        Segment("bfloat", 7, 16, 20),
+        Segment("table", 900, 16, 200, row_capacity=50, table_width=3),
         Segment("c", 3, 32, 9),
     ),
     rotation_seed=7,
 )
+
+
+@pytest.fixture(autouse=True, params=[0, 2**30], ids=["compiled", "numpy"])
+def select_kernels(request, monkeypatch):
+    monkeypatch.setattr("fallowmere.codec.quantizer.MIN_COMPILED_SIZE", request.param)
 
 
 def create_layout(size, bits, norm_limit=1000.0):
@@ -131,15 +138,15 @@ def test_bucket_edges_bound_their_norms():
 
 def test_sum_is_independent_of_order_and_grouping():
     payloads = create_payloads(12)
-    expected = serialize_sum(sum_payloads(MIXED_LAYOUT, payloads))
-    assert len(expected) == get_sum_size(MIXED_LAYOUT)
+    expected = sum_payloads(MIXED_LAYOUT, payloads).to_bytes()
+    assert len(expected) <= get_max_sum_size(MIXED_LAYOUT, 12) <= 1.5 * len(expected)
     rng = np.random.default_rng(0)
     for _ in range(10):
         root = IntegerSum(MIXED_LAYOUT)
         for group in np.split(rng.permutation(12), np.sort(rng.integers(0, 13, 3))):
             partial = sum_payloads(MIXED_LAYOUT, [payloads[index] for index in group])
-            add_serialized_sum(root, serialize_sum(partial))
-        assert serialize_sum(root) == expected
+            root.add_bytes(partial.to_bytes(), len(group))
+        assert IntegerSum.to_bytes(root) == expected
 
 
 def test_subtraction_is_exact():
@@ -147,24 +154,35 @@ def test_subtraction_is_exact():
     total = sum_payloads(MIXED_LAYOUT, payloads)
     total.subtract_payload(payloads[3])
     total.subtract_payload(payloads[0])
-    assert serialize_sum(total) == serialize_sum(sum_payloads(MIXED_LAYOUT, [*payloads[1:3], payloads[4]]))
+    assert total.to_bytes() == sum_payloads(MIXED_LAYOUT, [*payloads[1:3], payloads[4]]).to_bytes()
 
 
 @pytest.mark.parametrize("task_block_count", [1, 13, 10_000])
 def test_batch_on_several_threads_equals_its_payloads_added_one_by_one(monkeypatch, task_block_count):
     monkeypatch.setattr("fallowmere.codec.integer_sum.TASK_BLOCK_COUNT", task_block_count)
-    payloads = [*create_payloads(5), encode_abstention(MIXED_LAYOUT)]
+    payloads = create_payloads(5)
     total = IntegerSum(MIXED_LAYOUT)
     with ThreadPoolExecutor(3) as executor:
         total.add_parsed_payloads([parse_payload(MIXED_LAYOUT, payload) for payload in payloads], executor)
-    assert serialize_sum(total) == serialize_sum(sum_payloads(MIXED_LAYOUT, payloads))
+    assert total.to_bytes() == sum_payloads(MIXED_LAYOUT, payloads).to_bytes()
 
 
-def test_abstention_adds_nothing_and_is_counted():
-    (payload,) = create_payloads(1)
-    total = sum_payloads(MIXED_LAYOUT, [payload, encode_abstention(MIXED_LAYOUT)])
-    np.testing.assert_equal(total.decode(), sum_payloads(MIXED_LAYOUT, [payload]).decode())
-    assert total.get_norm_histograms()["a"][ABSTENTION_BUCKET] == 1
+def test_no_sum_accepts_an_abstention():
+    (payload,), abstention = create_payloads(1), encode_abstention(MIXED_LAYOUT)
+    assert [is_abstention(payload), is_abstention(abstention)] == [False, True]
+    total = IntegerSum(MIXED_LAYOUT)
+    with pytest.raises(PayloadError) as error:
+        total.add_parsed_payloads([parse_payload(MIXED_LAYOUT, data) for data in (payload, abstention)])
+    assert error.value.kind == "abstention"
+    assert total.to_bytes() == IntegerSum(MIXED_LAYOUT).to_bytes()
+
+
+def test_copy_is_independent_of_later_additions():
+    first, second = create_payloads(2)
+    total = sum_payloads(MIXED_LAYOUT, [first])
+    copy = total.copy()
+    total.add_payload(second)
+    assert copy.to_bytes() == sum_payloads(MIXED_LAYOUT, [first]).to_bytes()
 
 
 @pytest.mark.parametrize("bits", [1, 8, 32])
@@ -179,9 +197,8 @@ def test_full_sum_of_extreme_payloads_does_not_overflow(bits):
     with pytest.raises(OverflowError):
         total.add_payload(payload)
     assert total.payload_count == MAX_CONTRIBUTORS
-    add_serialized_sum(total, serialize_sum(sum_payloads(layout, [payload])))
     with pytest.raises(PayloadError):
-        total.check_counts(MAX_CONTRIBUTORS + 1)
+        total.add_bytes(sum_payloads(layout, [payload]).to_bytes(), 1)
 
 
 def replace_bytes(payload, offset, data):
@@ -212,12 +229,12 @@ STATISTIC_OFFSET = MIXED_LAYOUT.payload_size - 2 * len(MIXED_LAYOUT.segments) - 
 def test_invalid_payload_is_refused_and_leaves_sum_unchanged(corrupt, kind):
     (payload,) = create_payloads(1)
     total = sum_payloads(MIXED_LAYOUT, [payload])
-    expected = serialize_sum(total)
+    expected = total.to_bytes()
     for check in (total.add_payload, lambda data: parse_payload(MIXED_LAYOUT, data)):
         with pytest.raises(PayloadError) as error:
             check(corrupt(payload))
         assert error.value.kind == kind
-    assert serialize_sum(total) == expected
+    assert total.to_bytes() == expected
 
 
 @pytest.mark.parametrize("bits", [1, 3, 8])
@@ -246,22 +263,18 @@ def test_update_of_another_size_is_not_encoded():
         encode_payload(create_layout(2000, 1), {"x": np.ones(1999, np.float32)}, 0)
 
 
-@pytest.mark.parametrize("index", [0, 1, -1])
-@pytest.mark.parametrize("change", [1, -5])
-def test_sum_with_a_wrong_count_is_refused(index, change):
-    total = sum_payloads(MIXED_LAYOUT, create_payloads(3))
-    total.check_counts(3)
-    total.list_chunks()[0][index] += change
-    with pytest.raises(PayloadError):
-        total.check_counts(3)
+def test_serialized_sum_of_another_length_or_count_is_refused():
+    buffer = sum_payloads(MIXED_LAYOUT, create_payloads(3)).to_bytes()
+    lengths = [*range(20), *range(20, len(buffer), 997), *range(len(buffer) - 50, len(buffer))]
+    for damaged, count in [(buffer, 2), (buffer + b"\0", 3), *((buffer[:length], 3) for length in lengths)]:
+        with pytest.raises(PayloadError):
+            IntegerSum(MIXED_LAYOUT).add_bytes(damaged, count)
 
 
-def test_bank_cannot_report_less_than_its_norm_or_hide_in_an_abstention():
+def test_bank_cannot_report_less_than_its_norm():
     layout = create_layout(4, 32)
     payload = encode_payload(layout, {"x": np.full(4, 50, np.float32)}, 0)
     assert sum_payloads(layout, [payload[:-2] + b"\1\1"]).get_norm_histograms()["x"][get_bucket(100)] == 1
-    with pytest.raises(PayloadError, match="abstention"):
-        parse_payload(layout, payload[:-2] + 2 * bytes([ABSTENTION_BUCKET]))
 
 
 def test_mass_of_each_histogram_is_limited():
@@ -279,7 +292,7 @@ def test_terms_saturate_instead_of_overflowing():
     totals = np.zeros(BLOCK_SIZE, np.int32)
     segment = Segment("x", BLOCK_SIZE, 1, 1.0)
     for _ in range(MAX_CONTRIBUTORS):
-        accumulate_blocks(
+        load_kernels(BLOCK_SIZE).accumulate_blocks(
             np.ones((1, 1), np.float32), codes, 1, np.zeros(1, np.uint64), 1 / segment.unit, totals, 0, 1
         )
     assert abs(int(totals[0])) == MAX_CONTRIBUTORS * MAX_TERM

@@ -1,15 +1,18 @@
-"""The compiled kernels against a NumPy decoder that follows docs/codec.md."""
+"""Both sets of kernels against a decoder that follows docs/codec.md."""
 
 import functools
 import os
 import subprocess
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 
-from fallowmere.codec.downloads import ArrayFormat, choose_formats, compress_arrays, decompress_arrays
-from fallowmere.codec.layout import BLOCK_SIZE
+from fallowmere.codec.downloads import compress_array, decompress_array
+from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.layout import BLOCK_SIZE, Segment, UploadLayout, choose_bits
+from fallowmere.codec.payload import encode_payload
 
 HADAMARD = functools.reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 10) / 32
 
@@ -27,39 +30,53 @@ def generate_signs(seed, block_count):
     return unpack_signs(words ^ (words >> 31)).reshape(block_count, BLOCK_SIZE)
 
 
+MIN_COMPILED_SIZE = "fallowmere.codec.quantizer.MIN_COMPILED_SIZE"
+
+
+@pytest.mark.parametrize("min_compiled_size", [0, 2**30], ids=["compiled", "numpy"])
 @pytest.mark.parametrize("bits", range(1, 9))
-def test_kernels_follow_the_specification(bits):
-    values = np.random.default_rng(bits).standard_normal(2500, np.float32)
-    formats = [ArrayFormat("x", len(values), bits, seed=41)]
-    stored = compress_arrays({"x": values}, formats)
-    planes = unpack_signs(stored["codes/x"]).reshape(3, bits, BLOCK_SIZE)
+def test_kernels_follow_the_specification(monkeypatch, bits, min_compiled_size):
+    monkeypatch.setattr(MIN_COMPILED_SIZE, min_compiled_size)
+    stored = compress_array(np.random.default_rng(bits).standard_normal(2500, np.float32), bits, seed=41)
+    planes = unpack_signs(np.frombuffer(stored.data, np.uint8)).reshape(3, bits, BLOCK_SIZE)
     blocks = np.einsum("bpi,p->bi", planes, 2.0 ** np.arange(bits))
-    blocks *= (stored["norms/x"] / np.linalg.norm(blocks, axis=1))[:, None]
+    blocks *= (np.frombuffer(stored.norms, np.float32) / np.linalg.norm(blocks, axis=1))[:, None]
     for seed in (42, 41):
         blocks = blocks @ HADAMARD * generate_signs(seed, 3)
-    np.testing.assert_allclose(decompress_arrays(stored, formats)["x"], blocks.ravel()[:2500], atol=1e-5)
+    np.testing.assert_allclose(decompress_array(stored), blocks.ravel()[:2500], atol=1e-5)
+
+
+@pytest.mark.parametrize("bits", range(1, 9))
+def test_compiled_kernels_sum_a_payload_to_the_same_bits(monkeypatch, bits):
+    layout = UploadLayout(
+        (Segment("a", 5000, bits, 99.0), Segment("b", 5000, bits, 99.0, is_calibrating=True)), 5
+    )
+    values = np.random.default_rng(bits).standard_normal(5000, np.float32)
+    payload, sums = encode_payload(layout, {"a": values, "b": values}, 6), []
+    for min_compiled_size in (0, 2**30):
+        monkeypatch.setattr(MIN_COMPILED_SIZE, min_compiled_size)
+        sums.append(IntegerSum(layout))
+        sums[-1].add_payload(payload)
+    assert sums[0].to_bytes() == sums[1].to_bytes()
 
 
 def test_small_arrays_get_more_bits():
-    arrays = {
-        name: np.ones(size, np.float32) for name, size in {"a": 50_000, "b": 5000, "c": 1, "d": 0}.items()
-    }
-    assert [entry.bits for entry in choose_formats(arrays, 3, seed=0)] == [3, 6, 32, 32]
-    assert {entry.bits for entry in choose_formats(arrays, 32, seed=0)} == {32}
+    sizes = {"a": 50_000, "b": 5000, "c": 1, "d": 0}
+    assert list(choose_bits(sizes, 3, 6).values()) == [3, 6, 32, 32]
+    assert set(choose_bits(sizes, 32, 6).values()) == {32}
 
 
 def test_blocks_of_zeros_are_not_sent():
     values = np.repeat(np.float32([0, 1, 0, 2]), BLOCK_SIZE)
-    formats = [ArrayFormat("x", len(values), 8, seed=0)]
-    stored = compress_arrays({"x": values}, formats)
-    assert stored["codes/x"].nbytes == 2 * BLOCK_SIZE
-    np.testing.assert_allclose(decompress_arrays(stored, formats)["x"], values, rtol=0.1)
+    stored = compress_array(values, 8, seed=0)
+    assert len(stored.data) == 2 * BLOCK_SIZE
+    np.testing.assert_allclose(decompress_array(stored), values, rtol=0.1)
 
 
 def test_codes_of_another_length_are_refused():
-    stored = compress_arrays({"x": np.ones(2000, np.float32)}, [ArrayFormat("x", 2000, 2, 0)])
-    with pytest.raises(ValueError, match="shape mismatch"):
-        decompress_arrays(stored, [ArrayFormat("x", 2000, 3, 0)])
+    stored = compress_array(np.ones(2000, np.float32), 2, seed=0)
+    with pytest.raises(ValueError, match="cannot reshape"):
+        decompress_array(msgspec.structs.replace(stored, bits=3))
 
 
 DIGEST_SCRIPT = """
@@ -68,15 +85,16 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.codec.payload import encode_payload
 from fallowmere.hashing import compute_digest
+from fallowmere.codec import quantizer
 
+quantizer.MIN_COMPILED_SIZE = 0
 values = (np.arange(5000) ** 2 % 1009 / 1009 - 0.5).astype(np.float32)
 dense = [Segment(str(bits), 5000, bits, 99.0) for bits in (1, 3, 8, 32)]
 layout = UploadLayout((*dense, Segment("sparse", 5000, 2, 99.0, row_capacity=640)), 5)
 payload = encode_payload(layout, {segment.name: values for segment in layout.segments}, 6)
 total = IntegerSum(layout)
 total.add_payload(payload)
-arrays = (*total.list_chunks(), *total.decode().values())
-print(compute_digest(payload, *(array.tobytes() for array in arrays))[:16])
+print(compute_digest(payload, total.to_bytes(), *(array.tobytes() for array in total.decode().values()))[:16])
 """
 
 
@@ -87,4 +105,4 @@ def test_results_do_not_depend_on_the_instruction_set(is_generic, tmp_path):
     output = subprocess.check_output(
         [sys.executable, "-c", DIGEST_SCRIPT], env=os.environ | overrides, text=True
     )
-    assert output.strip() == "2b2e0ead4ca5ae30"
+    assert output.strip() == "f3a6e88b3037395a"

@@ -6,6 +6,7 @@ from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.training.job import Learner
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
+from tests.training.sparse_algorithm import SparseAlgorithm
 
 
 @pytest.fixture(scope="package")
@@ -32,3 +33,8 @@ def create_simulator(data_directory):
         return simulator
 
     return create
+
+
+@pytest.fixture
+def sparse_simulator(create_simulator):
+    return create_simulator(lambda _: SparseAlgorithm())

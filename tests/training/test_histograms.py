@@ -6,8 +6,9 @@ import pytest
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.payload import encode_payload
+from fallowmere.data.histograms import count_records
 from fallowmere.data.rows import create_record_dtype
-from fallowmere.data.scaling import count_records, fit_scaling
+from fallowmere.data.scaling import fit_scaling
 from fallowmere.data.schema import Schema
 from fallowmere.training.histograms import create_histogram_segments, join_histograms, split_histograms
 

@@ -7,11 +7,10 @@ import pytest
 from aiohttp import web
 
 from fallowmere.aggregator.accumulator import Accumulator
-from fallowmere.aggregator.downloads import handle_sum_request
+from fallowmere.aggregator.sums import handle_sum_request
 from fallowmere.codec.integer_sum import CHUNK_BYTES, IntegerSum
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.codec.payload import encode_payload
-from fallowmere.codec.sum_frames import encode_frame
 from fallowmere.config import AggregatorConfig
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import Offer
@@ -24,7 +23,6 @@ from fallowmere.transport.routes import SUMS_PATH
 from fallowmere.transport.server import serve
 from fallowmere.transport.sums import CONTRIBUTIONS_HEADER, SumUnavailableError, fetch_total
 from tests.support.bundles import HOST, create_run, get_member_credentials
-from tests.support.sums import serialize_sum
 
 SIZES = {"outer": 3 * CHUNK_BYTES // 4 + 5, "statistics": 3}
 LAYOUT = UploadLayout(
@@ -88,14 +86,14 @@ async def fetch_through_tree(tmp_path):
         async def fetch(leaf_handler=None):
             await start_aggregator(LEAF.name, leaf_handler)
             await start_aggregator(BRANCH.name)
-            requests = build_sum_requests(1, HOLDINGS, RUN.parents)
+            requests = build_sum_requests(1, HOLDINGS, RUN.parents, HOLDINGS)
             return await fetch_total(await open_session(RUN.coordinators[0].name), urls, requests, LAYOUT)
 
         yield fetch
 
 
 async def test_streamed_total_has_exactly_the_requested_payloads(fetch_through_tree):
-    assert serialize_sum(await fetch_through_tree()) == serialize_sum(sum_payloads(PAYLOADS))
+    assert (await fetch_through_tree()).to_bytes() == sum_payloads(PAYLOADS).to_bytes()
 
 
 @pytest.mark.parametrize(
@@ -110,7 +108,7 @@ async def test_streamed_total_has_exactly_the_requested_payloads(fetch_through_t
 )
 async def test_bad_answer_of_a_leaf_yields_no_total(fetch_through_tree, banks, damage):
     async def send_bad_sum(request):
-        content = b"".join(map(encode_frame, sum_payloads(banks).list_chunks()))
+        content = sum_payloads(banks).to_bytes()
         digest = compute_contributions_digest(HOLDINGS[LEAF.name])
         return web.Response(body=damage(content), headers={CONTRIBUTIONS_HEADER: digest})
 

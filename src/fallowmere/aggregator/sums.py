@@ -8,7 +8,6 @@ from aiohttp import web
 
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.sum_frames import encode_frame
 from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.messages import SumRequest
@@ -39,10 +38,10 @@ async def handle_sum_request(
     )
     urls = node.run.aggregator_urls
     try:
-        async with aclosing(add_partial_sums(session, urls, sum_request.children, total)) as chunks:
-            async for chunk in chunks:
+        async with aclosing(add_partial_sums(session, urls, sum_request.children, total)) as frame_indices:
+            async for index in frame_indices:
                 await response.prepare(request)
-                await response.write(encode_frame(chunk))
+                await response.write(total.encode_frame(index))
     except SumUnavailableError as error:
         if not response.prepared:
             raise RefusalError(Reason.UNAVAILABLE, str(error)) from error

@@ -4,16 +4,20 @@ from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fallowmere.arithmetic import describe_arithmetic
 from fallowmere.audit.files import BLOB_DIRECTORY_NAME, PAYLOAD_DIRECTORY_NAME, read_verified
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
+from fallowmere.codec.container import ContainerError
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import PayloadError
 from fallowmere.errors import FallowmereError
-from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.training.server import ServerTrainer
+from fallowmere.training.state import ServerState
 
 
 class Replayer:
@@ -35,17 +39,39 @@ class Replayer:
 
     def replay_rounds(self, records: Sequence[CommitRecord]) -> None:
         """Recompute every round after round 0 for which the evidence exists."""
+        state, is_replayable = ServerState(), False
         for parent, record in pairwise(records):
-            copies = (read_verified(directory, parent.state) for directory in self._blob_directories)
-            parent_state = next(filter(None, copies), None)
-            if parent_state is None:
+            if record.format_version == 1:
+                self._findings.add_gap(
+                    "not recomputed, because an earlier release merged it", f"round {record.round}"
+                )
+                continue
+            is_replayable = True
+            if state.round != parent.round and not self._load_round(state, records, parent):
                 self._findings.add_gap(
                     "not recomputed, for lack of the parent state", f"round {record.round}"
                 )
             elif total := self._sum_payloads(parent, record):
-                self._compare_merge(parent_state, total, record)
-        if not self._findings.checked["recomputed rounds"]:
+                self._compare_merge(state, total, record)
+        if is_replayable and not self._findings.checked["recomputed rounds"]:
             self._findings.add_gap("retention.payloads is on, but no round was recomputed", is_essential=True)
+
+    def _load_round(self, state: ServerState, records: Sequence[CommitRecord], target: CommitRecord) -> bool:
+        """Advance `state` to `target` with stored blobs, and return whether all of them exist."""
+        chain = [record for record in records if state.round < record.round <= target.round]
+        chain = chain[max((index for index, record in enumerate(chain) if record.is_snapshot), default=0) :]
+        part_digests = {part.digest for part in target.view_parts} - state.part_digests
+        blobs = {}
+        for digest in (target.view, *part_digests, *(record.state for record in chain)):
+            copies = (read_verified(directory, digest) for directory in self._blob_directories)
+            if (blob := next(filter(None, copies), None)) is None:
+                return False
+            blobs[digest] = blob
+        try:
+            state.apply_chain([blobs[record.state] for record in chain], blobs[target.view], blobs)
+        except ContainerError as error:
+            self._findings.add_violation(f"the blobs of round {target.round} do not form a state: {error}")
+        return state.round == target.round
 
     def _sum_payloads(self, parent: CommitRecord, record: CommitRecord) -> IntegerSum | None:
         total = IntegerSum(parent.layout)
@@ -65,16 +91,26 @@ class Replayer:
                 return None
         return total
 
-    def _compare_merge(self, parent_state: Buffer, total: IntegerSum, record: CommitRecord) -> None:
+    def _compare_merge(self, state: ServerState, total: IntegerSum, record: CommitRecord) -> None:
+        """Advance `state` if merging `total` into it gives `record`, and otherwise report the difference."""
         try:
-            snapshot = self._trainer.merge(parent_state, total, len(record.contributions))
+            result = self._trainer.merge_round(state, total, len(record.contributions))
         except (ValueError, FallowmereError) as error:
             self._findings.add_violation(f"round {record.round} cannot follow from its parent state: {error}")
             return
-        model = record.model and compute_digest(self._trainer.get_model_blob(snapshot.state))
+        model = record.model and compute_digest(self._trainer.export_model(state, result))
         self._findings.checked["recomputed rounds"] += 1
-        recomputed = (compute_digest(snapshot.state), compute_digest(snapshot.view), snapshot.layout, model)
-        if recomputed == (record.state, record.view, record.layout, record.model):
+        if record == replace(
+            record,
+            state=compute_digest(result.state),
+            is_snapshot=result.is_snapshot,
+            is_applied=result.is_applied,
+            view=compute_digest(result.view),
+            view_parts=result.view_parts,
+            layout=result.layout,
+            model=model,
+        ):
+            state.apply_result(result)
             return
         if others := self._leaders.arithmetics.get(record.round, set()) - {describe_arithmetic()}:
             self._findings.add_gap(

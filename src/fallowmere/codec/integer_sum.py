@@ -27,8 +27,6 @@ from fallowmere.codec.totals import FRAME_HEADER_SIZE, DenseTotals, SparseTotals
 from fallowmere.hashing import Buffer
 from fallowmere.row_values import RowValues
 
-__all__ = ["FRAME_LENGTH", "IntegerSum", "ParsedPayload"]  # Transitional.
-
 # A frame and the totals that it is added to stay in a core's L2 cache.
 CHUNK_BYTES = 256 * 1024
 # A task for another thread decodes this many blocks: about 3 ms, against 0.1 ms to hand it over.

@@ -18,6 +18,8 @@ _IGNORED_SHARE = 0.1
 _MAX_CLIPPING = 4.0
 # How far above the next limit an admitted norm may be. An established limit reflects recent honest norms.
 _NEW_OUTLIER_FACTOR, _OUTLIER_FACTOR = 8.0, 64.0
+# Of two norms, the reference is the smaller one, and honest pairs differ by factors of up to 100.
+_PAIR_FACTOR = 1024.0
 # A slow decay keeps the limit above the peaks of an algorithm whose norms cycle over several rounds.
 _DECAY_PER_ROUND = 0.9
 
@@ -27,9 +29,9 @@ _LIMIT_WITHOUT_EVIDENCE = 4.0
 
 
 class Assessment(NamedTuple):
-    """A segment's next norm limit, and whether this round's sum of it may be applied."""
+    """A segment's next limit, or None while it is unknown, and whether this round's sum may be applied."""
 
-    norm_limit: float
+    norm_limit: float | None
     is_usable: bool
     clipped_count: int
 
@@ -37,21 +39,25 @@ class Assessment(NamedTuple):
 def assess_segment(segment: Segment, histogram: NDArray[np.int64]) -> Assessment:
     """Judge a round's sum of `segment` by the histogram of its banks' norms.
 
-    The sum is unusable if most norms were far above the limit, if the limit admitted an outlier, or if it
-    was too large for fixed point. The next limit then fits the norms, so the next round is usable.
+    The sum is unusable if the limit admitted an outlier or was too large for fixed point, or if most norms
+    of an unquantized segment were far above it: a clipped update is a shorter step, but a clipped statistic
+    is wrong. The next limit then fits the norms, so the next round is usable.
     """
     limit, is_new = segment.norm_limit, segment.is_calibrating
     norms = list_bucket_edges(histogram)
     clipped_count = sum(norm > math.sqrt(2) * limit for norm in norms)
     largest_admitted = min(max(norms, default=0), limit)
+    if is_new and not norms:
+        return Assessment(None, True, 0)
     if not norms or (len(norms) == 1 and histogram[ZERO_BUCKET] > 0):
         # One norm among zeros is no evidence, so it cannot move the limit.
         next_limit = _LIMIT_WITHOUT_EVIDENCE if is_new else limit
         return Assessment(next_limit, largest_admitted <= next_limit, clipped_count)
     reference = norms[min(math.ceil(_IGNORED_SHARE * len(norms)), len(norms) - 1)]
+    outlier_factor = _NEW_OUTLIER_FACTOR if is_new else _OUTLIER_FACTOR
     is_usable = (
-        norms[len(norms) // 2] <= _MAX_CLIPPING * limit
-        and largest_admitted <= (_NEW_OUTLIER_FACTOR if is_new else _OUTLIER_FACTOR) * reference
+        (segment.is_quantized or norms[len(norms) // 2] <= _MAX_CLIPPING * limit)
+        and largest_admitted <= (outlier_factor if len(norms) > 2 else _PAIR_FACTOR) * reference
         and segment.unit * math.sqrt(segment.value_count) <= 2 * reference
     )
     next_limit = max(reference, _DECAY_PER_ROUND * limit) if is_usable and not is_new else reference

@@ -2,9 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from fallowmere.bilevel.problem import Arrays
+from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.storage import (
     CACHE_DIRECTORY_NAME,
     MODEL_FILE_NAME,
@@ -31,7 +33,10 @@ class LocalBank:
 
     def personalize_model(self, model: SharedModel) -> Arrays:
         """Return the parameters with which this bank scores, exactly as its client computes them."""
-        return self._create_trainer(model).personalize_model(model, self._read_private_blob())
+        fit_parameters = partial(
+            self._create_trainer(model).personalize_model, model, self._read_private_blob()
+        )
+        return load_own_parameters(model, self.state_directory, self.data_directory, fit_parameters)
 
     def read_private_arrays(self, model: SharedModel) -> Arrays:
         """Return the parameters that only this bank has."""
@@ -39,16 +44,16 @@ class LocalBank:
 
     def open_data(self, model: SharedModel) -> BankData:
         """Return this bank's rows under the scaling of `model`."""
-        return BankData(self.data_directory, model.header.schema, model.scaling, self._cache_directory)
-
-    @property
-    def _cache_directory(self) -> Path:
-        return self.state_directory / CACHE_DIRECTORY_NAME
+        return self._create_trainer(model).open_bank(model.scaling)
 
     def _create_trainer(self, model: SharedModel) -> ClientTrainer:
         header = model.header
         return ClientTrainer(
-            header.settings, header.schema, self.name, self.data_directory, self._cache_directory
+            header.settings,
+            header.schema,
+            self.name,
+            self.data_directory,
+            self.state_directory / CACHE_DIRECTORY_NAME,
         )
 
     def _read_private_blob(self) -> bytes | None:

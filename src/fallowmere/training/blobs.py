@@ -15,6 +15,8 @@ from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.models.dimensions import Dimensions
+from fallowmere.privacy.base_tables import decrypt_model
+from fallowmere.privacy.keys import CategoryKey
 from fallowmere.row_values import find_nonzero_rows, read_rows
 from fallowmere.training.job import Learner, create_learner
 from fallowmere.training.settings import TrainingSettings, compute_job_digest, upgrade_settings
@@ -48,6 +50,10 @@ class SharedModel:
     header: ModelHeader
     parameters: Arrays
     scaling: Scaling
+
+    def decrypt_vocabulary(self, key: CategoryKey | None) -> "SharedModel":
+        """Return this model in the form that can encode rows."""
+        return SharedModel(self.header, *decrypt_model(self.parameters, self.scaling, key))
 
 
 class JobDigests:

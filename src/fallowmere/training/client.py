@@ -1,7 +1,8 @@
 """Turns a view and one bank's data into an upload, and a model into predictions."""
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
@@ -10,12 +11,16 @@ from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
 from fallowmere.codec.payload import encode_abstention, encode_payload, encode_zeros
 from fallowmere.codec.quantizer import derive_seed
-from fallowmere.data.bank import BankData, compute_histograms
+from fallowmere.data.bank import BankData
+from fallowmere.data.index import BankIndex, open_index
 from fallowmere.data.layout import TEST, find_table
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
+from fallowmere.privacy.base_tables import decrypt_model
+from fallowmere.privacy.census import decrypt_scaling
+from fallowmere.privacy.keys import CategoryKey
 from fallowmere.training.blobs import (
     JobDigests,
     ModelHeader,
@@ -23,13 +28,12 @@ from fallowmere.training.blobs import (
     is_finite,
     pack_model,
     pack_private_state,
-    read_model_blob,
     read_private_state,
 )
-from fallowmere.training.histograms import split_histograms
+from fallowmere.training.first_round import compute_first_upload, is_first_round
 from fallowmere.training.job import NUMERICAL_ERRORS, Learner, create_learner, create_rng
 from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.views import View, ViewCache
+from fallowmere.training.views import View
 
 
 class ClientTrainer:
@@ -43,21 +47,22 @@ class ClientTrainer:
         bank_directory: Path,
         cache_directory: Path,
         learner: Learner | None = None,
+        *,
+        category_key: CategoryKey | None = None,
+        get_index: Callable[[], BankIndex] | None = None,
     ) -> None:
-        """Train `learner`, or by default the model and the algorithm that `settings` names."""
+        """Train `learner`, or by default the model and the algorithm that `settings` names.
+
+        `get_index` returns the rows to use. By default that is the complete index, which is reproducible.
+        """
+        self._category_key = category_key or CategoryKey.from_seed(settings.seed)  # Transitional.
+        self._get_index = get_index or partial(open_index, bank_directory, schema, cache_directory)
         self._settings = settings
         self._schema = schema
         self._bank_id = bank_id
         self._bank_directory = bank_directory
-        self._cache_directory = cache_directory
         self._job = JobDigests(settings, schema)
         self._learner = learner or create_learner(settings, schema)
-
-    def compute_update(self, view_blob: Buffer, private_state: bytes | None) -> tuple[bytes, bytes]:
-        """Transitional."""
-        cache = ViewCache()
-        cache.update(view_blob, {})
-        return self.train_on_view(cache.get_view(), private_state)
 
     def train_on_view(self, view: View, private_state: bytes | None, attempt: int = 0) -> tuple[bytes, bytes]:
         """Return the payload, and the private state to adopt if the payload is applied.
@@ -98,6 +103,7 @@ class ClientTrainer:
 
         The head is fitted here, so a bank that never took part in a round gets one too.
         """
+        model = model.decrypt_vocabulary(self._category_key)
         learner = self._learner.resize(model.header.dimensions)
         problem = learner.model.create_problem(self.open_bank(model.scaling))
         private = self.read_private_arrays(private_state)
@@ -105,7 +111,7 @@ class ClientTrainer:
         with learner.limit_threads():
             return problem.calibrate(learner.algorithm.personalize(model.parameters, private, problem, rng))
 
-    def write_predictions(self, model: Any, parameters: Any, output_path: Path) -> None:
+    def write_predictions(self, model: SharedModel, parameters: Arrays, output_path: Path) -> None:
         """Score the bank's test table, if it has one, with the result of `personalize_model`."""
         # Imported here so that an idle client does not load pyarrow.
         from fallowmere.data.reader import iterate_rows, write_scores
@@ -113,26 +119,23 @@ class ClientTrainer:
         test_path = find_table(self._bank_directory, TEST)
         if test_path is None:
             return
-        if not isinstance(model, SharedModel):  # Transitional.
-            model = read_model_blob(model)
-            parameters = self.personalize_model(model, parameters)
         learner = self._learner.resize(model.header.dimensions)
-        batches = iterate_rows(test_path, self._schema, model.scaling)
+        batches = iterate_rows(test_path, self._schema, decrypt_scaling(model.scaling, self._category_key))
         output_path.parent.mkdir(parents=True, exist_ok=True)
         with learner.limit_threads():
             write_scores(output_path, (learner.model.score(parameters, rows) for rows in batches))
 
     def open_bank(self, scaling: Scaling) -> BankData:
         """Return the bank's labelled rows under `scaling`."""
-        return BankData(self._bank_directory, self._schema, scaling, self._cache_directory)
+        return BankData.from_index(self._get_index(), decrypt_scaling(scaling, self._category_key))
 
     def _compute_upload(
         self, view: View, private: Arrays, rng: np.random.Generator
     ) -> tuple[Segments, Arrays]:
-        if not view.scaling:
-            histograms = compute_histograms(self._bank_directory, self._schema, self._cache_directory)
-            return split_histograms(histograms), private
+        if is_first_round(view.scaling):
+            return compute_first_upload(self._get_index(), view.scaling, self._category_key), private
         learner = self._learner.resize(view.header.dimensions)
-        problem = learner.model.create_problem(self.open_bank(Scaling.from_arrays(view.scaling)))
+        arrays, scaling = decrypt_model(view.arrays, Scaling.from_arrays(view.scaling), self._category_key)
+        problem = learner.model.create_problem(self.open_bank(scaling))
         with learner.limit_threads(), np.errstate(all="ignore"):
-            return learner.algorithm.update_client(view.arrays, private, problem, rng)
+            return learner.algorithm.update_client(arrays, private, problem, rng)

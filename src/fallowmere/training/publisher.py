@@ -36,7 +36,7 @@ from fallowmere.training.views import (
 
 _SMALL_ARRAY_BITS = 6
 # A smaller array is sent in every round: that costs less than naming a part for it.
-_MIN_PART_ARRAY_SIZE = 2**62
+_MIN_PART_ARRAY_SIZE = 512
 # A table's backlog holds this many times its capacity. Any other row waits until it changes again.
 _BACKLOG_FACTOR = 8
 

@@ -14,14 +14,19 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.codec.row_indices import Indices, are_valid_indices
-from fallowmere.data.scaling import create_identity_scaling, fit_scaling
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.settings import CONVERGED_METRIC
 from fallowmere.row_values import RowValues
 from fallowmere.training.blobs import JobDigests, ModelHeader, is_finite, pack_model
-from fallowmere.training.histograms import create_histogram_segments, join_histograms
+from fallowmere.training.first_round import (
+    complete_scaling,
+    create_first_round_segments,
+    is_first_round,
+    merge_first_round,
+    start_first_round,
+)
 from fallowmere.training.job import NUMERICAL_ERRORS, Learner, create_learner, create_rng
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.state import RoundResult, ServerState
@@ -77,6 +82,7 @@ class ServerTrainer:
             scaling: Arrays = {}
             if path is not None:
                 parameters, scaling = load_warm_start(path, parameters, self._schema)
+            scaling = start_first_round(scaling, self._job.current)
             state = ServerState()
             header = replace(self._create_next_header(state), dimensions=learner.dimensions)
             delta = _create_snapshot(header, learner.algorithm.initialize(parameters), scaling)
@@ -109,10 +115,9 @@ class ServerTrainer:
             if state.header.needs_conversion:
                 arrays = self._convert_arrays(state.header, state.get_arrays())
                 header = replace(self._create_next_header(state), norm_limits={}, row_counts={})
-                return self._create_result(
-                    state, _create_snapshot(header, arrays, state.scaling), {"skipped": 1.0}
-                )
-            merge_sum = self._merge_updates if state.scaling else self._merge_histograms
+                scaling = state.scaling or start_first_round({}, self._job.current)
+                return self._create_result(state, _create_snapshot(header, arrays, scaling), {"skipped": 1.0})
+            merge_sum = self._merge_first_round if is_first_round(state.scaling) else self._merge_updates
             return self._create_result(state, *merge_sum(state, total))
 
     def export_model(self, state: ServerState, result: RoundResult | None = None) -> Buffer:
@@ -140,7 +145,7 @@ class ServerTrainer:
         return pack_model(
             ModelHeader(self._settings, self._schema, header.round, header.dimensions),
             algorithm.get_model(arrays),
-            scaling or create_identity_scaling(self._schema).to_arrays(),
+            complete_scaling(self._schema, scaling),
             {name: entry.width for name, entry in declarations.items() if isinstance(entry, SparseRows)},
         )
 
@@ -154,9 +159,9 @@ class ServerTrainer:
             zero_sizes={},
         )
 
-    def _merge_histograms(self, state: ServerState, total: IntegerSum) -> tuple[StateDelta, _Metrics]:
+    def _merge_first_round(self, state: ServerState, total: IntegerSum) -> tuple[StateDelta, _Metrics]:
         header = self._create_next_header(state)
-        scaling = fit_scaling(join_histograms(total.decode())).to_arrays()
+        scaling = merge_first_round(state.scaling, total.decode(), total.payload_count)
         if not is_finite(scaling):
             return StateDelta(header), {"skipped": 1.0}
         return StateDelta(header, scaling=scaling), {"skipped": 0.0}
@@ -182,16 +187,17 @@ class ServerTrainer:
         header, scaling = delta.header, delta.scaling or state.scaling
         algorithm = self._get_algorithm(header)
         with state.preview_arrays(delta) as arrays:
-            if scaling:
-                segments = create_segments(algorithm.get_upload_sizes(arrays), header, self._settings)
+            if is_first_round(scaling):
+                segments, view_arrays = create_first_round_segments(self._schema, scaling), {}
             else:
-                segments = create_histogram_segments(self._schema)
+                segments = create_segments(algorithm.get_upload_sizes(arrays), header, self._settings)
+                view_arrays = algorithm.get_view(arrays)
             layout = UploadLayout(segments, derive_seed(self._settings.seed, "rotation", header.round))
             view_header = ViewHeader(
                 header.job, header.round, layout, header.dimensions, needs_conversion=False
             )
             publication = state.publisher.create_publication(
-                View(view_header, algorithm.get_view(arrays) if scaling else {}, scaling),
+                View(view_header, view_arrays, scaling),
                 _get_download_segments(algorithm, arrays),
                 self._settings.download_bits,
                 state.header.view_digests,

@@ -21,6 +21,7 @@ from fallowmere.data.reader import has_labels, iterate_rows
 from fallowmere.data.rows import Rows
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
+from fallowmere.privacy.keys import CategoryKey
 from fallowmere.protocol.selection import Selector
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
@@ -57,6 +58,7 @@ class Simulator:
         self.bank_ids = list_banks(data_directory)
         self.learner = learner or create_learner(settings, self.schema)
         self.server = ServerTrainer(settings, self.schema, self.learner)
+        self.category_key = CategoryKey.from_seed(settings.seed)
         self.clients = {
             bank_id: ClientTrainer(
                 settings,
@@ -65,6 +67,7 @@ class Simulator:
                 data_directory / bank_id,
                 cache_directory / bank_id,
                 self.learner,
+                category_key=self.category_key,
             )
             for bank_id in self.bank_ids
         }
@@ -133,8 +136,8 @@ class Simulator:
         return self.result
 
     def get_model(self) -> SharedModel:
-        """Return the shared model of the last round."""
-        return read_model_blob(self.server.export_model(self.state))
+        """Return the shared model of the last round, with its vocabulary decrypted."""
+        return read_model_blob(self.server.export_model(self.state)).decrypt_vocabulary(self.category_key)
 
     def evaluate(self, bank_ids: Iterable[str] | None = None) -> Quality:
         """Score the labelled test rows of `bank_ids`, by default of all banks. The rows stay in memory."""

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fallowmere.bilevel.problem import Arrays, Vector
-from fallowmere.codec.container import NamedArrays
+from fallowmere.codec.container import NamedArrays, unpack_container
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.view_parts import ViewPart
 from fallowmere.hashing import Buffer
@@ -74,20 +74,28 @@ class ServerState:
         self.apply_round(result.state, result.view, result.new_parts)
 
     def apply_round(self, state_blob: Buffer, view_blob: Buffer, parts: Mapping[str, Buffer]) -> None:
-        """Advance to the next committed round, or with a snapshot to any round."""
+        """Advance to the next committed round, or with a snapshot to any later round."""
         self.apply_chain([state_blob], view_blob, parts)
 
     def apply_chain(
         self, chain: Iterable[Buffer], view_blob: Buffer | None, parts: Mapping[str, Buffer]
     ) -> None:
-        """Apply the state blobs of consecutive rounds. Without `view_blob`, the next view is whole."""
+        """Apply the state blobs of consecutive rounds and the last one's view, or raise `ContainerError`.
+
+        An error leaves the state unchanged. Without `view_blob`, the next view is published whole.
+        """
+        blobs = list(chain)
         with self.lock:
-            for delta in map(decode_delta, chain):
-                self._apply_delta(delta)
-            if view_blob is None or self.header.needs_conversion:
+            header = self.header
+            for blob in blobs:
+                parent, header = header, unpack_container(blob, StateHeader)[0]
+                header.check_parent(parent.round)
+            if view_blob is None or header.needs_conversion:
                 self.publisher = ViewPublisher()
             else:
                 self.publisher.apply_view(view_blob, parts)
+            for blob in blobs:
+                self._apply_delta(decode_delta(blob))
 
     @contextmanager
     def preview_arrays(self, delta: StateDelta) -> Iterator[Arrays]:
@@ -115,7 +123,7 @@ class ServerState:
 
     def _replace_arrays(self, delta: StateDelta) -> Arrays:
         """Return the arrays with those that `delta` replaces. The targets of its rows are writable."""
-        delta.check_parent(self.round)
+        delta.header.check_parent(self.round)
         replaced = delta.arrays | {
             name: np.zeros(size, np.float32) for name, size in delta.header.zero_sizes.items()
         }

@@ -45,6 +45,11 @@ class StateHeader(msgspec.Struct, frozen=True):
     zero_sizes: dict[str, int] = {}
     view_digests: dict[str, str] = {}
 
+    def check_parent(self, parent_round: int) -> None:
+        """Raise `ContainerError` unless this blob applies to the state of `parent_round`, or -1 for none."""
+        if not self.is_snapshot and self.round - 1 != parent_round:
+            raise ContainerError(f"the delta of round {self.round} cannot follow round {parent_round}")
+
 
 @dataclass(frozen=True)
 class StateDelta:
@@ -62,11 +67,6 @@ class StateDelta:
     rows: dict[str, RowValues] = field(default_factory=dict)
     scaling: Arrays = field(default_factory=dict)
     backlogs: NamedArrays = field(default_factory=dict)
-
-    def check_parent(self, parent_round: int | None) -> None:
-        """Raise `ContainerError` unless this delta applies to the state of `parent_round`, or to none."""
-        if not self.header.is_snapshot and self.header.round - 1 != parent_round:
-            raise ContainerError(f"the delta of round {self.header.round} cannot follow round {parent_round}")
 
 
 def encode_delta(delta: StateDelta) -> Buffer:
@@ -103,7 +103,7 @@ def compact_chain(chain: Iterable[Buffer]) -> Buffer:
     layers: defaultdict[str, list[RowValues]] = defaultdict(list)
     for blob in chain:
         parent, delta = delta, decode_delta(blob)
-        delta.check_parent(parent.header.round if parent else None)
+        delta.header.check_parent(parent.header.round if parent else -1)
         removed_names = [*arrays, *zero_sizes] if delta.header.is_snapshot else []
         for name in (*removed_names, *delta.arrays, *delta.header.zero_sizes):
             for entries in (arrays, zero_sizes, layers):

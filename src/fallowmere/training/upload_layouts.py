@@ -26,6 +26,17 @@ class SumAssessment(NamedTuple):
     clipped_count: int
 
 
+def create_segment(name: str, entry: Dense | SparseRows, default_bits: int, limit: float | None) -> Segment:
+    """Return the segment that `entry` declares. Without a norm `limit`, it is calibrating."""
+    bits = entry.bits or default_bits
+    segment = Segment(name, entry.size, bits, float(limit or INITIAL_LIMIT), is_calibrating=limit is None)
+    if isinstance(entry, Dense):
+        return segment
+    return replace(
+        segment, row_capacity=max(min(entry.capacity, entry.row_count), 1), table_width=entry.width
+    )
+
+
 def create_segments(
     declarations: Declarations, header: StateHeader, settings: TrainingSettings
 ) -> tuple[Segment, ...]:
@@ -37,14 +48,8 @@ def create_segments(
     segments = []
     for name, entry in declarations.items():
         limit = _get_declared_limit(entry) or header.norm_limits.get(name)
-        bits = widths[name] if isinstance(entry, int) else entry.bits or widths[name]
-        segment = Segment(
-            name, sizes[name], bits, float(limit or INITIAL_LIMIT), is_calibrating=limit is None
-        )
-        if isinstance(entry, SparseRows):
-            capacity = max(min(entry.capacity, entry.row_count), 1)
-            segment = replace(segment, row_capacity=capacity, table_width=entry.width)
-        elif isinstance(entry, int) and (name in header.row_counts or not name.endswith(ENCODER)):
+        segment = create_segment(name, Dense(entry) if isinstance(entry, int) else entry, widths[name], limit)
+        if isinstance(entry, int) and (name in header.row_counts or not name.endswith(ENCODER)):
             segment = choose_encoding(segment, header.row_counts.get(name), settings.upload_bits)
         segments.append(segment)
     return tuple(segments)
@@ -58,7 +63,7 @@ def assess_sum(declarations: Declarations, header: StateHeader, total: IntegerSu
     for segment in total.layout.segments:
         assessment = assess_segment(segment, norm_histograms[segment.name])
         clipped_count = max(clipped_count, assessment.clipped_count)
-        if _get_declared_limit(declarations[segment.name]) is None:
+        if assessment.norm_limit is not None and _get_declared_limit(declarations[segment.name]) is None:
             norm_limits[segment.name] = assessment.norm_limit
             is_usable &= assessment.is_usable
         if (row_count := estimate_row_count(row_histograms[segment.name])) is not None:

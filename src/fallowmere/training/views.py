@@ -110,13 +110,12 @@ class ViewCache:
 
     Attributes:
         round: The argument of `select_parts` that gives the parts which `update` needs.
-        delta: The last view blob, or None if there was none since `release`.
+        delta: The last view blob.
     """
 
     def __init__(self) -> None:
         self.round = -1
         self.delta: ViewDelta | None = None
-        self._latest_round = -1
         self._arrays: dict[str, CompressedArray] = {}
         self._tables: dict[str, _Table] = {}
 
@@ -131,10 +130,8 @@ class ViewCache:
             self.delta = ViewDelta(unpack_container(view_blob, ViewHeader)[0], (), (), ViewChanges())
             return
         delta = decode_view_blob(view_blob, ViewDelta)
-        if delta.header.round < self._latest_round:
-            raise ContainerError(
-                f"the view of round {delta.header.round} cannot follow round {self._latest_round}"
-            )
+        if delta.header.round < self.round:
+            raise ContainerError(f"the view of round {delta.header.round} cannot follow round {self.round}")
         missed = [read_part(parts, digest) for digest in select_parts(delta.parts, self.round)]
         for changes in (*missed, delta.changes):
             self._arrays |= changes.arrays
@@ -144,12 +141,12 @@ class ViewCache:
                 else:
                     self._tables[name] = _Table(rows)
         self._arrays = {name: self._arrays[name] for name in delta.names if name in self._arrays}
-        self.delta, self.round, self._latest_round = delta, delta.header.round, delta.header.round
+        self.delta, self.round = delta, delta.header.round
 
     def get_view(self) -> View:
         """Return the view of the last `update`. Its arrays are read-only, and valid until the next one."""
         if self.delta is None:
-            raise ValueError("get_view requires an update since the last release")
+            raise ValueError("get_view requires an update")
         arrays = {
             name: self.get_table(name) if name in self._tables else decompress_array(self._arrays[name])
             for name in self.delta.names
@@ -172,15 +169,9 @@ class ViewCache:
         return table
 
     def release(self) -> None:
-        """Free the expanded tables, and the arrays that the last round changed and the next will replace."""
+        """Free the expanded tables until they are next used."""
         for table in self._tables.values():
             table.compress_values()
-        if self.delta is not None and self.round >= 0:
-            for name in self.delta.changes.arrays:
-                del self._arrays[name]
-            # Any of those arrays that stays current moves to a part of this round, which is then required.
-            self.round -= 1
-        self.delta = None
 
 
 def read_part(parts: Mapping[str, Buffer], digest: str) -> ViewChanges:

@@ -49,7 +49,7 @@ async def fetch_total(
 
 async def add_partial_sums(
     session: aiohttp.ClientSession, urls: Mapping[str, str], requests: Sequence[SumRequest], total: IntegerSum
-) -> AsyncGenerator[tuple[IntegerSum, int]]:
+) -> AsyncGenerator[int]:
     """Add the answers to `requests` to `total`, and yield the index of each frame once it is complete.
 
     Raises:
@@ -75,7 +75,7 @@ async def add_partial_sums(
                     if index == 0:
                         payload_count += len(list_contributions(request))
                         total.check_counts(payload_count)
-            yield total, index
+            yield index
             # Buffered frames need no waiting, and must not hold the event loop.
             await asyncio.sleep(0)
         for request, answer in zip(requests, answers, strict=True):

@@ -1,0 +1,84 @@
+"""Round 1, which fixes how all banks encode their rows: the scaling and the vocabulary.
+
+Every `scaling` here is the result of `Scaling.to_arrays`. Until round 1 is merged it has a marker, and lacks
+the numeric part unless a warm start supplied that.
+"""
+
+import numpy as np
+
+from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.segments import RowValues
+from fallowmere.codec.layout import Segment
+from fallowmere.data.bank import compute_index_histograms
+from fallowmere.data.index import BankIndex
+from fallowmere.data.scaling import create_identity_scaling, fit_scaling
+from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
+from fallowmere.hashing import compute_digest
+from fallowmere.privacy.census import CENSUS_ROW_COUNT, CENSUS_SEGMENTS, create_census, extend_vocabulary
+from fallowmere.privacy.keys import CategoryKey
+from fallowmere.training.histograms import create_histogram_segments, join_histograms, split_histograms
+from fallowmere.training.upload_layouts import create_segment
+
+# The marker. Its one value is 1 if the round also fits the numeric part.
+_FIRST_ROUND = "first_round"
+
+
+def start_first_round(scaling: Arrays, job: str) -> Arrays:
+    """Return the scaling of round 0, given that of a warm start or an empty one.
+
+    A plain vocabulary is discarded, and the salt changes, because the coordinator has seen its values.
+    """
+    marker = {_FIRST_ROUND: np.array([not scaling], np.float32)}
+    if has_encrypted_vocabulary(scaling):
+        return scaling | marker
+    salt = compute_digest(job.encode(), *(scaling[name].tobytes() for name in sorted(scaling)))
+    vocabulary = Vocabulary(np.zeros(0, np.uint32), bytes.fromhex(salt))
+    numeric = {name: array for name, array in scaling.items() if name != HASHES}
+    return numeric | vocabulary.to_arrays() | marker
+
+
+def is_first_round(scaling: Arrays) -> bool:
+    """Return whether the next round is round 1, or repeats it."""
+    return _FIRST_ROUND in scaling
+
+
+def create_first_round_segments(schema: Schema, scaling: Arrays) -> tuple[Segment, ...]:
+    """Return the segments that `compute_first_upload` fills."""
+    census = (
+        create_segment(name, entry, entry.bits, entry.norm_limit) for name, entry in CENSUS_SEGMENTS.items()
+    )
+    return *(create_histogram_segments(schema) if _needs_histograms(scaling) else ()), *census
+
+
+def compute_first_upload(index: BankIndex, scaling: Arrays, key: CategoryKey | None) -> Segments:
+    """Return the census of one bank and, unless a warm start makes them needless, its histograms."""
+    category_hashes = index.train.read_records(CENSUS_ROW_COUNT)["categorical"]
+    upload: Segments = {**create_census(category_hashes, _get_vocabulary(scaling), key)}
+    if _needs_histograms(scaling):
+        upload |= split_histograms(compute_index_histograms(index))
+    return upload
+
+
+def complete_scaling(schema: Schema, scaling: Arrays) -> Arrays:
+    """Return `scaling` for a model. Before round 1, the identity stands in for a missing numeric part."""
+    return create_identity_scaling(schema).to_arrays() | scaling if is_first_round(scaling) else scaling
+
+
+def merge_first_round(scaling: Arrays, sums: Segments, bank_count: int) -> Arrays:
+    """Return the scaling of the run, given the sum of `bank_count` results of `compute_first_upload`."""
+    tables = {name: rows for name, rows in sums.items() if isinstance(rows, RowValues)}
+    vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count)
+    numeric = fit_scaling(join_histograms(sums)).to_arrays() if _needs_histograms(scaling) else scaling
+    return {name: array for name, array in numeric.items() if name != _FIRST_ROUND} | vocabulary.to_arrays()
+
+
+def _needs_histograms(scaling: Arrays) -> bool:
+    return bool(scaling[_FIRST_ROUND][0])
+
+
+def _get_vocabulary(scaling: Arrays) -> Vocabulary:
+    vocabulary = Vocabulary.from_arrays(scaling)
+    assert vocabulary is not None
+    return vocabulary
