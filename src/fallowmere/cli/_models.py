@@ -1,7 +1,6 @@
 """How `export` and `explain` find a committed model and a bank's files."""
 
 from collections.abc import Callable
-from dataclasses import replace
 from pathlib import Path
 
 import click
@@ -13,8 +12,7 @@ from fallowmere.client.latest_model import load_latest_model
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, NodeConfig, load_node, load_run
 from fallowmere.errors import InputError
-from fallowmere.privacy.base_tables import decrypt_model
-from fallowmere.privacy.keys import CategoryKey, find_category_key
+from fallowmere.privacy.keys import find_category_key
 from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.serving.checkpoints import LocalBank, read_committed_model
 from fallowmere.training.blobs import SharedModel
@@ -71,7 +69,7 @@ def _load_from_run(directory: RunDirectory, location: ModelLocation) -> tuple[Sh
     replicas = [directory.get_state_directory(Role.COORDINATOR, replica.name) for replica in run.coordinators]
     model = read_committed_model(run, replicas, location.round_number)
     key_path = get_bundle_directory(directory.path, name or run.banks[0]) / CATEGORY_KEY_FILE_NAME
-    model = _decrypt_categories(model, find_category_key(key_path))
+    model = model.decrypt_vocabulary(find_category_key(key_path))
     if name is None:
         return model, None
     return model, LocalBank(
@@ -91,14 +89,9 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
         raise InputError(f"{description}; only banks and coordinators store models")
     if node.data_directory is None:
         raise InputError(f"{description}, and names no data: pass --data")
-    model = _decrypt_categories(load_latest_model(node), node.load_category_key())
+    model = load_latest_model(node).decrypt_vocabulary(node.load_category_key())
     if location.round_number not in (None, model.header.round):
         raise InputError(
             f"a bank has only the latest round, {model.header.round}, not round {location.round_number}"
         )
     return model, LocalBank(node.name, node.data_directory, node.state_directory)
-
-
-def _decrypt_categories(model: SharedModel, key: CategoryKey | None) -> SharedModel:
-    parameters, scaling = decrypt_model(model.parameters, model.scaling, key)
-    return replace(model, parameters=parameters, scaling=scaling)
