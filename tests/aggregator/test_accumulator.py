@@ -11,7 +11,6 @@ from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
-from tests.support.sums import serialize_sum
 
 LAYOUT = UploadLayout((Segment("outer", 3000, 1, 100.0),), rotation_seed=1)
 PAYLOADS = {
@@ -31,7 +30,7 @@ def assert_sum_equals(accumulator, banks):
     for bank in banks:
         expected.add_payload(PAYLOADS[bank])
     actual = accumulator.copy_sum(Contribution(bank, compute_digest(PAYLOADS[bank]), 0) for bank in banks)
-    assert serialize_sum(actual) == serialize_sum(expected)
+    assert actual.to_bytes() == expected.to_bytes()
 
 
 @pytest.fixture

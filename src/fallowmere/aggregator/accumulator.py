@@ -10,9 +10,9 @@ from functools import cached_property
 from pathlib import Path
 from typing import IO
 
-from fallowmere.codec.integer_sum import IntegerSum, ParsedPayload
+from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import PayloadError, UploadLayout
-from fallowmere.codec.payload import parse_payload
+from fallowmere.codec.payload import ParsedPayload, parse_payload
 from fallowmere.concurrency import count_cores
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.bank_messages import Offer
