@@ -1,5 +1,6 @@
 import json
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -99,3 +100,33 @@ def test_control_characters_do_not_reach_the_terminal(tmp_path):
     output = run_check(tmp_path).output
     assert "\x1b" not in output
     assert "bank\\x1b]0;title\\x07" in output
+
+
+def create_large_table(seed):
+    table = create_table(2000, 100, seed)
+    return replace_column(table, "row_id", 1_700_000_000 + 5000 * table["row_id"].to_numpy())
+
+
+@pytest.mark.parametrize(
+    ("column", "convert", "message"),
+    [
+        ("amount", lambda values: 100 * values, "check its unit"),
+        ("amount", lambda values: np.nan_to_num(values, nan=-999_999), "the value -999999 in 14.3%"),
+        ("amount", lambda values: np.nan_to_num(values, nan=-1), "the value -1 in 14.3%"),
+        ("amount", lambda values: np.where(values > 100, values, np.nan), "is null in 9"),
+        ("amount", np.zeros_like, "is always 0"),
+        ("row_id", lambda values: 1000 * values, "milliseconds since 1970 instead of seconds"),
+        ("row_id", lambda values: values / 86_400 + 25_569, "spreadsheet date serials instead of seconds"),
+        ("card type", lambda values: (values == "debit").astype(int), "a code that most banks do not use"),
+    ],
+)
+def test_bank_that_disagrees_with_the_others_is_told_how(tmp_path, column, convert, message):
+    for seed in range(4):
+        table = create_large_table(seed)
+        train = replace_column(table, column, convert(table[column].to_numpy())) if seed == 2 else table
+        write_bank(tmp_path / f"bank-{seed}", train, table)
+    [finding] = (
+        finding for finding in check_as_json(tmp_path)[1] if "no training row" not in finding["message"]
+    )
+    assert (finding["path"], finding["column"]) == (str(tmp_path / "bank-2" / "train.parquet"), column)
+    assert message in finding["message"]

@@ -96,3 +96,49 @@ def test_ranks_follow_the_frequency_in_the_consortium():
     rows = scaling.transform_records(create_bank("bacz"), SCHEMA)
     assert rows.source[:3].tolist() == rows.segment[:3].tolist() == [0, 1, 2]
     assert rows.source[3] == scaling.get_source_rank("z") > 2
+
+
+@pytest.mark.parametrize("fillers", [[0], [-1], [0, -1], [100]], ids=str)
+@pytest.mark.parametrize("period", [100, 1000])
+def test_sparse_column_keeps_its_order(fillers, period):
+    values = np.resize(np.array(fillers, float), len(NORMAL))
+    values[::period] = np.exp(4 + 1.3 * NORMAL[::period])
+    scaled = scale_values(np.array([30, 300, 5000]), fit_banks(values, values))
+    assert np.diff(scaled).min() > 0.5
+
+
+@pytest.mark.parametrize("name", ["normal", "log-normal", "timestamp", "latitude"])
+@pytest.mark.parametrize(
+    "corrupt",
+    [
+        lambda values: np.where(np.arange(len(values)) % 10 < 7, -999_999, values),
+        lambda values: np.full(len(values), -999_999),
+        lambda values: 1000 * values,
+        lambda values: values / 86_400 + 25_569,
+    ],
+    ids=["sentinel", "only sentinels", "unit", "date serial"],
+)
+def test_minority_of_banks_does_not_spoil_the_scaling(name, corrupt):
+    banks = np.array_split(SHAPES[name], 10)
+    scaled = scale_values(SHAPES[name], fit_banks(*map(corrupt, banks[:4]), *banks[4:]))
+    assert np.sqrt(np.mean((scaled - NORMAL) ** 2)) < 0.35
+
+
+def test_sentinel_at_every_bank_does_not_squash_the_values():
+    values = np.where(np.arange(len(NORMAL)) % 10 < 7, -999_999, 5 + NORMAL)
+    assert scale_values(values)[9::10].std() == pytest.approx(1, abs=0.15)
+
+
+def test_banks_without_a_common_range_all_count():
+    banks = [center + NORMAL[:2000] for center in (-100, -30, 10, 30, 140)]
+    assert np.abs(scale_values(np.concatenate(banks), fit_banks(*banks))).max() < 3
+
+
+def test_histogram_reveals_neither_the_shares_of_sources_nor_the_row_count():
+    def count_bank(row_count, chargeback_count):
+        records = create_records(np.arange(row_count) % 3)
+        records["source"][:chargeback_count] = 7
+        records["categorical"][::4] = 9
+        return count_records(records, SCHEMA)
+
+    np.testing.assert_array_equal(count_bank(5001, 12), count_bank(7919, 300))

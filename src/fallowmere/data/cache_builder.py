@@ -24,8 +24,8 @@ from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch
 from fallowmere.errors import InputError
 
-# Positive and negative records: more than a bank draws in a run. A larger class is sampled uniformly.
-MAX_RECORD_COUNTS = (250_000, 1_000_000)
+# Positive and negative records: about as many as a bank draws in a run. A larger class is sampled uniformly.
+MAX_RECORD_COUNTS = (150_000, 1_000_000)
 MAX_PROVISIONAL_RECORD_COUNTS = (50_000, 250_000)
 # A provisional cache reads this many Parquet values (journal/first-sample.md).
 PROVISIONAL_CELL_COUNT = 24_000_000

@@ -8,17 +8,18 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fallowmere.data.text_numbers import DecimalMarks, TextValueError
+from fallowmere.data.text_numbers import GROUP_SEPARATORS, DecimalMarks, TextValueError
 
 _NULL_TEXTS = frozenset({"NULL", "null", "\\N", "NaN", "nan", "<NA>", "#N/A"})
 # Matches at least the values that `_normalize_text` changes. It spares most ids a Python call.
-_IRREGULAR_TEXT = r"[^ -~]|^ | $|^[-+\d]*[.,][-+\d.,eE]*$|^-?\d[eE][-+]|00:00:00|^(?i:null|nan)$|^[\\<#]"
+_IRREGULAR_TEXT = r"[^ -~]|^ | $|^[-+\d]*[.,' ][-+\d.,' eE]*$|^-?\d[eE][-+]|00:00:00|^(?i:null|nan)$|^[\\<#]"
 _FRACTION = re.compile(r"(-?)(\d*)\.(\d*?)0*", re.ASCII)
 # A hexadecimal id such as 12e45 has neither a point nor a signed exponent.
 _SCIENTIFIC = re.compile(r"-?\d(\.\d+[eE][-+]?|[eE][-+])0?\d\d?", re.ASCII)
 _SPREADSHEET_ROUNDING = re.compile(r"\d(\.\d{1,5})?E\+(1[1-9]|[2-9]\d)")
 _COMMA_GROUPS = re.compile(r"-?[1-9]\d{0,2}(,\d{3})+(\.0+)?", re.ASCII)
 _POINT_GROUPS = re.compile(r"-?[1-9]\d{0,2}(\.\d{3})+(,0+)?", re.ASCII)
+_SPACE_GROUPS = re.compile(rf"-?[1-9]\d{{0,2}}([{GROUP_SEPARATORS}]\d{{3}})+([.,]0+)?", re.ASCII)
 _DECIMAL_COMMA = re.compile(r"-?\d+,(?P<certain>0+|\d+[eE][-+]?\d+)?(?(certain)|\d+)", re.ASCII)
 _MIDNIGHT = re.compile(r"(\d{4}-\d\d-\d\d)[ T]00:00:00(\.0+)?(Z| UTC|\+00:?00)?")
 
@@ -67,6 +68,8 @@ def _normalize_text(index: int, text: str, marks: DecimalMarks) -> str:
 
 def _remove_locale(text: str, marks: DecimalMarks) -> str:
     """Return a number with a decimal point and without thousands separators, and other text unchanged."""
+    if _SPACE_GROUPS.fullmatch(text):
+        return re.sub(f"[{GROUP_SEPARATORS}]|[.,]0+", "", text)
     if _COMMA_GROUPS.fullmatch(text) and marks.file_marks != {","}:
         return text.replace(",", "")
     if _POINT_GROUPS.fullmatch(text) and marks.file_marks == {","} and not marks.is_point_default:

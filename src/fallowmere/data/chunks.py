@@ -53,7 +53,7 @@ class ChunkedTable:
 
     def __init__(self, table_path: Path, schema: Schema, names: Sequence[str]) -> None:
         self._schema = schema
-        self._open_file = lru_cache(1)(partial(TableFile, table_path, column_names=names))
+        self._open_file = lru_cache(1)(partial(_open_file, table_path, schema, names))
         self.fallible_names: set[str] = set()
         self.footer_metadata: dict[bytes, bytes] = {}
         self.chunks = [chunk for path in list_files(table_path) for chunk in self._list_chunks(path)]
@@ -93,6 +93,15 @@ class ChunkedTable:
             ranges = tuple((entry.min, entry.max) for entry in statistics if entry and entry.has_min_max)
             if row_count:
                 yield Chunk(path, index, row_count, (partition, ranges))
+
+
+def _open_file(table_path: Path, schema: Schema, names: Sequence[str], path: Path) -> TableFile:
+    file = TableFile(table_path, path, names)
+    if isinstance(file.reader, ParquetFile):
+        file.reader.keep_dictionaries(
+            [file.stored_names.get(name, "") for name in (schema.source, schema.segment)]
+        )
+    return file
 
 
 def select_chunks(chunks: Sequence[Chunk], share: float, min_count: int, can_truncate: bool) -> list[Chunk]:

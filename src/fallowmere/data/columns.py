@@ -67,10 +67,16 @@ def encode_categories(batch: Batch, name: str) -> tuple[list[str], NDArray[np.in
 
     Null is the empty text, and 17, 17.0 and "17" are the same value.
     """
-    encoded = pc.dictionary_encode(get_scalar_column(batch, name), null_encoding="encode")
+    column = batch.columns[name]
+    if pa.types.is_dictionary(column.type) and column.type.value_type == pa.string():
+        encoded = pc.dictionary_encode(column.indices, null_encoding="encode")
+        values = column.dictionary.take(encoded.dictionary)
+    else:
+        encoded = pc.dictionary_encode(get_scalar_column(batch, name), null_encoding="encode")
+        values = encoded.dictionary
     indices = encoded.indices.to_numpy()
     try:
-        return format_categories(encoded.dictionary, batch.decimal_marks), indices
+        return format_categories(values, batch.decimal_marks), indices
     except TextValueError as error:
         raise ColumnError(batch, name, int((indices == error.index).argmax()), error.expected) from None
 

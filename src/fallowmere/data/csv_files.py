@@ -23,7 +23,7 @@ from fallowmere.errors import InputError
 CSV_ERRORS = (csv.Error, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error)
 BLOCK_BYTES = 1 << 20
 _SEPARATORS = ",;\t|"
-_SAMPLE_LINE_COUNT = 200
+_SAMPLE_BYTES, _SAMPLE_LINE_COUNT = 1 << 18, 200
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _QUOTING_ADVICE = 'enclose a value that has a quote in quotes, and double that quote: "TV 55"""'
 
@@ -33,15 +33,15 @@ class CsvFile:
 
     def __init__(self, path: Path, expected_names: Sequence[str]) -> None:
         with _open_stream(path) as stream:
-            sample = stream.read(BLOCK_BYTES)
+            sample = stream.read(_SAMPLE_BYTES)
         raw_lines = sample.splitlines(keepends=True)
-        whole_lines = raw_lines[:-1] if len(sample) == BLOCK_BYTES else raw_lines
+        whole_lines = raw_lines[:-1] if len(sample) == _SAMPLE_BYTES else raw_lines
         lines = [line.decode("utf-8-sig") for line in whole_lines[:_SAMPLE_LINE_COUNT]]
         self._path = path
         self._header_index, self.separator = _find_header(path, lines, expected_names)
-        self._header_size = sum(map(len, raw_lines[: self._header_index + 1]))
         rows = csv.reader(lines[self._header_index :], delimiter=self.separator)
         self.column_names = next(rows)
+        self._header_size = sum(map(len, raw_lines[: self._header_index + rows.line_num]))
         self._cell_count = len(self.column_names)
         while not self.column_names[-1].strip():
             self.column_names.pop()
@@ -54,7 +54,7 @@ class CsvFile:
             self._padding_indices = range(0)
         is_compressed = path.suffix.lower() in (*_ARROW_CODECS, ".xz", ".zip")
         sample_size = len(zlib.compress(sample, 1) if is_compressed else sample)
-        sample_count = path.stat().st_size / sample_size if len(sample) == BLOCK_BYTES else 1
+        sample_count = path.stat().st_size / sample_size if len(sample) == _SAMPLE_BYTES else 1
         self.estimated_row_count = round(len(raw_lines) * max(sample_count, 1))
 
     def read_columns(self, names: Sequence[str]) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:

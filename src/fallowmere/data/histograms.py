@@ -29,6 +29,8 @@ SUMMARY_WIDTH = 4
 MIN_BIN_ROW_COUNT = 10
 # The smallest spread within a bin that float32 moments resolve.
 MIN_BIN_DEVIATION = 3e-4
+# A column is sparse if one value has this share of its weight.
+SPARSE_MODE_SHARE = 0.65
 
 # Offsets have this resolution, except in a bin that holds the bulk of a narrow column.
 _COARSE_STEP = 1 / 16
@@ -115,6 +117,10 @@ def _fill_bins(values: Vector, counts: NDArray[np.intp]) -> Vector:
     shares = _compute_shares(np.bincount(clipped_bins, weights, BIN_COUNT))
     mean = first / mass.clip(1)
     deviation = np.sqrt((second / mass.clip(1) - mean**2).clip(0))
+    if weights.max() >= SPARSE_MODE_SHARE * weights.sum():
+        # The other values in the mode's bin would make it look like a narrow distribution.
+        mode = weights.argmax()
+        mean[bins[mode]], deviation[bins[mode]] = offset[mode], 0
     mean[row_counts < MIN_BIN_ROW_COUNT], deviation[row_counts < MIN_BIN_ROW_COUNT] = 0.5, 12**-0.5
     is_bulk = (row_counts >= _BULK_ROW_COUNT) & (shares >= _BULK_SHARE)
     fine_step = 2 ** np.floor(np.log2(deviation.clip(MIN_BIN_DEVIATION) / 4))

@@ -11,7 +11,7 @@ from typing import Self
 
 import msgspec
 
-from fallowmere.data.index import BankIndex, CacheEntry, list_entries
+from fallowmere.data.index import BankIndex, CacheEntry, list_entries, open_index
 from fallowmere.data.schema import Schema
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE, FallowmereError, InputError
 from fallowmere.events import log_event
@@ -19,6 +19,9 @@ from fallowmere.events import log_event
 # A changed table is indexed once it has not been written for this long, since half a CSV file is valid too.
 DEBOUNCE_SECONDS = 5.0
 RETRY_SECONDS = 60.0
+BUILD_TIMEOUT_SECONDS = 30.0
+# Listing a table of thousands of files takes at most this share of the time.
+_MAX_LISTING_SHARE = 0.01
 
 _logger = logging.getLogger(__name__)
 
@@ -35,7 +38,7 @@ class BankIndexer:
         self._index: BankIndex | None = None
         self._indexed_signatures: list[str] = []
         self._observed_signatures: list[str] = []
-        self._next_build_time = 0.0
+        self._next_build_time = self._next_listing_time = 0.0
         self._process: subprocess.Popen[bytes] | None = None
         self._reported_cause = ""
 
@@ -58,24 +61,44 @@ class BankIndexer:
         """
         with self._lock:
             index = self._index
+            if index is None or not (index.train.path.exists() and index.validation.path.exists()):
+                return self._open_first_index()
+            if time.monotonic() < self._next_listing_time:
+                return index
+            started_at = time.thread_time()
             try:
-                entries = list_entries(self._bank_directory, self._schema, self._cache_directory)
-                if index is None or not (index.train.path.exists() and index.validation.path.exists()):
-                    index = BankIndex(
-                        self._schema, *(entry.open_cache(can_estimate=True) for entry in entries)
-                    )
-                    self._adopt_index(index, entries)
+                entries = self._list_entries()
             except InputError as error:
-                if index is not None and index.train.path.exists() and index.validation.path.exists():
-                    self._report_failure(str(error))
-                    return index
-                if index is not None or any(self._cache_directory.glob("validation.*.cache")):
-                    # A supervisor restarts the client after any error but InputError.
-                    raise FallowmereError(
-                        f"{error} (it was valid earlier, so it may be being rewritten)"
-                    ) from error
-                raise
+                self._report_failure(str(error))
+                return index
+            self._next_listing_time = (
+                time.monotonic() + (time.thread_time() - started_at) / _MAX_LISTING_SHARE
+            )
             return self._update_index(index, entries)
+
+    def wait_for_complete_index(self) -> BankIndex:
+        """Return an index with exact counts. If the background build is starved, build it in this thread."""
+        deadline = time.monotonic() + BUILD_TIMEOUT_SECONDS
+        while not (index := self.get_index()).train.is_complete:
+            if time.monotonic() > deadline:
+                return open_index(self._bank_directory, self._schema, self._cache_directory)
+            time.sleep(0.1)
+        return index
+
+    def _list_entries(self) -> list[CacheEntry]:
+        return list_entries(self._bank_directory, self._schema, self._cache_directory)
+
+    def _open_first_index(self) -> BankIndex:
+        try:
+            entries = self._list_entries()
+            index = BankIndex(self._schema, *(entry.open_cache(can_estimate=True) for entry in entries))
+        except InputError as error:
+            if self._index is None and not any(self._cache_directory.glob("validation.*.cache")):
+                raise
+            # A supervisor restarts the client after any error but InputError.
+            raise FallowmereError(f"{error} (the table was valid earlier; is it being rewritten?)") from error
+        self._adopt_index(index, entries)
+        return self._update_index(index, entries)
 
     def _update_index(self, index: BankIndex, entries: list[CacheEntry]) -> BankIndex:
         signatures = [entry.signature for entry in entries]

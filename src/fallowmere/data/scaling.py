@@ -20,6 +20,7 @@ from fallowmere.data.histograms import (
     MIN_BIN_DEVIATION,
     MIN_EXPONENT,
     MOMENT_COUNT,
+    SPARSE_MODE_SHARE,
     SUMMARY_WIDTH,
     VOTE_SHARES,
     VOTE_WEIGHT,
@@ -38,8 +39,8 @@ _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "so
 _BLOCK_VALUE_COUNT = 32_768
 # If the majority of the banks agrees on less than this share of a column, all banks' values count.
 _MIN_AGREED_SHARE = 0.3
-# A value with this weight becomes 0, and the 99% quantile of the others at most _MAX_SPARSE_VALUE.
-_SPARSE_MODE_SHARE, _MAX_SPARSE_VALUE = 0.65, 6.0
+# The mode of a sparse column becomes 0, and the 99% quantile of the other values at most this.
+_MAX_SPARSE_VALUE = 6.0
 _NORMAL_QUANTILE = np.vectorize(NormalDist().inv_cdf, otypes=[np.float64])
 _BIN_NODES = _NORMAL_QUANTILE((np.arange(8) + 0.5) / 8)
 _WIDTH_FACTORS = 2.0 ** np.arange(4, -15, -1)
@@ -204,7 +205,7 @@ def _fit_column(values: Vector, weights: Vector) -> tuple[float, float, float, f
         # The scale of any other value is unknown, so seven orders of magnitude stay distinct.
         center = float(values.sum())
         return center, abs(center) * MIN_BIN_DEVIATION or 1.0, 0.0, 1.0 + len(values)
-    if weights.max() >= _SPARSE_MODE_SHARE:
+    if weights.max() >= SPARSE_MODE_SHARE:
         return _fit_sparse_column(values, weights)
     median, low, high = np.quantile(values, [0.5, 0.001, 0.999], weights=weights, method="inverted_cdf")
     differs = values != median

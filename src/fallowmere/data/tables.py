@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -45,7 +46,8 @@ class ParquetFile:
     """A Parquet file, of which any row groups can be read."""
 
     def __init__(self, path: Path) -> None:
-        self._file = pq.ParquetFile(
+        self._open_file = partial(
+            pq.ParquetFile,
             path,
             # The defaults would load a whole row group, which can be the whole file.
             pre_buffer=False,
@@ -54,12 +56,20 @@ class ParquetFile:
             coerce_int96_timestamp_unit="us",
             page_checksum_verification=True,
         )
+        self._file = self._open_file()
         self.metadata = self._file.metadata
         self.arrow_schema = self._file.schema_arrow
         self.column_names: list[str] = self.arrow_schema.names
         self.row_counts: list[int] = [
             self.metadata.row_group(index).num_rows for index in range(self.metadata.num_row_groups)
         ]
+
+    def keep_dictionaries(self, names: Sequence[str]) -> None:
+        """Read the text columns among `names`, which must have few distinct values, without decoding them."""
+        text_names = [
+            field.name for field in self.arrow_schema if field.name in names and field.type == pa.string()
+        ]
+        self._file = self._open_file(metadata=self.metadata, read_dictionary=text_names)
 
     def read_columns(
         self, names: Sequence[str], row_group: int | None = None

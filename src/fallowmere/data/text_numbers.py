@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 _NULL_NUMBERS = ["", "na", "n/a", "#n/a", "<na>", "nan", "nat", "null", "none", "\\n"]
 _OTHER_MARK = {".": ",", ",": "."}
 _AMBIGUOUS_NUMBER = r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$"
-_SPACES = "'\u2019 \u00a0\u202f"
+GROUP_SEPARATORS = "'\u2019 \u00a0\u202f"
 _TIME_START = r"^(\d{4}[-/]\d\d[-/]\d\d|\d+:\d\d)"
 _TIME_OF_DAY = re.compile(r"(\d+):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?(?: ?([AP])M)?", re.IGNORECASE)
 _ZONED_TIME = re.compile(
@@ -82,7 +82,7 @@ def parse_numbers(column: pa.Array, name: str, marks: DecimalMarks) -> pa.Array:
     if is_valid.false_count:
         expected = f"a number such as 1234{mark}5 without a unit, or an ISO 8601 time"
         raise TextValueError(pc.index(is_valid, False).as_py(), expected)
-    text = pc.replace_substring_regex(text, f"[{_OTHER_MARK[mark]}{_SPACES}]", "")
+    text = pc.replace_substring_regex(text, f"[{_OTHER_MARK[mark]}{GROUP_SEPARATORS}]", "")
     for old, new in ((mark, "."), ("true", "1"), ("false", "0")):
         text = pc.replace_substring(text, old, new)
     return text.cast(pa.float64())
@@ -94,7 +94,7 @@ def _count_matches(text: pa.Array, pattern: str) -> int:
 
 def _get_grouped_pattern(mark: str) -> str:
     """Return the pattern of an integer with thousands separators, or with those of India."""
-    separator = f"[{_OTHER_MARK[mark]}{_SPACES}]"
+    separator = f"[{_OTHER_MARK[mark]}{GROUP_SEPARATORS}]"
     return rf"[1-9](\d{{0,2}}({separator}\d{{3}})*|\d?(,\d\d)+){separator}\d{{3}}"
 
 
@@ -127,7 +127,9 @@ def _choose_mark(text: pa.Array, name: str, marks: DecimalMarks) -> str:
         return mark or "."
     sample = pc.utf8_trim_whitespace(pa.concat_arrays(marks.list_samples(name)))
     if mark is None:
-        candidates = marks.file_marks or ({"."} if marks.is_point_default else set())
+        candidates = marks.file_marks
+        if marks.is_point_default:
+            candidates = set() if candidates == {","} else {"."}
         # No format writes both 450 and 12.500 for fractions.
         is_grouped = _count_matches(sample, r"^-?[1-9]\d{0,2}$") and _count_matches(sample, r"[.,]\d\d0$")
         if len(candidates) == 1 and not is_grouped:

@@ -1,0 +1,196 @@
+"""The provisional index, the background build, and tables that change."""
+
+import shutil
+import time
+
+import numpy as np
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from fallowmere.data import cache_builder, indexer, tables, versions
+from fallowmere.data.index import TableChangedError, open_first_index, open_index
+from fallowmere.data.indexer import BankIndexer
+from fallowmere.data.versions import compute_data_digest, has_changed, identify_data
+from fallowmere.errors import FallowmereError, InputError
+from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
+
+ROW_COUNT, FRAUD_COUNT = 200_000, 4000
+SORTED_TABLE = create_table(ROW_COUNT, FRAUD_COUNT)
+TABLE = replace_column(
+    SORTED_TABLE, "fraud", np.random.default_rng(0).permutation(SORTED_TABLE["fraud"].to_numpy().copy())
+)
+
+
+@pytest.fixture(autouse=True)
+def lower_limits(monkeypatch):
+    """Make a provisional cache read a tenth of TABLE."""
+    monkeypatch.setattr(cache_builder, "PROVISIONAL_CELL_COUNT", TABLE.num_columns * ROW_COUNT // 10)
+    monkeypatch.setattr(indexer, "DEBOUNCE_SECONDS", 0.1)
+
+
+@pytest.fixture
+def location(tmp_path):
+    """The bank directory, the schema and the cache directory."""
+    directory = write_bank(tmp_path / "bank")
+    write_train(directory, TABLE)
+    return directory, SCHEMA, tmp_path / "cache"
+
+
+def write_train(directory, table, row_group_size=1000):
+    pq.write_table(table, directory / "train.parquet", row_group_size=row_group_size)
+
+
+def count_classes(index):
+    return index.train.count_rows(1), index.train.count_rows(0)
+
+
+def wait_until(is_done):
+    deadline = time.monotonic() + 150
+    while not is_done():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+@pytest.fixture
+def scheduling_policies(monkeypatch):
+    """The policies that were requested. None is applied, since a busy machine starves an idle process."""
+    policies = []
+    monkeypatch.setattr(indexer.os, "sched_setscheduler", lambda _, policy, __: policies.append(policy))
+    return policies
+
+
+def test_first_index_reads_a_part_that_is_spread_over_the_table(location, monkeypatch):
+    row_groups, read_columns = set(), tables.ParquetFile.read_columns
+
+    def record_row_group(file, names, row_group):
+        if file.metadata.num_rows == ROW_COUNT:
+            row_groups.add(row_group)
+        return read_columns(file, names, row_group)
+
+    monkeypatch.setattr(tables.ParquetFile, "read_columns", record_row_group)
+    index = open_first_index(*location)
+    assert not index.train.is_complete
+    assert sorted(row_group // 10 for row_group in row_groups) == list(range(20))
+    assert count_classes(index) == pytest.approx((FRAUD_COUNT, ROW_COUNT - FRAUD_COUNT), rel=0.15)
+
+
+@pytest.mark.parametrize("layout", ["sorted", "partitioned", "one sorted row group", "csv", "sorted csv"])
+def test_first_index_finds_the_frauds_in_any_layout(location, layout):
+    directory, frauds_last = location[0], SORTED_TABLE.sort_by("fraud")
+    (directory / "train.parquet").unlink()
+    if layout == "partitioned":
+        pq.write_to_dataset(TABLE, directory / "train", partition_cols=["fraud", "origin"])
+    elif "csv" in layout:
+        pyarrow.csv.write_csv(TABLE if layout == "csv" else frauds_last, directory / "train.csv")
+    else:
+        write_train(directory, frauds_last, 1500 if layout == "sorted" else ROW_COUNT)
+    expected = (FRAUD_COUNT, ROW_COUNT - FRAUD_COUNT)
+    assert count_classes(open_first_index(*location)) == pytest.approx(expected, rel=0.35)
+
+
+def test_complete_index_counts_every_row_and_decodes_only_enough(location, monkeypatch):
+    monkeypatch.setattr(cache_builder, "MAX_RECORD_COUNTS", (1000, 10_000))
+    index = open_index(*location)
+    assert count_classes(index) == (FRAUD_COUNT, ROW_COUNT - FRAUD_COUNT)
+    assert index.train.count_records(1).sum() == pytest.approx(1000, rel=0.1)
+    row_ids = index.train.read_records(10_000)["numeric"][:, 1]
+    assert len(set(row_ids // 1000)) == cache_builder.MIN_CHUNK_COUNT
+    assert row_ids.mean() == pytest.approx(ROW_COUNT / 2, rel=0.03)
+
+
+def test_background_build_gives_the_reproducible_index(location, tmp_path, scheduling_policies):
+    with BankIndexer(*location) as bank_indexer:
+        provisional = bank_indexer.get_index()
+        wait_until(lambda: bank_indexer.get_index().train.is_complete)
+        content = bank_indexer.wait_for_complete_index().train.path.read_bytes()
+    assert scheduling_policies == [indexer.os.SCHED_IDLE]
+    assert len(provisional.train.read_records(100)) == 100
+    assert content == open_index(location[0], SCHEMA, tmp_path / "other").train.path.read_bytes()
+
+
+def test_starved_background_build_is_not_waited_for(location, monkeypatch):
+    monkeypatch.setattr(indexer, "BUILD_TIMEOUT_SECONDS", 0)
+    with BankIndexer(*location) as bank_indexer:
+        assert count_classes(bank_indexer.wait_for_complete_index())[0] == FRAUD_COUNT
+
+
+@pytest.mark.parametrize(("name", "valid", "invalid"), [("fraud", None, None), ("amount", "1.5", "1.5 EUR")])
+def test_invalid_row_outside_the_first_sample_is_refused(location, scheduling_policies, name, valid, invalid):
+    values = TABLE[name].to_pylist() if valid is None else [valid] * ROW_COUNT
+    write_train(location[0], replace_column(TABLE, name, [*values[:5], invalid, *values[6:]]))
+    with BankIndexer(*location) as bank_indexer:
+        bank_indexer.get_index()
+        with pytest.raises(InputError, match=f"column '{name}', row 6: "):
+            wait_until(lambda: bank_indexer.get_index().train.is_complete)
+
+
+def test_rewritten_table_is_replaced_without_an_interruption(location, scheduling_policies, caplog):
+    open_index(*location)
+    path = location[0] / "train.parquet"
+    with BankIndexer(*location) as bank_indexer:
+
+        def has_reported(cause):
+            assert len(bank_indexer.get_index().train.read_records(1000)) == 1000
+            return cause in caplog.text
+
+        bank_indexer.get_index()
+        path.unlink()
+        wait_until(lambda: has_reported("has no train.parquet"))
+        path.write_bytes(b"PAR1 and the first half")
+        wait_until(lambda: has_reported("cannot read"))
+        write_train(location[0], create_table(60, 9))
+        wait_until(lambda: count_classes(bank_indexer.get_index()) == (9, 51))
+    assert "has changed" in caplog.text
+
+
+def test_start_during_a_rewrite_is_an_error_that_a_restart_can_fix(location):
+    open_index(*location)
+    (location[0] / "train.parquet").write_bytes(b"PAR1")
+    with (
+        BankIndexer(*location) as bank_indexer,
+        pytest.raises(FallowmereError, match="cannot read") as caught,
+    ):
+        bank_indexer.get_index()
+    assert not isinstance(caught.value, InputError)
+
+
+def test_table_that_changes_while_it_is_read_leaves_no_cache(location, monkeypatch):
+    monkeypatch.setattr(
+        cache_builder, "compute_table_digest", lambda _: write_train(location[0], create_table())
+    )
+    with pytest.raises(TableChangedError):
+        open_index(*location)
+    assert not list(location[2].glob("*.cache"))
+
+
+def test_change_is_noticed_by_content(tmp_path):
+    directory = write_bank(tmp_path / "bank")
+    (directory / "train.parquet").unlink()
+    pyarrow.csv.write_csv(create_table(60, 6), directory / "train.csv")
+    version = identify_data(directory, SCHEMA, tmp_path / "cache")
+    copy = shutil.copytree(directory, tmp_path / "copy")
+    assert not has_changed(copy, version)
+    pyarrow.csv.write_csv(create_table(60, 9), copy / "train.csv")
+    assert (copy / "train.csv").stat().st_size == (directory / "train.csv").stat().st_size
+    assert has_changed(copy, version)
+    assert len({compute_data_digest(path, SCHEMA, tmp_path / "cache") for path in (directory, copy)}) == 2
+
+
+def test_large_table_is_hashed_only_by_the_complete_index(location, monkeypatch):
+    monkeypatch.setattr(versions, "MAX_HASHED_BYTES", 10_000)
+    early = identify_data(*location)
+    open_index(*location)
+    late = identify_data(*location)
+    assert not has_changed(location[0], early)
+    (location[0] / "train.parquet").touch()
+    assert (has_changed(location[0], early), has_changed(location[0], late)) == (True, False)
+
+
+def test_extract_declares_the_counts_of_its_full_table(location):
+    key = cache_builder.ROW_COUNTS_KEY
+    write_train(location[0], create_table().replace_schema_metadata({key: "[601, 80000000]"}))
+    assert count_classes(open_index(*location)) == (601, 80_000_000)
+    write_train(location[0], create_table().replace_schema_metadata({key: "[-1, 5]"}))
+    with pytest.raises(InputError, match="class_row_counts must be"):
+        open_index(*location)
