@@ -1,0 +1,78 @@
+"""A run that release 0.1.0 stored, through the commands of this release.
+
+The fixture has three banks' data, two rounds of `simulate --retain-payloads` with the option `input_penalty`,
+and that release's scores for bank-a with the shared export. It has no keys, caches or etcd directories.
+"""
+
+import json
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from fallowmere.cluster.history import CommitHistory
+from fallowmere.cluster.run_directory import RunDirectory
+from tests.support.commands import run_command
+
+FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "run_v1.tar.xz"
+
+
+@pytest.fixture(autouse=True)
+def extract_run(tmp_path, monkeypatch):
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    monkeypatch.chdir(tmp_path)
+
+
+def read_scores(path):
+    return pq.read_table(path)["score"].to_numpy()
+
+
+def compute_exported_scores(*options):
+    run_command("export", "run", "--output", "export", *options)
+    run_command("predict", "export", "data/bank-a/test.parquet", "--output", "scores.parquet")
+    return read_scores("scores.parquet")
+
+
+def resume_run(*options):
+    command = [sys.executable, "-m", "fallowmere", "simulate", "data", "--output", "run", *options]
+    subprocess.run(command, check=True, timeout=120)
+    return CommitHistory(RunDirectory(Path("run"))).read_new_records()
+
+
+def read_average_precision():
+    return json.loads(Path("run/summary.json").read_text())["mean_average_precision"]
+
+
+def test_stored_run_passes_the_audit_and_exports_the_same_scores():
+    run_command("audit", "run")
+    np.testing.assert_allclose(compute_exported_scores(), read_scores("shared_scores.parquet"), rtol=1e-4)
+    for round_number in (0, 1):
+        assert np.isfinite(compute_exported_scores("--round", round_number)).all()
+
+
+def test_stored_run_with_other_settings_is_refused():
+    path = Path("run/run.toml")
+    path.write_text(path.read_text().replace("seed = 0", "seed = 1"))
+    assert "belongs to job" in run_command("export", "run", "--output", "export", exit_code=1)
+
+
+def test_finished_run_keeps_its_rounds_and_its_ranking():
+    expected = read_average_precision()
+    assert [record.format_version for record in resume_run()] == [1, 1, 1]
+    assert read_average_precision() == pytest.approx(expected)
+
+
+def test_stored_run_resumes_after_one_round_of_conversion():
+    stored_precision = read_average_precision()
+    records = resume_run("--rounds", "8")
+    assert [record.is_skipped for record in records[3:]] == [True] + [False] * 5
+    assert "6 recomputed rounds" in run_command("audit", "run")
+    for round_number in (2, 3):
+        scores = compute_exported_scores("--round", round_number)
+        np.testing.assert_allclose(scores, read_scores("shared_scores.parquet"), rtol=1e-2)
+    assert read_average_precision() > 0.8 * stored_precision
