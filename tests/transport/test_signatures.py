@@ -19,7 +19,6 @@ JOB = "job"
 class Record(msgspec.Struct):
     """The fields of a commit record that are signed."""
 
-    job: str = JOB
     round: int = 7
     state: str = "state"
     view: str = "view"
@@ -47,8 +46,8 @@ def verifier(directory):
     return RoundVerifier(bank.credentials, JOB)
 
 
-def create_signer(directory, name):
-    return RoundSigner(get_member_credentials(directory, name))
+def create_signer(directory, name, job=JOB):
+    return RoundSigner(get_member_credentials(directory, name), job)
 
 
 def test_proof_gives_the_round_and_its_outcomes_but_names_no_bank(directory, verifier):
@@ -87,7 +86,7 @@ def test_proof_of_another_authority_or_job_is_rejected(directory, verifier):
     with pytest.raises(ProtocolViolationError, match="InvalidSignature"):
         verifier.verify_proof(create_signer(directory / "other", "coordinator-0").sign_record(Record()))
     with pytest.raises(ProtocolViolationError, match="for job other"):
-        verifier.verify_proof(create_signer(directory, "c3").sign_record(Record(job="other")))
+        verifier.verify_proof(create_signer(directory, "c3", "other").sign_record(Record()))
 
 
 def test_bank_learns_and_stores_the_revocation_of_a_signer(directory, verifier):

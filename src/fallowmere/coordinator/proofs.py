@@ -8,9 +8,9 @@ from fallowmere.transport.server import get_peer
 from fallowmere.transport.signatures import PROOFS_PATH, RoundSigner
 
 
-def add_proof_route(app: web.Application, credentials: Credentials, replica: Replica) -> None:
+def add_proof_route(app: web.Application, credentials: Credentials, replica: Replica, job: str = "") -> None:
     """Sign the records that `replica` knows to be committed with `credentials`, on request."""
-    signer = RoundSigner(credentials)
+    signer = RoundSigner(credentials, job)
 
     async def get_proof(request: web.Request) -> web.Response:
         get_peer(request, Role.AGGREGATOR)

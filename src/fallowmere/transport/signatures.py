@@ -62,9 +62,10 @@ class _SigningKey(msgspec.Struct, frozen=True):
 
 
 class RoundSigner:
-    """Signs with the key of a coordinator's `credentials`."""
+    """Signs with a coordinator's `credentials`. `job` replaces the digest in a record of an older format."""
 
-    def __init__(self, credentials: Credentials) -> None:
+    def __init__(self, credentials: Credentials, job: str = "") -> None:
+        self._job = job
         self._revocations = credentials.revocations
         self._loader = CredentialLoader(credentials, lambda: _load_signing_key(credentials))
         self._latest_inputs: tuple[CommitRecord, frozenset[int], _SigningKey] | None = None
@@ -74,7 +75,9 @@ class RoundSigner:
         """Return the proof of `record`, which must be committed. Repeated calls return the same bytes."""
         serials, signing_key = self._revocations.serials, self._loader.get_current()
         if (record, serials, signing_key) != self._latest_inputs:
-            statement = msgspec.msgpack.encode(_create_statement(record, serials), order="deterministic")
+            statement = msgspec.msgpack.encode(
+                _create_statement(self._job or record.job, record, serials), order="deterministic"
+            )
             signature = signing_key.key.sign(_CONTEXT + statement, *_get_scheme(signing_key.key))
             self._latest_proof = msgspec.msgpack.encode(_Proof(statement, signing_key.certificate, signature))
             self._latest_inputs = record, serials, signing_key
@@ -116,12 +119,10 @@ def load_certificate(path: Path) -> x509.Certificate:
         raise InputError(f"cannot load certificate {path}: {error}") from error
 
 
-def _create_statement(record: CommitRecord, revoked_serials: frozenset[int]) -> RoundStatement:
+def _create_statement(job: str, record: CommitRecord, revoked_serials: frozenset[int]) -> RoundStatement:
     applied = () if record.is_skipped else record.contributions
     tags = frozenset(_compute_tag(entry.bank, entry.digest) for entry in applied)
-    return RoundStatement(
-        record.job, record.round, record.state, record.view, record.model, tags, revoked_serials
-    )
+    return RoundStatement(job, record.round, record.state, record.view, record.model, tags, revoked_serials)
 
 
 def _compute_tag(bank: str, digest: str) -> bytes:
