@@ -1,26 +1,26 @@
 import asyncio
+import random
 import time
 
 import pytest
 
 from fallowmere.client import meter as meter_module
-from fallowmere.client.meter import METER_FILE_NAME, Meter, read_meter
+from fallowmere.client.meter import METER_FILE_NAME, Meter, get_start_reserve, read_meter
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
+from fallowmere.protocol.window import SlidingWindow
 
 BUDGET_BYTES = 100_000
 
 
 def create_meter(directory, window_seconds=3600.0):
     budget = BudgetSettings(limit_bytes=BUDGET_BYTES, window_seconds=window_seconds)
-    return Meter(
-        directory, resolve_policy(RoundSettings(), budget, job="job", bank_count=3, parameter_count=1)
-    )
+    return Meter(directory, resolve_policy(RoundSettings(), budget, job="job", bank_count=3))
 
 
 async def send_bytes(meter, byte_count):
-    async with meter.meter_request("upload", byte_count):
-        meter.count_bytes(byte_count)
+    await meter.wait_for_room(byte_count)
+    meter.count_bytes(byte_count)
 
 
 async def test_clean_restart_keeps_the_exact_count(tmp_path):
@@ -40,6 +40,8 @@ async def test_crash_forgets_no_byte(tmp_path, request_sizes):
     meter = create_meter(tmp_path)
     for size in request_sizes:
         await send_bytes(meter, size)
+    # A real crash would end the thread too.
+    meter._file.flush()
 
     restarted = create_meter(tmp_path)
     with pytest.raises(FallowmereError, match="exceed the budget"):
@@ -72,10 +74,35 @@ async def test_reboot_does_not_expire_charges(tmp_path, monkeypatch):
 
 async def test_payload_larger_than_the_budget_is_an_error(tmp_path):
     with pytest.raises(InputError, match=r"budget\.limit_bytes is 100000"):
-        await asyncio.wait_for(send_bytes(create_meter(tmp_path), BUDGET_BYTES), 10)
+        await asyncio.wait_for(send_bytes(create_meter(tmp_path), BUDGET_BYTES + 1), 10)
 
 
 def test_damaged_meter_is_not_treated_as_empty(tmp_path):
     (tmp_path / METER_FILE_NAME).write_text('{"format_version": 1, "char')
     with pytest.raises(InputError, match=METER_FILE_NAME):
         create_meter(tmp_path)
+
+
+async def test_wiped_meter_adopts_the_ledger_and_leaves_room_for_another_start(tmp_path):
+    meter = create_meter(tmp_path)
+    meter.catch_up([(3000.0, 30_000), (0.0, 40_000)])
+    room = BUDGET_BYTES - 70_000 - get_start_reserve(BUDGET_BYTES)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(meter.wait_for_room(room + 1), 0.1)
+    await send_bytes(meter, room)
+    meter.close()
+
+    restarted = create_meter(tmp_path)
+    await send_bytes(restarted, get_start_reserve(BUDGET_BYTES))
+    with pytest.raises(FallowmereError, match="exceed the budget"):
+        restarted.count_bytes(1)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_merged_window_holds_the_greater_count_at_every_time(seed):
+    rng = random.Random(seed)
+    own, other = (sorted((rng.randrange(100), rng.randrange(1000)) for _ in range(8)) for _ in range(2))
+    merged, separate = SlidingWindow(100, own), [SlidingWindow(100, own), SlidingWindow(100, other)]
+    merged.merge_charges(other)
+    for now in range(100, 201):
+        assert merged.get_total(now) == max(window.get_total(now) for window in separate)

@@ -1,84 +1,91 @@
-import random
+import shutil
+import time
+from contextlib import closing
+from pathlib import Path
 
 import pytest
 
+from fallowmere.client.meter import Meter
 from fallowmere.client.storage import (
-    PROGRESS_DELTA_FILE_NAME,
     PROGRESS_FILE_NAME,
-    ProgressWriter,
+    VERSION_1_DELTA_FILE_NAME,
+    ProgressFile,
     read_progress,
 )
-from fallowmere.errors import InputError
-from fallowmere.protocol.bank_messages import Assignment, Outcome
-from fallowmere.protocol.participant import Pending, Progress, accept_outcome, accept_work, add_pending
+from fallowmere.client.write_behind import get_staged_path
+from fallowmere.errors import FallowmereError, InputError
+from fallowmere.protocol.participant import Pending, Progress, accept_outcome, get_reusable_payload
+from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
 
+POLICY = resolve_policy(RoundSettings(), BudgetSettings(limit_bytes=100_000), job="job", bank_count=3)
 PROGRESS = Progress(
     job="job",
     highest_round=7,
     private_state=b"head",
     pending=Pending(8, "base", "digest", b"payload", b"next"),
 )
-MERGED_PROGRESS = accept_outcome(PROGRESS, Outcome(8, "digest", is_merged=True))
+MERGED_PROGRESS = accept_outcome(PROGRESS, 8, is_merged=True)
 
 
-def iterate_transitions(rng, round_count):
-    progress = Progress(job="job")
-    for _ in range(round_count):
-        assignment = Assignment(progress.highest_round + rng.randint(1, 3), "base", "view", grant=1)
-        yield (progress := accept_work(progress, assignment))
-        if rng.random() < 0.8:
-            # An abstention leaves the private state as it is.
-            private_state = rng.choice([rng.randbytes(8), progress.private_state or b""])
-            yield (progress := add_pending(progress, assignment, rng.randbytes(8), private_state))
-            outcome = Outcome(assignment.round, progress.pending.digest, is_merged=rng.random() < 0.6)
-            yield (progress := accept_outcome(progress, outcome))
+def write_progress(directory, progress):
+    with closing(ProgressFile(directory)) as file:
+        file.write_progress(progress)
+    return (directory / PROGRESS_FILE_NAME).read_bytes()
 
 
-def test_every_transition_survives_a_restart(tmp_path):
+@pytest.fixture
+def version_1_directory(tmp_path):
+    """What format version 1 stored for `PROGRESS`, then `MERGED_PROGRESS`, and an upload of 60,000 bytes."""
+    return shutil.copytree(Path(__file__).parents[1] / "fixtures" / "bank_state_1", tmp_path / "state")
+
+
+def test_progress_is_readable_before_it_is_synced(tmp_path):
     assert read_progress(tmp_path) is None
-    rng, writer = random.Random(0), ProgressWriter(tmp_path)
-    for progress in iterate_transitions(rng, round_count=60):
-        writer.write_progress(progress)
-        assert read_progress(tmp_path) == progress
-        if rng.random() < 0.2:
-            writer = ProgressWriter(tmp_path)
+    with closing(ProgressFile(tmp_path)) as file:
+        for round_number in range(50):
+            file.write_progress(progress := Progress(job="job", highest_round=round_number))
+            assert read_progress(tmp_path) == progress
+    assert [path.name for path in tmp_path.iterdir()] == [PROGRESS_FILE_NAME]
 
 
-@pytest.mark.parametrize("is_merged", [True, False])
-def test_outcome_and_next_assignment_do_not_rewrite_the_private_state(tmp_path, is_merged):
-    writer = ProgressWriter(tmp_path)
-    writer.write_progress(PROGRESS)
-    snapshot = (tmp_path / PROGRESS_FILE_NAME).read_bytes()
-    progress = accept_outcome(PROGRESS, Outcome(8, "digest", is_merged))
-    writer.write_progress(progress)
-    writer.write_progress(accept_work(progress, Assignment(20, "base", "view", grant=1)))
-    assert (tmp_path / PROGRESS_FILE_NAME).read_bytes() == snapshot
-    assert read_progress(tmp_path).private_state == (b"next" if is_merged else b"head")
+def test_power_loss_during_a_write_leaves_the_old_or_the_new_progress(tmp_path):
+    content = write_progress(tmp_path, MERGED_PROGRESS)
+    write_progress(tmp_path, PROGRESS)
+    for size in range(len(content) + 1):
+        get_staged_path(tmp_path / PROGRESS_FILE_NAME).write_bytes(content[:size])
+        assert read_progress(tmp_path) == (MERGED_PROGRESS if size == len(content) else PROGRESS)
 
 
-def test_deleting_the_snapshot_discards_its_delta(tmp_path):
-    writer = ProgressWriter(tmp_path)
-    writer.write_progress(PROGRESS)
-    writer.write_progress(MERGED_PROGRESS)
-    (tmp_path / PROGRESS_FILE_NAME).unlink()
-    assert read_progress(tmp_path) is None
-    ProgressWriter(tmp_path).write_progress(Progress(job="job", highest_round=30))
-    assert read_progress(tmp_path) == Progress(job="job", highest_round=30)
-
-
-@pytest.mark.parametrize("file_name", [PROGRESS_FILE_NAME, PROGRESS_DELTA_FILE_NAME])
-def test_flipped_bit_is_detected(tmp_path, file_name):
-    writer = ProgressWriter(tmp_path)
-    writer.write_progress(PROGRESS)
-    writer.write_progress(MERGED_PROGRESS)
-    content = bytearray((tmp_path / file_name).read_bytes())
+def test_flipped_bit_is_detected(tmp_path):
+    content = bytearray(write_progress(tmp_path, PROGRESS))
     content[-1] ^= 1
-    (tmp_path / file_name).write_bytes(content)
-    with pytest.raises(InputError, match=f"{file_name} is damaged"):
+    (tmp_path / PROGRESS_FILE_NAME).write_bytes(content)
+    with pytest.raises(InputError, match=f"{PROGRESS_FILE_NAME} is damaged"):
         read_progress(tmp_path)
 
 
 def test_progress_of_a_newer_release_is_refused(tmp_path):
-    ProgressWriter(tmp_path).write_progress(Progress(format_version=2, job="job"))
+    write_progress(tmp_path, Progress(format_version=3, job="job"))
     with pytest.raises(InputError, match="newer release"):
         read_progress(tmp_path)
+
+
+def test_version_1_delta_applies_only_to_its_snapshot(version_1_directory):
+    assert read_progress(version_1_directory) == MERGED_PROGRESS
+    write_progress(version_1_directory, PROGRESS)
+    assert read_progress(version_1_directory) == PROGRESS
+
+
+def test_version_1_payload_gets_its_outcome_but_is_not_sent_again(version_1_directory):
+    (version_1_directory / VERSION_1_DELTA_FILE_NAME).unlink()
+    progress = read_progress(version_1_directory)
+    assert get_reusable_payload(progress, 0, POLICY) is None
+    assert accept_outcome(progress, 8, is_merged=True) == MERGED_PROGRESS
+
+
+def test_version_1_meter_keeps_its_charges(version_1_directory, monkeypatch):
+    monkeypatch.setattr(time, "monotonic", lambda: 10.0)
+    with closing(Meter(version_1_directory, POLICY)) as meter:
+        meter.count_bytes(40_000)
+        with pytest.raises(FallowmereError, match="exceed the budget"):
+            meter.count_bytes(1)

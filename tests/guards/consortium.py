@@ -7,21 +7,25 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 import pytest
-from aiohttp import hdrs
+from msgspec.structs import replace
 
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.payload import encode_payload
 from fallowmere.config import load_run
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.bank_messages import Assignment, Notice, Poll, Receipt
+from fallowmere.protocol.bank_messages import Assignment, Join, Offer, Receipt, Refused, Response
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.training.server import ServerTrainer
-from fallowmere.transport.client import create_session, iterate_chunks, raise_for_refusal
+from fallowmere.transport.client import create_session
+from fallowmere.transport.frames import receive_frame, send_frame, split_chunks
 from fallowmere.transport.identity import Role
-from fallowmere.transport.routes import CONTRIBUTIONS_PATH, POLLS_PATH
+from fallowmere.transport.routes import SESSION_PATH
+from fallowmere.transport.signatures import RoundVerifier
 from tests.support.bundles import get_member_credentials
 
 COORDINATOR = "coordinator-0"
+
+_DECODER = msgspec.msgpack.Decoder(Response)
 
 
 async def get_reason(request):
@@ -60,8 +64,11 @@ class Bank(AsyncExitStack):
         self.assignment = None
         self._consortium = consortium
         credentials = get_member_credentials(consortium.deployment.output_directory, name)
+        self._verifier = RoundVerifier(credentials, consortium.policy.job)
+        self._sockets, self._unread_assignments = {}, {}
         self._sessions = {
-            role: create_session(credentials, role) for role in (Role.AGGREGATOR, Role.COORDINATOR)
+            role: create_session(credentials, role, raises_refusals=True)
+            for role in (Role.AGGREGATOR, Role.COORDINATOR)
         }
         for session in self._sessions.values():
             self.push_async_callback(session.close)
@@ -72,40 +79,54 @@ class Bank(AsyncExitStack):
 
     async def send_request(self, method, server, path, **options):
         async with self.open_request(method, server, path, **options) as response:
-            await raise_for_refusal(response)
             return await response.read()
 
-    async def wait_for_assignment(self, server="leaf", job=None):
-        poll = Poll(job or self._consortium.policy.job, self._consortium.get_head().round)
-        async with self.open_request(
-            "POST", server, POLLS_PATH, data=msgspec.msgpack.encode(poll)
-        ) as response:
-            await raise_for_refusal(response)
-            async for line in response.content:
-                if isinstance(notice := msgspec.json.decode(line, type=Notice), Assignment):
-                    self.assignment = notice
-                    return server
-        raise AssertionError(f"the poll of {self.name} ended without an assignment")
+    async def send_message(self, message, server="leaf", job=None):
+        """Send `message` unless it is None, after connecting and joining if there is no connection."""
+        if server not in self._sockets:
+            url = self._consortium.run.get_server(server).url + SESSION_PATH
+            self._sockets[server] = await self._sessions[Role.AGGREGATOR].ws_connect(
+                url, params={"job": job or self._consortium.policy.job}
+            )
+            join = Join(highest_round=0, is_caught_up=True)
+            await send_frame(self._sockets[server], join)
+        if message is not None:
+            await send_frame(self._sockets[server], message)
 
-    async def upload_payload(self, payload, server="leaf", chunks=None, headers=None, **changes):
-        """Offer `payload` under the current assignment, with `changes` to the offer's fields."""
-        query = {
-            "bank": self.name,
-            "round": self.assignment.round,
-            "base": self.assignment.base,
-            "grant": self.assignment.grant,
-            "digest": compute_digest(payload),
-        }
-        body = await self.send_request(
-            "POST",
-            server,
-            CONTRIBUTIONS_PATH,
-            params=query | changes,
-            headers={hdrs.CONTENT_LENGTH: str(len(payload)), **(headers or {})},
-            data=chunks or iterate_chunks(payload),
-            expect100=True,
+    async def receive_message(self, message_type, server="leaf"):
+        """Return the next message of `message_type`, or raise the refusal that precedes it."""
+        while not isinstance(message := await receive_frame(self._sockets[server], _DECODER), message_type):
+            if isinstance(message, Assignment):
+                self._unread_assignments[server] = message
+            elif isinstance(message, Refused):
+                if not message.is_upload:
+                    await self.disconnect(server)
+                raise RefusalError(message.reason, message.detail)
+        return message
+
+    async def disconnect(self, server="leaf"):
+        self._unread_assignments.pop(server, None)
+        if socket := self._sockets.pop(server, None):
+            await socket.close()
+
+    async def wait_for_assignment(self, server="leaf", job=None):
+        await self.send_message(None, server, job)
+        self.assignment = self._unread_assignments.pop(server, None) or await self.receive_message(
+            Assignment, server
         )
-        return msgspec.json.decode(body, type=Receipt)
+
+    async def send_offer(self, payload, server="leaf", **changes):
+        """Offer `payload` under the current assignment, with `changes` to the offer's fields."""
+        base, grant = self._verifier.verify_proof(self.assignment.proof), self.assignment.grant
+        offer = Offer(self.name, base.round + 1, base.state, grant, compute_digest(payload), len(payload))
+        await self.send_message(replace(offer, attempt=self.assignment.attempt, **changes), server)
+
+    async def upload_payload(self, payload, server="leaf", body=None, **changes):
+        """Call `send_offer`, send `body` (by default `payload`), and return the receipt."""
+        await self.send_offer(payload, server, **changes)
+        for chunk in split_chunks(body or payload):
+            await self.send_message(chunk, server)
+        return await self.receive_message(Receipt, server)
 
 
 def create_payload(layout, seed):
@@ -136,7 +157,8 @@ class OpenRound:
         await asyncio.gather(self.bank.wait_for_assignment(), self.witness.wait_for_assignment())
 
     async def retry_and_commit(self):
-        """Upload `payload` under a grant that is still unused or new, then `commit`."""
+        """Upload `payload` over a new connection and under a new grant, then `commit`."""
+        await self.bank.disconnect()
         await self.bank.wait_for_assignment()
         assert await self.bank.upload_payload(self.payload) == Receipt(is_duplicate=False)
         await self.commit()
@@ -154,6 +176,7 @@ class OpenRound:
         for payload in payloads.values():
             total.add_payload(payload)
         expected = self.consortium.trainer.merge(self.consortium.read_blob(self.parent.state), total, 2)
+        await asyncio.gather(self.bank.disconnect(), self.witness.disconnect())
         assert {entry.bank: entry.digest for entry in record.contributions} == {
             name: compute_digest(payload) for name, payload in payloads.items()
         }

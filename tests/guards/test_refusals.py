@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fallowmere.codec.layout import PAYLOAD_HEADER_SIZE
-from fallowmere.protocol.bank_messages import Receipt
+from fallowmere.protocol.bank_messages import Chunk, Receipt
 from fallowmere.protocol.messages import Revocation, SumRequest
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
@@ -73,26 +73,33 @@ async def replace_bank(open_round, name):
         await open_round.retry_and_commit()
 
 
-def fill_payload(payload, value):
-    body_size = len(payload) - PAYLOAD_HEADER_SIZE
-    return payload[:PAYLOAD_HEADER_SIZE] + np.full(body_size, value, np.float32).tobytes()[:body_size]
+def fill_payload(payload, layout, value):
+    """Overwrite the first segment with `value`, apart from its row indices."""
+    segment = layout.segments[0]
+    start, end = PAYLOAD_HEADER_SIZE + segment.index_size, PAYLOAD_HEADER_SIZE + segment.encoded_size
+    return payload[:start] + np.full(end - start, value, np.float32).tobytes()[: end - start] + payload[end:]
 
 
 INVALID_PAYLOADS = {
-    "nan": (lambda payload: fill_payload(payload, np.nan), Reason.NON_FINITE),
-    "infinite": (lambda payload: fill_payload(payload, np.inf), Reason.NON_FINITE),
-    "huge": (lambda payload: fill_payload(payload, 1e12), Reason.NORM_EXCEEDED),
-    "largest_float": (lambda payload: fill_payload(payload, 3e38), Reason.NORM_EXCEEDED),
-    "too_long": (lambda payload: payload + b"\0", Reason.OVERSIZED),
-    "too_short": (lambda payload: payload[:-1], Reason.TRUNCATED),
-    "wrong_magic": (lambda payload: b"JUNK" + payload[4:], Reason.MALFORMED),
-    "wrong_format_version": (lambda payload: payload[:4] + b"\x63" + payload[5:], Reason.MALFORMED),
+    "nan": (lambda payload, layout: fill_payload(payload, layout, np.nan), Reason.NON_FINITE),
+    "infinite": (lambda payload, layout: fill_payload(payload, layout, np.inf), Reason.NON_FINITE),
+    "huge": (lambda payload, layout: fill_payload(payload, layout, 1e12), Reason.NORM_EXCEEDED),
+    "largest_float": (lambda payload, layout: fill_payload(payload, layout, 3e38), Reason.NORM_EXCEEDED),
+    "too_long": (lambda payload, _: payload + b"\0", Reason.OVERSIZED),
+    "too_short": (lambda payload, _: payload[:-1], Reason.TRUNCATED),
+    "wrong_magic": (lambda payload, _: b"JUNK" + payload[4:], Reason.MALFORMED),
+    "wrong_format_version": (lambda payload, _: payload[:4] + b"\x63" + payload[5:], Reason.MALFORMED),
 }
 
 
 @pytest.mark.parametrize(("corrupt_payload", "reason"), INVALID_PAYLOADS.values(), ids=INVALID_PAYLOADS)
 async def test_invalid_payload(open_round, corrupt_payload, reason):
-    assert await get_reason(open_round.bank.upload_payload(corrupt_payload(open_round.payload))) is reason
+    assert (
+        await get_reason(
+            open_round.bank.upload_payload(corrupt_payload(open_round.payload, open_round.parent.layout))
+        )
+        is reason
+    )
     await open_round.retry_and_commit()
 
 
@@ -104,9 +111,9 @@ async def test_invalid_payload(open_round, corrupt_payload, reason):
         ({"round": 1}, Reason.WRONG_BASE),
         ({"base": "0" * 64}, Reason.WRONG_BASE),
         ({"grant": 10**6}, Reason.INVALID_GRANT),
-        ({"headers": {VERSION_HEADER: "999"}}, Reason.PROTOCOL_MISMATCH),
+        ({"body": b"short"}, Reason.TRUNCATED),
     ],
-    ids=["wrong_digest", "bad_query", "old_round", "wrong_base", "forged_grant", "protocol_version"],
+    ids=["wrong_digest", "wrong_type", "old_round", "wrong_base", "forged_grant", "short_body"],
 )
 async def test_invalid_offer(open_round, changes, reason):
     assert await get_reason(open_round.bank.upload_payload(open_round.payload, **changes)) is reason
@@ -114,14 +121,9 @@ async def test_invalid_offer(open_round, changes, reason):
 
 
 async def test_connection_lost_within_the_body(open_round):
-    async def iterate_half():
-        yield open_round.payload[: len(open_round.payload) // 2]
-        await asyncio.sleep(0.1)
-        raise ConnectionResetError
-
-    bank, deployment = open_round.bank, open_round.consortium.deployment
-    with pytest.raises(CONNECTION_ERRORS):
-        await bank.upload_payload(open_round.payload, chunks=iterate_half())
+    bank, deployment, payload = open_round.bank, open_round.consortium.deployment, open_round.payload
+    await bank.send_offer(payload)
+    await bank.send_message(Chunk(memoryview(payload)[: len(payload) // 2], is_last=False))
     used_grant = bank.assignment.grant
     await open_round.retry_and_commit()
     assert bank.assignment.grant > used_grant
@@ -130,12 +132,16 @@ async def test_connection_lost_within_the_body(open_round):
     ) == 1
 
 
-async def test_malformed_poll_and_wrong_model(open_round):
+async def test_client_of_the_previous_protocol_is_told_to_upgrade(open_round):
+    with pytest.raises(RefusalError, match=r"protocol_mismatch: .* version '1' .* same release"):
+        await open_round.bank.send_request("POST", "leaf", "/v1/polls", headers={VERSION_HEADER: "1"})
+    await open_round.retry_and_commit()
+
+
+async def test_malformed_message_and_wrong_model(open_round):
     bank = open_round.bank
-    assert (
-        await get_reason(bank.send_request("POST", "leaf", routes.POLLS_PATH, data=b"\xc1"))
-        is Reason.MALFORMED
-    )
+    await bank.send_message(["Unknown"])
+    assert await get_reason(bank.receive_message(Receipt)) is Reason.MALFORMED
     assert await get_reason(bank.wait_for_assignment(job="0" * 64)) is Reason.MODEL_MISMATCH
     await open_round.retry_and_commit()
 
@@ -170,7 +176,7 @@ async def test_bank_in_a_server_role(open_round):
         request = open_round.bank.send_request(method, server, path, data=body)
         assert await get_reason(request) is Reason.WRONG_ROLE, path
     request = open_round.bank.send_request("GET", "leaf", f"{routes.BLOBS_PATH}/{parent.state}")
-    assert await get_reason(request) is Reason.NOT_FOUND
+    assert await get_reason(request) is Reason.WRONG_ROLE
     await open_round.retry_and_commit()
 
 
@@ -195,7 +201,10 @@ async def test_expired_certificate(open_round):
 async def test_reused_grant(open_round):
     bank = open_round.bank
     assert (
-        await get_reason(bank.upload_payload(fill_payload(open_round.payload, np.nan))) is Reason.NON_FINITE
+        await get_reason(
+            bank.upload_payload(fill_payload(open_round.payload, open_round.parent.layout, np.nan))
+        )
+        is Reason.NON_FINITE
     )
     assert await get_reason(bank.upload_payload(open_round.payload)) is Reason.INVALID_GRANT
     await open_round.retry_and_commit()
@@ -222,24 +231,31 @@ async def test_revoked_certificate(open_round, unused_banks):
             while True:
                 await bank.send_request("GET", "leaf", HELLO_PATH)
                 await asyncio.sleep(0.1)
+    with pytest.raises(CONNECTION_ERRORS):
+        await bank.receive_message(Receipt)
+    await bank.disconnect()
     assert await get_reason(bank.upload_payload(open_round.payload)) is Reason.CERTIFICATE_REVOKED
     await replace_bank(open_round, next(unused_banks))
 
 
 async def test_bank_that_ignores_its_budget(open_round, unused_banks):
     """The bank wastes every grant, at both aggregators in turn, and then keeps sending without one."""
-    bank, invalid_payload = open_round.bank, fill_payload(open_round.payload, np.nan)
+    bank, invalid_payload = (
+        open_round.bank,
+        fill_payload(open_round.payload, open_round.parent.layout, np.nan),
+    )
     server, admitted_bytes = "leaf", 0
     with suppress(TimeoutError):
         while admitted_bytes <= BUDGET_BYTES:
             assert await get_reason(bank.upload_payload(invalid_payload, server)) is Reason.NON_FINITE
             admitted_bytes += len(invalid_payload)
-            server = await asyncio.wait_for(
-                bank.wait_for_assignment({"leaf": "root", "root": "leaf"}[server]), 5
-            )
+            await bank.disconnect(server)
+            server = {"leaf": "root", "root": "leaf"}[server]
+            await asyncio.wait_for(bank.wait_for_assignment(server), 5)
     assert BUDGET_BYTES / 2 < admitted_bytes <= BUDGET_BYTES
-    for _ in range(1000):
-        if (reason := await get_reason(bank.upload_payload(open_round.payload))) is not Reason.INVALID_GRANT:
+    for _ in range(2000):
+        await bank.send_offer(open_round.payload)
+        if (reason := await get_reason(bank.receive_message(Receipt))) is not Reason.INVALID_GRANT:
             break
     assert reason is Reason.BUDGET_EXCEEDED
     await replace_bank(open_round, next(unused_banks))

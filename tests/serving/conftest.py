@@ -1,8 +1,10 @@
 """One small consortium, trained once in this process."""
 
+from contextlib import closing
+
 import pytest
 
-from fallowmere.client.storage import ProgressWriter
+from fallowmere.client.storage import ProgressFile
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.protocol.participant import Progress
 from fallowmere.serving.checkpoints import LocalBank
@@ -33,7 +35,6 @@ def banks(simulator, data_directory):
     for name, private_state in simulator.private_states.items():
         banks[name] = LocalBank(name, data_directory / name, data_directory.parent / "state" / name)
         banks[name].state_directory.mkdir(parents=True)
-        ProgressWriter(banks[name].state_directory).write_progress(
-            Progress(job="", private_state=private_state)
-        )
+        with closing(ProgressFile(banks[name].state_directory)) as file:
+            file.write_progress(Progress(job="", private_state=private_state))
     return banks

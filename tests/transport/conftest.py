@@ -10,7 +10,7 @@ from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.provision import provision
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
-from fallowmere.transport.server import add_hello_route, defer_continue, get_peer, read_body, send_blob, serve
+from fallowmere.transport.server import add_hello_route, get_peer, read_body, send_blob, serve
 from tests.support.bundles import HOST, create_run, get_member_credentials
 
 MAX_UPLOAD_BYTES = 8_000_000
@@ -63,15 +63,11 @@ def create_app(server):
         await websocket.send_str("open")
         await asyncio.Event().wait()
 
-    async def stay_silent(request):
-        await asyncio.Event().wait()
-
     app = web.Application()
-    app.router.add_post("/silent", stay_silent, expect_handler=defer_continue)
     app.router.add_get("/identity", get_identity)
-    app.router.add_post("/upload", receive_upload, expect_handler=defer_continue)
+    app.router.add_post("/upload", receive_upload)
     app.router.add_post("/refuse-early", receive_upload, expect_handler=refuse_request)
-    app.router.add_post("/refuse", refuse_request, expect_handler=defer_continue)
+    app.router.add_post("/refuse", refuse_request)
     app.router.add_get("/blob", get_blob)
     app.router.add_get("/websocket", hold_websocket)
     add_hello_route(app, Role.AGGREGATOR, "aggregator-0", "job")

@@ -19,7 +19,6 @@ from fallowmere.transport.client import (
     CorruptBlobError,
     create_session,
     fetch_blob,
-    iterate_chunks,
     raise_for_refusal,
 )
 from fallowmere.transport.identity import Credentials, Role
@@ -27,6 +26,7 @@ from fallowmere.transport.listener import MAX_CONNECTIONS_PER_CLIENT
 from fallowmere.transport.server import serve
 from fallowmere.transport.tls import load_context
 from fallowmere.transport.wire import VERSION_HEADER
+from tests.support.bodies import iterate_chunks
 from tests.support.bundles import HOST, create_run, get_member_credentials
 from tests.support.counting_proxy import CountingProxy
 
@@ -77,8 +77,7 @@ async def test_oversized_and_unsized_bodies_are_refused(server):
     async with server.create_session() as session:
         url = server.get_url("/upload")
         headers = {"Content-Length": "8000001"}
-        chunks = iterate_chunks(bytes(8_000_001))
-        assert await get_refusal(session, url, chunks, headers=headers, expect100=True) is Reason.OVERSIZED
+        assert await get_refusal(session, url, iterate_chunks(b"x"), headers=headers) is Reason.OVERSIZED
         assert await get_refusal(session, url, iterate_chunks(b"chunked")) is Reason.MALFORMED
     assert server.bytes_by_name["bank-a"] < 5000
 
@@ -174,20 +173,6 @@ async def test_connection_without_a_request_is_closed(server, monkeypatch):
         reader, writer = await open_connection(server, port)
         assert await reader.read() == b""
         writer.close()
-
-
-async def test_wait_for_100_continue_times_out_but_a_slow_body_does_not(server):
-    async def send_slowly():
-        for _ in range(4):
-            await asyncio.sleep(0.5)
-            yield b"x"
-
-    options = {"expect100": True, "timeout": aiohttp.ClientTimeout(sock_read=1)}
-    async with server.create_session() as session, asyncio.timeout(20):
-        with pytest.raises(aiohttp.SocketTimeoutError):
-            await session.post(server.get_url("/silent"), data=b"x", **options)
-        url, headers = server.get_url("/upload"), {"Content-Length": "4"}
-        assert await request_json(session, "POST", url, data=send_slowly(), headers=headers, **options) == 4
 
 
 async def test_tls_proxy_is_verified_with_the_system_authorities_only(server, tmp_path, monkeypatch):

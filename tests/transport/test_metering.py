@@ -7,10 +7,11 @@ import pytest
 
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.client import CONNECTION_ERRORS, iterate_chunks, raise_for_refusal
+from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
 from fallowmere.transport.guard import MAX_DISCARDED_BYTES
 from fallowmere.transport.metering import ReceiveMeteredSocket, SendMeteredSocket
 from fallowmere.transport.tls import load_context
+from tests.support.bodies import iterate_chunks
 from tests.support.counting_proxy import CountingProxy
 
 BODY = bytes(700_000)
@@ -44,11 +45,10 @@ async def test_accepted_upload(server, size):
     assert size + 1000 < await measure_exchange(server, exchange) < 1.002 * size + 2500
 
 
-@pytest.mark.parametrize("path", ["/refuse-early", "/refuse"])
-async def test_refusal_before_the_body_costs_only_the_handshake(server, path):
+async def test_refusal_before_the_body_costs_only_the_handshake(server):
     async def exchange(session, get_url):
         with pytest.raises(RefusalError) as caught:
-            await post_body(session, get_url(path), expect100=True)
+            await post_body(session, get_url("/refuse-early"), expect100=True)
         assert caught.value.reason is Reason.BUDGET_EXCEEDED
 
     assert await measure_exchange(server, exchange) < 4000

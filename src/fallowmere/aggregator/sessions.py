@@ -75,7 +75,14 @@ class _Connection:
         self._heartbeat_due = asyncio.Event()
 
     async def serve_bank(self) -> web.StreamResponse:
-        self._state.core.check_budget(self._peer.name, 0, time.monotonic())
+        core, job = self._state.core, self._request.query.get("job", "")
+        if job != core.policy.job:
+            raise RefusalError(
+                Reason.MODEL_MISMATCH,
+                f"the bank's training settings or schema (job {job[:64]!r}) differ from the "
+                f"consortium's (job {core.policy.job!r})",
+            )
+        core.check_budget(self._peer.name, 0, time.monotonic())
         await self._socket.prepare(self._request)
         with suppress(ConnectionError):
             try:
@@ -112,9 +119,11 @@ class _Connection:
             transport.abort()
 
     async def _receive_requests(self) -> None:
-        first_request = await self._receive_first_request()
+        first_request = await receive_request(self._socket)
         if isinstance(first_request, messages.ModelRequest):
             return await self._answer_model_request()
+        if not isinstance(first_request, messages.Join):
+            raise RefusalError(Reason.MALFORMED, f"{type(first_request).__name__} was sent before Join")
         session = self._open_session(first_request)
         if not session.is_caught_up:
             await self._catch_up(session)
@@ -134,18 +143,6 @@ class _Connection:
                     session.confirm_prefetch()
                 case messages.Join():
                     raise RefusalError(Reason.MALFORMED, "the bank has already joined on this connection")
-
-    async def _receive_first_request(self) -> messages.Join | messages.ModelRequest:
-        request, job = await receive_request(self._socket), self._state.core.policy.job
-        if not isinstance(request, messages.Join | messages.ModelRequest):
-            raise RefusalError(Reason.MALFORMED, f"{type(request).__name__} was sent before Join")
-        if request.job != job:
-            raise RefusalError(
-                Reason.MODEL_MISMATCH,
-                f"the bank's training settings or schema (job {request.job[:64]!r}) differ from the "
-                f"consortium's (job {job!r})",
-            )
-        return request
 
     async def _answer_model_request(self) -> None:
         # The leader's answer proves that this aggregator's head is not an old one.

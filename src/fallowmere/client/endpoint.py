@@ -53,7 +53,12 @@ class Endpoint:
     """
 
     def __init__(
-        self, node: NodeConfig, aggregator: AggregatorConfig, meter: Meter, silences: SilenceEstimator
+        self,
+        node: NodeConfig,
+        aggregator: AggregatorConfig,
+        job: str,
+        meter: Meter,
+        silences: SilenceEstimator,
     ) -> None:
         self.name = aggregator.name
         self.channel: Channel | None = None
@@ -61,6 +66,7 @@ class Endpoint:
         self.retry_at = 0.0
         self._node = node
         self._aggregator = aggregator
+        self._url = f"{aggregator.url}{SESSION_PATH}?job={job}"
         self._meter = meter
         self._silences = silences
         self._session: aiohttp.ClientSession | None = None
@@ -94,8 +100,7 @@ class Endpoint:
         self._sent_bytes = 0
         self._session = self._session or self._create_session()
         try:
-            url = self._aggregator.url + SESSION_PATH
-            websocket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES)
+            websocket = await self._session.ws_connect(self._url, max_msg_size=MAX_FRAME_BYTES)
         except CHANNEL_ERRORS as error:
             self._record_failure(error)
             raise

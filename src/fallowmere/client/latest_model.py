@@ -38,7 +38,7 @@ async def _fetch_model(node: NodeConfig) -> Buffer:
     deadline = asyncio.get_running_loop().time() + FETCH_TIMEOUT_SECONDS
     # A running client owns the bank's meter. The ledger counts these bytes, and grants that much less.
     with tempfile.TemporaryDirectory() as directory, closing(Meter(Path(directory), policy)) as meter:
-        async with open_router(node, meter) as router:
+        async with open_router(node, policy.job, meter) as router:
             while True:
                 try:
                     async with asyncio.timeout_at(deadline):
@@ -55,7 +55,7 @@ async def _fetch_model(node: NodeConfig) -> Buffer:
 
 
 async def _request_model(node: NodeConfig, job: str, channel: Channel) -> Buffer:
-    await channel.send_request(ModelRequest(job))
+    await channel.send_request(ModelRequest())
     notice, blobs = await channel.receive_notice()
     if not isinstance(notice, Finished | Prefetch):
         raise ProtocolViolationError(f"ModelRequest was answered with {type(notice).__name__}")
@@ -68,5 +68,12 @@ async def _request_model(node: NodeConfig, job: str, channel: Channel) -> Buffer
     if not view.arrays:
         raise InputError(f"the latest committed round, {statement.round}, has no model yet")
     run, directory = node.run, node.state_directory
-    trainer = ClientTrainer(run.training, run.schema, node.name, directory, directory / CACHE_DIRECTORY_NAME)
+    trainer = ClientTrainer(
+        run.training,
+        run.schema,
+        node.name,
+        directory,
+        directory / CACHE_DIRECTORY_NAME,
+        category_key=node.load_category_key(),
+    )
     return trainer.export_view_model(view)

@@ -45,13 +45,15 @@ async def run_client(node: NodeConfig) -> None:
             node.name,
             node.data_directory,
             cache_directory,
+            category_key=node.load_category_key(),
+            get_index=indexer.get_index,
         )
         # Bad data stops the client before it connects.
         await asyncio.to_thread(indexer.get_index)
         progress_file = stack.enter_context(closing(ProgressFile(directory)))
         meter = stack.enter_context(closing(Meter(directory, policy)))
         worker = Worker(node, policy, progress, progress_file, meter, trainer, ColumnCheck(indexer.get_index))
-        async with open_router(node, meter) as router, open_task_group() as group:
+        async with open_router(node, policy.job, meter) as router, open_task_group() as group:
             checks = group.create_task(worker.column_check.check_periodically())
             model_blob = await worker.run_rounds(router)
             checks.cancel()
@@ -75,7 +77,7 @@ async def _finish_run(worker: Worker, data_directory: Path, model_blob: Buffer) 
     write_atomically(directory / MODEL_FILE_NAME, model_blob)
     round_number = worker.progress.highest_round
     await evaluate_failpoint(ClientPhase.PREDICT, round_number)
-    model = read_model_blob(model_blob)
+    model = read_model_blob(model_blob).decrypt_vocabulary(worker.node.load_category_key())
     fit_parameters = partial(trainer.personalize_model, model, worker.progress.private_state)
     parameters = await asyncio.to_thread(
         load_own_parameters, model, directory, data_directory, fit_parameters

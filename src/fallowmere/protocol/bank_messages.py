@@ -46,7 +46,6 @@ class Join(_Message, frozen=True):
         is_caught_up: This process of the bank has received a `CatchUp`, here or elsewhere.
     """
 
-    job: str
     highest_round: Count
     view_round: Annotated[int, Meta(ge=-1, le=2**53)] = -1
     pending: PendingUpload | None = None
@@ -55,8 +54,6 @@ class Join(_Message, frozen=True):
 
 class ModelRequest(_Message, frozen=True):
     """Sent in place of `Join`. The answer is `Finished`, or a `Prefetch` with the whole latest view."""
-
-    job: str
 
 
 class Offer(_Message, frozen=True):

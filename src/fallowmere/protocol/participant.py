@@ -49,7 +49,7 @@ class Progress(Struct, frozen=True, kw_only=True):
 def create_join(progress: Progress, view_round: int, is_caught_up: bool) -> Join:
     """Return the first message of a connection."""
     pending = PendingUpload(progress.pending.round, progress.pending.digest) if progress.pending else None
-    return Join(progress.job, progress.highest_round, view_round, pending, is_caught_up)
+    return Join(progress.highest_round, view_round, pending, is_caught_up)
 
 
 def accept_outcome(progress: Progress, round_number: int, is_merged: bool) -> Progress:

@@ -43,7 +43,7 @@ async def serve(
 ) -> AsyncIterator[int]:
     """Serve `app` until the context exits, and yield the bound port.
 
-    A `RefusalError` from a handler or an expect handler becomes a typed response. A handler is cancelled
+    A `RefusalError` from a handler becomes a typed response. A handler is cancelled
     when its connection is lost.
 
     Args:
@@ -103,34 +103,19 @@ def start_transfer(request: web.Request) -> Callable[[], Awaitable[None]]:
     return request.app[_TRANSFER_QUEUE_KEY].start_transfer()
 
 
-async def defer_continue(request: web.Request) -> None:
-    """An expect handler that leaves `100 Continue` to `read_body`, so that the handler can refuse first."""
-
-
 async def read_body(
     request: web.Request, max_size: int, stall_seconds: float = BODY_STALL_SECONDS
 ) -> bytearray:
-    """Return the body of `request`, whose route must have `expect_handler=defer_continue` or get no `Expect`.
-
-    A body that is declared longer than `max_size` is refused before it is requested. One that waits for
-    `100 Continue` takes turns with the other transfers; control messages do not.
-    """
+    """Return the body of `request`. One that is declared longer than `max_size` is refused unread."""
     if request.body_exists and request.content_length is None:
         raise RefusalError(Reason.MALFORMED, "the request has a body but no Content-Length")
     size = request.content_length or 0
     if size > max_size:
         raise RefusalError(Reason.OVERSIZED, f"the body has {size} bytes, at most {max_size} are allowed")
-    is_deferred = hdrs.EXPECT in request.headers
-    wait_for_turn = request.app[_TRANSFER_QUEUE_KEY].start_transfer()
-    if is_deferred:
-        await wait_for_turn()
-        await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     body = bytearray(size)
     offset = 0
     try:
         while offset < size:
-            if is_deferred:
-                await wait_for_turn()
             async with asyncio.timeout(stall_seconds):
                 chunk = await request.content.readany()
             if not chunk:

@@ -1,0 +1,122 @@
+"""Real processes, and a bank that restarts without its disk."""
+
+import asyncio
+import shutil
+import signal
+
+import pytest
+
+from fallowmere.client.meter import read_meter
+from fallowmere.protocol.settings import BudgetSettings, RoundSettings
+from fallowmere.training.settings import TrainingSettings
+from tests.support.deployment import Deployment
+from tests.support.tables import SCHEMA, create_table, write_bank
+
+BANKS = ("bank-a", "bank-b")
+# How long a bank that must wait is watched.
+OBSERVATION_SECONDS = 4
+
+
+@pytest.fixture
+async def deployment(tmp_path):
+    """Both banks are needed for the quorum, and use the leaf."""
+    write_bank(tmp_path / "data")
+    with Deployment(tmp_path, coordinator_count=1) as deployment:
+        await deployment.provision(
+            schema=SCHEMA,
+            banks=BANKS,
+            training=TrainingSettings(local_steps=100),
+            rounds=RoundSettings(count=10**6, quorum=2),
+            budget=BudgetSettings(limit_bytes=10**9),
+        )
+        deployment.start_servers()
+        for name in ("leaf", "root"):
+            await deployment.wait_until(lambda name=name: deployment.list_events(name, "leader_followed"))
+        for bank in BANKS:
+            deployment.copy_bundle(bank)
+            start_bank(deployment, bank)
+        await deployment.wait_until(lambda: len(deployment.list_commits()) > 5)
+        yield deployment
+
+
+def start_bank(deployment, bank):
+    deployment.start_process("client", bank, "--data", deployment.directory / "data")
+
+
+async def wipe_bank(deployment, bank):
+    await deployment.stop_process(bank, signal.SIGKILL)
+    shutil.rmtree(deployment.get_state_directory(bank))
+
+
+async def wait_for_stall(deployment):
+    """Return the open round, once it has stayed the same for a second."""
+    open_round = None
+    while open_round != (open_round := len(deployment.list_commits())):  # noqa: ASYNC110
+        await asyncio.sleep(1)
+    return open_round
+
+
+def list_accepted_digests(deployment, bank, round_number):
+    events = [event for name in ("leaf", "root") for event in deployment.list_events(name, "upload_accepted")]
+    return {event["digest"] for event in events if (event["bank"], event["round"]) == (bank, round_number)}
+
+
+async def stall_round(deployment):
+    """Pause bank-b while it holds an unused grant, and return the round, to which bank-a has contributed."""
+    while True:
+        deployment.processes["bank-b"].send_signal(signal.SIGSTOP)
+        open_round = await wait_for_stall(deployment)
+        if list_accepted_digests(deployment, "bank-a", open_round):
+            return open_round
+        deployment.processes["bank-b"].send_signal(signal.SIGCONT)
+        await deployment.wait_for_contribution("bank-b")
+
+
+async def test_wiped_bank_takes_no_older_round_from_an_aggregator_without_a_leader(deployment):
+    await stall_round(deployment)
+    deployment.processes["leaf"].send_signal(signal.SIGSTOP)
+    # The leader ends the link before any later round can reach the leaf's socket.
+    await deployment.wait_until(lambda: deployment.list_events("coordinator-0", "link_ended"))
+    deployment.processes["bank-b"].send_signal(signal.SIGCONT)
+    await deployment.wait_for_contribution("bank-b")
+    await deployment.wait_for_contribution("bank-b")
+    seen_round = deployment.list_events("bank-b", "work_received")[-1]["round"]
+    await wipe_bank(deployment, "bank-b")
+    deployment.processes["coordinator-0"].send_signal(signal.SIGSTOP)
+    deployment.processes["leaf"].send_signal(signal.SIGCONT)
+    start_bank(deployment, "bank-b")
+    await deployment.wait_until(lambda: deployment.list_events("bank-b", "bytes_sent"))
+    await asyncio.sleep(OBSERVATION_SECONDS)
+    assert not deployment.list_events("bank-b", "work_received")
+    deployment.processes["coordinator-0"].send_signal(signal.SIGCONT)
+    await deployment.wait_for_contribution("bank-b")
+    assert deployment.list_events("bank-b", "work_received")[0]["round"] >= seen_round
+
+
+async def test_wiped_bank_sends_no_second_payload_while_a_paused_aggregator_holds_the_first(deployment):
+    open_round = await stall_round(deployment)
+    deployment.processes["leaf"].send_signal(signal.SIGSTOP)
+    await wipe_bank(deployment, "bank-a")
+    await deployment.stop_process("bank-b", signal.SIGKILL)
+    write_bank(deployment.directory / "data", train=create_table(seed=5))
+    for bank in BANKS:
+        start_bank(deployment, bank)
+    await deployment.wait_until(
+        lambda: any(deployment.list_events("bank-a", name) for name in ("aggregator_chosen", "work_received"))
+    )
+    await asyncio.sleep(OBSERVATION_SECONDS)
+    deployment.processes["leaf"].send_signal(signal.SIGCONT)
+    await deployment.wait_for_contribution("bank-a")
+    assert len(list_accepted_digests(deployment, "bank-a", open_round)) == 1
+
+
+async def test_wiped_bank_learns_its_usage_before_it_uploads(deployment):
+    uploads = deployment.list_events("bank-a", "upload_answered")
+    await wipe_bank(deployment, "bank-a")
+    await deployment.stop_process("bank-b")
+    start_bank(deployment, "bank-a")
+    await deployment.wait_until(lambda: deployment.list_events("bank-a", "bytes_sent"))
+    await asyncio.sleep(OBSERVATION_SECONDS)
+    await deployment.stop_process("bank-a")
+    charges = read_meter(deployment.get_state_directory("bank-a")).charges
+    assert sum(byte_count for _, byte_count in charges) > sum(upload["size"] for upload in uploads) > 0
