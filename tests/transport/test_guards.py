@@ -19,6 +19,7 @@ from fallowmere.transport.client import (
     CorruptBlobError,
     create_session,
     fetch_blob,
+    iterate_chunks,
     raise_for_refusal,
 )
 from fallowmere.transport.identity import Credentials, Role
@@ -26,7 +27,6 @@ from fallowmere.transport.listener import MAX_CONNECTIONS_PER_CLIENT
 from fallowmere.transport.server import serve
 from fallowmere.transport.tls import load_context
 from fallowmere.transport.wire import VERSION_HEADER
-from tests.support.bodies import iterate_chunks
 from tests.support.bundles import HOST, create_run, get_member_credentials
 from tests.support.counting_proxy import CountingProxy
 

@@ -7,11 +7,10 @@ import pytest
 
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
+from fallowmere.transport.client import CONNECTION_ERRORS, iterate_chunks, raise_for_refusal
 from fallowmere.transport.guard import MAX_DISCARDED_BYTES
 from fallowmere.transport.metering import ReceiveMeteredSocket, SendMeteredSocket
 from fallowmere.transport.tls import load_context
-from tests.support.bodies import iterate_chunks
 from tests.support.counting_proxy import CountingProxy
 
 BODY = bytes(700_000)
