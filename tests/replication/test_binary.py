@@ -1,11 +1,13 @@
 """Finding and installing etcd."""
 
 import asyncio
+import hashlib
+import tarfile
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fallowmere.errors import InputError
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.replication import binary
 from fallowmere.replication.binary import find_etcd
 
@@ -31,20 +33,41 @@ def test_missing_or_old_executable_is_named(tmp_path):
         find_etcd(write_executable(tmp_path / "etcd", "3.3.25"))
 
 
-def test_concurrent_callers_install_once_over_an_interrupted_install(tmp_path, monkeypatch):
-    prefixes = []
+@pytest.fixture
+def downloads(tmp_path, monkeypatch):
+    """Pin a small package, and return the list whose last item each download returns and repeats."""
+    executable = write_executable(tmp_path / "source" / "etcd", "3.4.16")
+    with tarfile.open(tmp_path / "package", "w:bz2") as archive:
+        archive.add(executable, "bin/etcd")
+    packages = [(tmp_path / "package").read_bytes()]
 
-    async def install_package(prefix):
-        prefixes.append(prefix)
-        assert not prefix.exists()
+    async def download_package():
         await asyncio.sleep(0.1)
-        write_executable(prefix / "bin" / "etcd", "3.4.16")
+        packages.append(packages[-1])
+        return packages[-1]
 
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-    monkeypatch.setattr(binary, "_install_package", install_package)
-    (tmp_path / "fallowmere" / "etcd.partial" / "bin").mkdir(parents=True)
+    monkeypatch.setattr(binary, "_download_package", download_package)
+    monkeypatch.setattr(binary, "PACKAGE_SHA256", hashlib.sha256(packages[0]).hexdigest())
+    monkeypatch.setattr(binary, "EXECUTABLE_SHA256", hashlib.sha256(executable.read_bytes()).hexdigest())
+    return packages
+
+
+def test_concurrent_callers_install_once(tmp_path, downloads):
     with ThreadPoolExecutor(4) as executor:
         paths = set(executor.map(find_etcd, [None] * 4))
     assert paths == {tmp_path / "fallowmere" / "etcd" / "bin" / "etcd"}
-    assert len(prefixes) == 1
+    assert len(downloads) == 2
+
+
+def test_package_with_another_digest_is_refused(tmp_path, downloads):
+    downloads[0] += b"\0"
+    with pytest.raises(FallowmereError, match=f"expected {binary.PACKAGE_SHA256}"):
+        find_etcd()
+    assert not (tmp_path / "fallowmere" / "etcd").exists()
+
+
+def test_changed_executable_in_the_cache_is_replaced_before_it_runs(downloads):
+    write_executable(find_etcd(), "9.9.9")
+    assert binary.read_etcd_version(find_etcd()) == (3, 4, 16)

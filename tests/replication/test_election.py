@@ -8,10 +8,10 @@ def create_report(name, **fields):
     return ReplicaReport(name=name, **{"phase": Phase.SERVING, "promised_generation": 3, **fields})
 
 
-def test_replicas_claim_in_turn_and_the_raft_leader_comes_last():
-    reports = [create_report("a", is_etcd_leader=True), create_report("b"), create_report("c")]
+def test_replicas_claim_in_turn_and_the_raft_leader_comes_first():
+    reports = [create_report("a"), create_report("b", is_etcd_leader=True), create_report("c")]
     ranks = [get_claim_rank(own, [peer for peer in reports if peer != own], 3) for own in reports]
-    assert ranks == [2, 0, 1]
+    assert ranks == [1, 0, 2]
 
 
 def test_replica_that_alone_lost_the_leader_does_not_claim():

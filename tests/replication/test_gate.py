@@ -1,19 +1,22 @@
 """The start gate, as a pure function."""
 
+import functools
 import itertools
 
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.replication.gate import Join, Seed, Wait, confirm_seed, decide_start
-from fallowmere.replication.reports import Phase, ReplicaReport, Watermark
+from fallowmere.replication.gate import Join, Seed, Wait, confirm_seed, decide_start, observe_peer
+from fallowmere.replication.reports import Lineage, Phase, ReplicaReport, Sighting, Watermark
 
 NAMES = ("a", "b", "c")
+INFORMED = Lineage("new", peers=dict.fromkeys("abcde", Sighting("new", False)))
 
 
 def create_report(name, revision=10, generation=3, **fields):
     """Return the report of a replica that has just restarted with its data at `revision`."""
     fields.setdefault("promised_generation", generation)
+    fields.setdefault("lineage", INFORMED)
     return ReplicaReport(name=name, watermark=Watermark(generation, revision), **fields)
 
 
@@ -22,7 +25,7 @@ def create_serving(name, **fields):
 
 
 def create_empty(name, **fields):
-    return ReplicaReport(name=name, **fields)
+    return ReplicaReport(name=name, lineage=INFORMED, **fields)
 
 
 def find_seeds(reports, names=NAMES):
@@ -77,6 +80,49 @@ def test_restarted_replica_joins_only_with_a_recovery_quorum():
 def test_trusted_majority_starts_a_generation_without_the_third():
     reports = [create_report(name, is_trusted=True, phase=Phase.STALLED) for name in "bc"]
     assert find_seeds(reports) == ["b"]
+
+
+def exchange_reports(*reports):
+    """Return `reports` after each replica has received those of the others."""
+    for own in reports:
+        peers = (peer for peer in reports if peer is not own)
+        yield replace(own, lineage=functools.reduce(observe_peer, peers, own.lineage))
+
+
+def create_witnessed(name, names=NAMES):
+    sightings = {other: Sighting("old", True) for other in names if other != name}
+    return create_report(name, lineage=Lineage("new", ("old",), sightings))
+
+
+@pytest.mark.parametrize(("last_seen", "expected_seeds"), [("old", ["a"]), ("on another machine", [])])
+def test_witness_counts_only_if_the_peer_last_saw_its_process(last_seen, expected_seeds):
+    peer = create_report("b", is_trusted=True, lineage=Lineage("b", peers={"a": Sighting(last_seen, True)}))
+    assert find_seeds(list(exchange_reports(create_witnessed("a"), peer))) == expected_seeds
+
+
+@pytest.mark.parametrize(
+    ("names", "started", "can_start"), [("abc", "ab", True), ("abcde", "abc", False), ("abcde", "abcd", True)]
+)
+def test_witnesses_of_a_minority_do_not_confirm_each_other(names, started, can_start):
+    reports = list(exchange_reports(*(create_witnessed(name, names) for name in started)))
+    assert bool(find_seeds(reports, names)) == can_start
+
+
+def test_restarted_replica_waits_until_its_peers_know_its_process():
+    own = create_report("a", lineage=Lineage("unseen"))
+    assert isinstance(decide_start(own, [create_serving("b"), create_serving("c")], NAMES), Wait)
+
+
+def test_staged_write_outranks_its_base_but_not_a_later_revision():
+    staged = create_report("b", 10, has_staged_write=True)
+    assert find_seeds([create_report("a", 10), staged, create_report("c", 10)]) == ["b"]
+    assert find_seeds([create_report("a", 10), staged, create_report("c", 11)]) == ["c"]
+
+
+def test_blocked_replicas_start_a_generation_only_if_none_is_serving():
+    first, second = (create_report(name, phase=Phase.BLOCKED, is_trusted=True) for name in "bc")
+    assert isinstance(decide_start(first, [create_serving("c")], NAMES), Wait)
+    assert find_seeds([first, second]) == ["b"]
 
 
 def test_serving_replica_is_left_alone():

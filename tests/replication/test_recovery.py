@@ -100,11 +100,23 @@ async def test_crashed_etcd_is_restarted_even_without_the_third_replica(tmp_path
     cluster.check_history()
 
 
+async def test_restarted_process_continues_without_the_third_replica(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        gone, *others = cluster.names
+        await cluster.kill(gone)
+        for names in (others[:1], others):
+            await cluster.kill(*names)
+            await cluster.start(*names)
+            await cluster.wait_until_caught_up(*others)
+    cluster.check_history()
+
+
 async def test_override_recovers_without_a_replica_that_is_gone(tmp_path):
     async with run_cluster(tmp_path) as cluster:
         survivor = cluster.get_leader()
         restarted, gone = cluster.get_followers()
         await cluster.kill(gone, restarted)
+        cluster.reboot_machines(restarted)
         await cluster.start(restarted)
         await assert_held_back(cluster, [restarted], f"waiting for {gone}")
         await cluster.kill(restarted)

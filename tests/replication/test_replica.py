@@ -5,84 +5,47 @@ import shutil
 import socket
 import ssl
 import threading
-from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
-from aiohttp import web
 
-from fallowmere.concurrency import open_task_group
-from fallowmere.config import load_node
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import RetentionSettings
-from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.replication import blobs, disk, history, member
-from fallowmere.replication.blob_store import BlobStore
-from fallowmere.replication.etcd_client import PAGE_KEY_COUNT, EtcdClient, EtcdError, create_etcd_session
+from fallowmere.replication.environment import create_replica
+from fallowmere.replication.errors import EtcdError
+from fallowmere.replication.etcd_client import PAGE_KEY_COUNT, EtcdClient, create_etcd_session
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.mirror import Mirror
-from fallowmere.replication.replica import Replica
 from fallowmere.transport.client import create_session, raise_for_refusal
 from fallowmere.transport.identity import Credentials, Role
-from fallowmere.transport.server import serve
 from tests.support.bundles import get_member_credentials
+from tests.support.records import create_record
 from tests.support.replica_cluster import WAIT_SECONDS, provision_replicas
-from tests.support.replica_process import create_record
+from tests.support.replica_process import compact_chain
+from tests.support.replica_tasks import (
+    commit_state,
+    load_replica_node,
+    run_replica,
+    run_replicas,
+    wait_for_leader,
+    wait_until,
+)
 
 
-def load_replica_node(directory, name):
-    return load_node(get_bundle_directory(directory, name), state_directory=directory / name)
+def block_disks(monkeypatch, names):
+    """Hold back the file operations of the replicas `names` until the returned event is set."""
+    run_operation, is_released = disk.Disk._run, asyncio.Event()
 
+    async def delay_operation(self, *arguments):
+        if self.directory.name in names:
+            await is_released.wait()
+        return await run_operation(self, *arguments)
 
-@asynccontextmanager
-async def run_replica(directory, name):
-    node = load_replica_node(directory, name)
-    node.state_directory.mkdir(exist_ok=True)
-    replica, app = Replica(node), web.Application()
-    replica.add_routes(app)
-    async with serve(app, node.credentials, node.bind_host, node.server.port), open_task_group() as tasks:
-        task = tasks.create_task(replica.run())
-        yield replica
-        task.cancel()
-
-
-@asynccontextmanager
-async def run_replicas(directory, run):
-    """Yield the replicas by name, once all are serving."""
-    async with AsyncExitStack() as stack:
-        replicas = {
-            config.name: await stack.enter_async_context(run_replica(directory, config.name))
-            for config in run.coordinators
-        }
-        await wait_until(
-            lambda: all(item.get_status().report.phase == "serving" for item in replicas.values())
-        )
-        yield replicas
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(WAIT_SECONDS):
-        while not predicate():  # noqa: ASYNC110
-            await asyncio.sleep(0.02)
-
-
-async def wait_for_leader(replicas):
-    """Return the name and the leadership of the first of `replicas` that leads."""
-    tasks = {asyncio.create_task(replica.wait_for_leadership()): name for name, replica in replicas.items()}
-    (winner, *_), pending = await asyncio.wait(tasks, timeout=WAIT_SECONDS, return_when="FIRST_COMPLETED")
-    for task in pending:
-        task.cancel()
-    return tasks[winner], winner.result()
-
-
-async def commit_state(leadership, content, view=None):
-    digest = compute_digest(content)
-    replicas = await leadership.store_blobs({digest: content})
-    record = create_record(await leadership.read_head(), leadership.epoch, digest, view, replicas)
-    await leadership.commit(record)
-    return record
+    monkeypatch.setattr(disk.Disk, "_run", delay_operation)
+    return is_released
 
 
 def list_blobs(directory):
@@ -111,7 +74,9 @@ async def test_single_replica_keeps_rounds_and_many_keys_across_a_restart(tmp_pa
         with pytest.raises(RefusalError, match="no committed round 2"):
             await replicas[name].get_record(2)
         with pytest.raises(ValueError, match="expected 2"):
-            await leadership.commit(create_record(records[0], leadership.epoch, records[0].state))
+            await leadership.commit_round(
+                create_record(records[0], leadership.epoch, records[0].state), {}, {}, ()
+            )
 
 
 async def test_leader_resigns_if_its_log_shows_a_later_epoch_before_its_mirror_does(tmp_path):
@@ -121,7 +86,7 @@ async def test_leader_resigns_if_its_log_shows_a_later_epoch_before_its_mirror_d
         successor_record = create_record(parent, leadership.epoch + 1, parent.state)
         await leadership._history.log_head(history.Head(encode_record(successor_record)))
         with pytest.raises(LeadershipLostError, match="another replica claimed epoch 2"):
-            await leadership.commit(create_record(parent, leadership.epoch, parent.state))
+            await leadership.commit_round(create_record(parent, leadership.epoch, parent.state), {}, {}, ())
 
 
 async def test_lost_responses_and_delayed_duplicates_apply_each_write_once(tmp_path, monkeypatch):
@@ -146,19 +111,11 @@ async def test_lost_responses_and_delayed_duplicates_apply_each_write_once(tmp_p
 
 
 async def test_round_is_invisible_until_a_majority_has_fsynced_it(tmp_path, monkeypatch):
-    log_ancestors = history.History._log_ancestors
-    is_released = asyncio.Event()
-
-    async def delay_followers(self, *arguments):
-        if self.log._path.parent.name != leader_name:
-            await is_released.wait()
-        await log_ancestors(self, *arguments)
-
     async with run_replicas(tmp_path, provision_replicas(tmp_path, 3)) as replicas:
         leader_name, leadership = await wait_for_leader(replicas)
         leader = replicas[leader_name]
         revision = leader.get_status().report.watermark.revision
-        monkeypatch.setattr(history.History, "_log_ancestors", delay_followers)
+        is_released = block_disks(monkeypatch, replicas.keys() - {leader_name})
         commit = asyncio.create_task(commit_state(leadership, b"state"))
         await wait_until(lambda: leader.get_status().report.watermark.revision > revision)
         await asyncio.sleep(0.5)
@@ -179,23 +136,14 @@ async def test_round_is_invisible_until_a_majority_has_fsynced_it(tmp_path, monk
 async def test_blobs_are_replicated_repaired_and_pruned(tmp_path, monkeypatch):
     monkeypatch.setattr(blobs, "SCRUB_INTERVAL_SECONDS", 0.1)
     monkeypatch.setattr(blobs, "SCRUB_PAUSE_SECONDS", 0.01)
-    write_blob = BlobStore.write_blob
-    is_released = asyncio.Event()
-
-    async def delay_one_replica(self, *arguments):
-        if self._directory.parent.name == slow_name:
-            await is_released.wait()
-        await write_blob(self, *arguments)
-
     run = provision_replicas(tmp_path, 3, retention=RetentionSettings(recent_rounds=2))
     async with run_replicas(tmp_path, run) as replicas:
         leader_name, leadership = await wait_for_leader(replicas)
         fast_name, slow_name = (name for name in replicas if name != leader_name)
-        monkeypatch.setattr(BlobStore, "write_blob", delay_one_replica)
+        is_released = block_disks(monkeypatch, [slow_name])
         anchor = await commit_state(leadership, b"anchor")
-        await leadership.store_blobs({compute_digest(b"abandoned"): b"abandoned"})
+        await leadership._replicator.store_blobs({compute_digest(b"abandoned"): b"abandoned"}, 1)
         records = [await commit_state(leadership, b"%d" % index, anchor.state) for index in range(4)]
-        assert {record.replicas for record in records} == {tuple(sorted([leader_name, fast_name]))}
 
         is_released.set()
         retained = {anchor.state, records[-2].state, records[-1].state}
@@ -208,23 +156,22 @@ async def test_blobs_are_replicated_repaired_and_pruned(tmp_path, monkeypatch):
         unread_path.write_bytes(b"corrupt")
         await wait_until(lambda: unread_path.exists() and unread_path.stat().st_size == 1)
         with pytest.raises(RefusalError) as refusal:
-            await replicas[fast_name].get_blob(records[0].state)
+            await replicas[fast_name].get_blob(compute_digest(b"abandoned"))
         assert refusal.value.reason is Reason.NOT_FOUND
 
 
 async def test_leader_with_a_hanging_disk_gives_way(tmp_path, monkeypatch):
-    monkeypatch.setattr(disk, "STALL_SECONDS", 2.0)
-    apply_changes = Mirror.apply_changes
+    stage_write = Mirror.stage_write
     is_released = threading.Event()
 
     def hang_on_leader(self, *arguments):
         if self._path.parent.name == leader_name:
             is_released.wait(WAIT_SECONDS)
-        apply_changes(self, *arguments)
+        return stage_write(self, *arguments)
 
     async with run_replicas(tmp_path, provision_replicas(tmp_path, 3)) as replicas:
         leader_name, leadership = await wait_for_leader(replicas)
-        monkeypatch.setattr(Mirror, "apply_changes", hang_on_leader)
+        monkeypatch.setattr(Mirror, "stage_write", hang_on_leader)
         with pytest.raises(LeadershipLostError):
             await leadership.write({"key": b"value"})
         next_name, leadership = await wait_for_leader(replicas)
@@ -273,13 +220,13 @@ async def test_only_coordinators_reach_etcd_and_the_replica_routes(tmp_path):
     bank = get_member_credentials(tmp_path, "bank-a")
     async with run_replicas(tmp_path, run):
         async with create_etcd_session(own) as session:
-            assert (await EtcdClient(session, member.get_client_url(config)).get_status()).is_leader
+            assert (await EtcdClient(session, member.get_client_url(config), {}).get_status()).is_leader
         async with create_etcd_session(
             Credentials(own.ca_path, bank.certificate_path, bank.key_path)
         ) as session:
             for url in (member.get_client_url(config), member.get_peer_url(config)):
                 with pytest.raises(EtcdError) as failure:
-                    await EtcdClient(session, url).get_status()
+                    await EtcdClient(session, url, {}).get_status()
                 assert isinstance(failure.value.__cause__, ssl.SSLError | OSError)
         async with (
             create_session(bank, Role.COORDINATOR) as session,
@@ -297,7 +244,7 @@ async def test_occupied_etcd_port_is_named(tmp_path, monkeypatch):
         socket.create_server((config.host, config.etcd_peer_port)),
         pytest.raises(FallowmereError, match=f"port {config.etcd_peer_port}"),
     ):
-        await Replica(load_replica_node(tmp_path, config.name)).run()
+        await create_replica(load_replica_node(tmp_path, config.name), compact_chain).run()
 
 
 async def test_replica_stops_when_etcd_has_no_disk_space(tmp_path, monkeypatch):
@@ -305,7 +252,7 @@ async def test_replica_stops_when_etcd_has_no_disk_space(tmp_path, monkeypatch):
     (config,) = provision_replicas(tmp_path, 1).coordinators
     (tmp_path / config.name).mkdir()
     with pytest.raises(FallowmereError, match=r"storage failure.*free bytes"):
-        await Replica(load_replica_node(tmp_path, config.name)).run()
+        await create_replica(load_replica_node(tmp_path, config.name), compact_chain).run()
 
 
 async def test_wiped_replica_serves_only_once_it_has_every_retained_blob(tmp_path):

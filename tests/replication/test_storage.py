@@ -12,13 +12,15 @@ from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication import mirror as mirror_module
-from fallowmere.replication.blob_store import BATCH_BYTES, BlobStore, BlobUnavailableError
+from fallowmere.replication.blob_store import BATCH_BYTES, BlobStore
 from fallowmere.replication.commit_log import CommitLog, read_commits
-from fallowmere.replication.disk import Disk, StorageError
-from fallowmere.replication.mirror import Mirror, MirrorState, SupersededError
+from fallowmere.replication.disk import Disk
+from fallowmere.replication.errors import DataUnavailableError, StorageError, SupersededError
+from fallowmere.replication.mirror import Mirror, MirrorState
 from fallowmere.replication.reports import Watermark
+from fallowmere.replication.writes import StagedWrite, encode_write
 from fallowmere.transport.client import iterate_chunks
-from tests.support.replica_process import create_record
+from tests.support.records import create_record
 
 
 def create_chain(count):
@@ -113,8 +115,8 @@ def test_inaccessible_mirror_is_not_discarded(tmp_path):
 
 def test_mirror_of_another_format_is_refused(tmp_path, monkeypatch):
     write_mirror(tmp_path)
-    monkeypatch.setattr(mirror_module, "MIRROR_FORMAT_VERSION", 0)
-    with pytest.raises(FallowmereError, match="has format 1"):
+    monkeypatch.setattr(mirror_module, "MIRROR_FORMAT_VERSION", 1)
+    with pytest.raises(FallowmereError, match="has format 2"):
         Mirror(tmp_path)
 
 
@@ -150,7 +152,7 @@ def test_log_keeps_the_intact_prefix_and_sets_the_rest_aside(tmp_path, damage, e
     damaged = damage(path.read_bytes())
     path.write_bytes(damaged)
     log = CommitLog(tmp_path, RetentionSettings())
-    assert log.tail.record == records[expected_round]
+    assert log.index.tail.record == records[expected_round]
     assert path.read_bytes() + (tmp_path / "commits.discarded").read_bytes() == damaged
     log.append_records([encode_record(record) for record in records[expected_round + 1 :]])
     assert read_commits(tmp_path)[0] == records
@@ -164,9 +166,48 @@ def test_log_never_returns_a_record_that_changed_on_disk(tmp_path):
         log.read_records(1, 1)
 
 
-def test_retained_blobs_follow_the_policy_newest_first(tmp_path):
+def test_retained_blobs_follow_the_policy(tmp_path):
     log = write_log(tmp_path, create_chain(8), recent_rounds=2, checkpoint_interval=4)
-    assert list(log.tail.retained_blobs) == ["state-7", "view", "state-6", "state-4", "state-0"]
+    assert set(log.index.retained_blobs) == {"state-7", "view", "state-6", "state-4", "state-0"}
+
+
+def test_deltas_their_base_and_small_snapshots_are_kept_for_good(tmp_path):
+    large, delta = {"state_size": 1 << 30}, {"is_snapshot": False}
+    records = [None]
+    for index, fields in enumerate([large, large, delta, delta, {"state_size": 9}, large, large, large]):
+        records.append(create_record(records[-1], 1, f"state-{index}", f"view-{index}", **fields))
+    retained = write_log(tmp_path, records[1:], recent_rounds=2).index.retained_blobs
+    assert set(retained) == {"view-6", "view-7", *(f"state-{index}" for index in (1, 2, 3, 4, 6, 7))}
+
+
+def stage_write(mirror, base, previous_token=b"own"):
+    write = StagedWrite(base, previous_token, {"token": b"next"}, {"digest": memoryview(b"delta")})
+    return mirror.stage_write(write, encode_write(write))
+
+
+def test_only_the_direct_successor_is_staged(tmp_path):
+    mirror = Mirror(tmp_path)
+    mirror.replace_entries(Watermark(3, 5), {"token": b"own"})
+    assert not any(stage_write(mirror, Watermark(*base)) for base in [(3, 4), (3, 6), (4, 5)])
+    assert not stage_write(mirror, Watermark(3, 5), b"deposed")
+    assert stage_write(mirror, Watermark(3, 5))
+    mirror.promise_generation(7)
+    assert not stage_write(mirror, Watermark(3, 5))
+    assert mirror.state.has_staged_write
+
+
+@pytest.mark.parametrize("event", ["none", "torn", "applied"])
+def test_staged_write_survives_a_restart_unless_it_is_torn_or_obsolete(tmp_path, event):
+    mirror = Mirror(tmp_path)
+    mirror.replace_entries(Watermark(3, 5), {"token": b"own"})
+    stage_write(mirror, Watermark(3, 5))
+    if event == "applied":
+        mirror.apply_changes(Watermark(3, 6), {"barrier": b""})
+    mirror.close()
+    if event == "torn":
+        (tmp_path / "staged.bin").write_bytes((tmp_path / "staged.bin").read_bytes()[:-2] + b"??")
+    mirror = Mirror(tmp_path)
+    assert mirror.state.has_staged_write == (mirror.staged_write is not None) == (event == "none")
 
 
 @pytest.mark.parametrize("size", [0, 1, 2 * BATCH_BYTES + 1])
@@ -177,7 +218,7 @@ async def test_blob_round_trip(store, size):
 
 
 async def test_blob_with_another_digest_leaves_no_file(store, tmp_path):
-    with pytest.raises(BlobUnavailableError):
+    with pytest.raises(DataUnavailableError):
         await store.write_blob(compute_digest(b"expected"), iterate_chunks(b"actual"))
     assert not list((tmp_path / "blobs").iterdir())
 
@@ -201,9 +242,9 @@ async def test_corrupt_blob_is_never_returned(store, tmp_path):
     digest = compute_digest(b"content")
     await store.write_blob(digest, iterate_chunks(b"content"))
     (tmp_path / "blobs" / digest).write_bytes(b"cOntent")
-    with pytest.raises(BlobUnavailableError, match="corrupt"):
+    with pytest.raises(DataUnavailableError, match="corrupt"):
         await store.read_blob(digest)
-    assert await store.list_digests() == set()
+    assert store.digests == set()
 
 
 async def test_failed_fsync_publishes_nothing_and_is_never_retried(store, tmp_path, monkeypatch):

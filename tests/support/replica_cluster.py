@@ -19,6 +19,7 @@ from fallowmere.protocol.records import compute_record_digest
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.replication.binary import find_etcd
 from fallowmere.replication.commit_log import read_commits
+from fallowmere.replication.witness import get_witness_path
 from tests.support.bundles import create_run
 from tests.support.replica_process import KEY_WINDOW
 
@@ -94,6 +95,11 @@ class ReplicaCluster:
     def get_etcd_process(self, name):
         (child,) = psutil.Process(self.processes[name].pid).children()
         return child
+
+    def reboot_machines(self, *names):
+        """Lose what the machines of the stopped replicas `names` keep in memory."""
+        for name in names:
+            get_witness_path(self.get_state_directory(name)).unlink(missing_ok=True)
 
     def wipe(self, name):
         shutil.rmtree(self.get_state_directory(name), ignore_errors=True)
@@ -192,6 +198,7 @@ class ReplicaCluster:
 
     async def close(self):
         await self.kill(*self.processes)
+        self.reboot_machines(*self.names)
         await asyncio.gather(*self._readers)
 
     async def _read_lines(self, name, process):

@@ -17,18 +17,19 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from fallowmere.codec.layout import UploadLayout
 from fallowmere.concurrency import open_task_group, run_until_terminated
 from fallowmere.config import load_node
 from fallowmere.errors import FallowmereError
 from fallowmere.events import open_event_log
 from fallowmere.files import lock_directory
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.records import CommitRecord, compute_record_digest
+from fallowmere.protocol.records import compute_record_digest
 from fallowmere.protocol.refusals import RefusalError
+from fallowmere.replication.environment import create_replica
 from fallowmere.replication.leadership import LeadershipLostError
-from fallowmere.replication.replica import Replica
+from fallowmere.replication.peer_http import add_peer_routes
 from fallowmere.transport.server import serve
+from tests.support.records import create_record
 
 # Each write deletes the key this far back, so that deletions are exercised too.
 KEY_WINDOW = 20
@@ -42,24 +43,9 @@ class Options(msgspec.Struct):
     max_file_size: int | None = None
 
 
-def create_record(parent, epoch, state, view=None, replicas=()):
-    """Return the record that follows `parent`."""
-    return CommitRecord(
-        job="test",
-        round=0 if parent is None else parent.round + 1,
-        attempt=0,
-        epoch=epoch,
-        parent=None if parent is None else compute_record_digest(parent),
-        state=state,
-        view=view or state,
-        model=None,
-        layout=UploadLayout(segments=(), rotation_seed=0),
-        quorum=1,
-        contributions=(),
-        replicas=tuple(replicas),
-        metrics={},
-        time=0.0,
-    )
+def compact_chain(chain):
+    """Stand in for the trainer's function: the state of these tests is the concatenation of its chain."""
+    return b"".join(chain)
 
 
 def print_line(kind, **fields):
@@ -82,9 +68,8 @@ async def write_until_lost(replica, leadership, options):
         state = await asyncio.to_thread(b"".join, [os.urandom(16), padding])
         digest = await asyncio.to_thread(compute_digest, state)
         start_time = time.monotonic()
-        replicas = await leadership.store_blobs({digest: state})
-        head = create_record(head, leadership.epoch, digest, replicas=replicas)
-        await leadership.commit(head)
+        head = create_record(head, leadership.epoch, digest)
+        await leadership.commit_round(head, {digest: state}, {}, ())
         seconds = time.monotonic() - start_time
         print_line(
             "commit", epoch=head.epoch, round=head.round, digest=compute_record_digest(head), seconds=seconds
@@ -125,9 +110,9 @@ async def report_status(replica):
 async def run_replica(node, options):
     with lock_directory(node.state_directory):
         open_event_log(node.state_directory)
-        replica = Replica(node, force_recovery=options.force_recovery)
+        replica = create_replica(node, compact_chain, options.force_recovery)
         app = web.Application()
-        replica.add_routes(app)
+        add_peer_routes(app, replica)
         async with serve(app, node.credentials, node.bind_host, node.server.port), open_task_group() as tasks:
             tasks.create_task(replica.run())
             tasks.create_task(write_while_leading(replica, options))

@@ -13,10 +13,16 @@ from fallowmere.protocol.settings import RetentionSettings
 def check_commits(chain: Chain, leaders: LeaderEvidence, findings: Findings) -> None:
     """Check that every commit had a majority, and that every acknowledged commit is in the history."""
     replica_count = len(chain.lengths)
-    for record in chain.records:
-        if 2 * len(chain.lengths.keys() & record.replicas) <= replica_count:
+    # A leader that dies during a commit logs no event. Its successor's claim puts that round on a majority.
+    acknowledgements = [
+        (record.round, record.replicas) for record in chain.records if record.format_version == 1
+    ]
+    acknowledgements += [(commit.round, commit.replicas) for commit in leaders.commits if commit.replicas]
+    for round_number, replicas in acknowledgements:
+        findings.checked["acknowledged commits"] += 1
+        if 2 * len(chain.lengths.keys() & replicas) <= replica_count:
             findings.add_violation(
-                f"round {record.round} was committed when only {list(record.replicas)} "
+                f"round {round_number} was committed when only {list(replicas)} "
                 f"of {replica_count} replicas had stored it"
             )
     findings.checked["merged rounds"] += len(chain.records[1:])
@@ -30,18 +36,18 @@ def check_commits(chain: Chain, leaders: LeaderEvidence, findings: Findings) -> 
 def check_blobs(
     chain: Chain, replica_directories: Mapping[str, Path], retention: RetentionSettings, findings: Findings
 ) -> None:
-    """Hash every copy of the blobs that `retention` keeps.
+    """Hash every copy of the blobs that `retention` keeps, and of the states that are kept for good.
 
     A minority of copies may be missing after a fault, until it is repaired. That is a violation only if no
     copy is left, or if a majority has logged the latest round without having its blobs.
     """
     head_round = len(chain.records) - 1
-    rounds_by_blob = {
-        digest: record.round
-        for record in chain.records
-        if retention.is_retained(record.round, head_round)
-        for digest in record.blobs
-    }
+    rounds_by_blob = {}
+    for record in chain.records:
+        if retention.is_retained(record.round, head_round):
+            rounds_by_blob.update(dict.fromkeys(record.blobs, record.round))
+        elif record.is_state_permanent or not chain.records[record.round + 1].is_snapshot:
+            rounds_by_blob[record.state] = record.round
     for digest, round_number in rounds_by_blob.items():
         lacking = [
             name

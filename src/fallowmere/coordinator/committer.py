@@ -5,12 +5,10 @@ import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from fallowmere.arithmetic import describe_arithmetic
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
-from fallowmere.errors import InputError
+from fallowmere.concurrency import open_task_group
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer, compute_digest
@@ -19,7 +17,8 @@ from fallowmere.protocol.records import CommitRecord, Contribution, compute_reco
 from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.replica import Replica
-from fallowmere.training.server import ServerTrainer, Snapshot
+from fallowmere.training.server import ServerTrainer
+from fallowmere.training.state import RoundResult, ServerState
 
 
 @dataclass(frozen=True)
@@ -28,6 +27,7 @@ class MergedRound:
 
     record: CommitRecord
     blobs: Mapping[str, Buffer]
+    result: RoundResult
 
     @property
     def layout(self) -> UploadLayout:
@@ -59,75 +59,86 @@ class Committer:
         self._trainer = trainer
         self._replica = replica
         self._leadership = leadership
-        self._state: Buffer = b""
+        self._state = ServerState()
 
     async def load_head(self) -> CommitRecord:
         """Return the latest commit record, after committing round 0 if the run is new."""
         head = await self._leadership.read_head()
         if head is None:
-            snapshot = await asyncio.to_thread(self._trainer.initialize)
-            return await self.commit_merged(await self._create_round(snapshot, None, 0, ()), {}, ())
-        if head.job != self._policy.job:
-            raise InputError("the stored run has other training settings or another schema than run.toml")
-        self._state = await self._replica.get_blob(head.state)
+            result = await asyncio.to_thread(self._trainer.create_initial_round)
+            head = await self._commit_record(
+                await asyncio.to_thread(self._create_round, result, None, 0, ()), {}, ()
+            )
+        self._trainer.check_job(head.job)
+        chain = await self._replica.read_state_chain(head.round)
+        view = await self._replica.get_blob(head.view)
+        parts = {part.digest: await self._replica.get_blob(part.digest) for part in head.view_parts}
+        self._state = await asyncio.to_thread(self._trainer.load_state, chain, view, parts)
         return head
-
-    async def commit_round(self, head: CommitRecord, seal: Seal, total: IntegerSum) -> CommitRecord:
-        """Merge `total`, the sum of the contributions of `seal`, into the state of `head`, and commit."""
-        return await self.commit_merged(await self.merge_round(head, seal, total), {}, ())
 
     async def merge_round(self, head: CommitRecord, seal: Seal, total: IntegerSum) -> MergedRound:
         """Merge `total`, the sum of the contributions of `seal`, into the state of `head`."""
         await evaluate_failpoint(RoundPhase.MERGE, seal.round)
-        snapshot = await asyncio.to_thread(self._trainer.merge, self._state, total, len(seal.contributions))
-        log_event("round_merged", round=seal.round, arithmetic=describe_arithmetic())
-        return await self._create_round(snapshot, head, seal.attempt, seal.contributions)
 
-    async def _create_round(
+        def merge_total() -> MergedRound:
+            result = self._trainer.merge_round(self._state, total, len(seal.contributions))
+            return self._create_round(result, head, seal.attempt, seal.contributions)
+
+        merged = await asyncio.to_thread(merge_total)
+        log_event("round_merged", round=seal.round, arithmetic=describe_arithmetic())
+        return merged
+
+    async def commit_merged(
+        self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]
+    ) -> CommitRecord:
+        """Commit `merged`, and in the same write delete the keys `deletes` and store `puts`."""
+        async with open_task_group() as tasks:
+            # The state advances while the write is in flight. If that fails, the epoch ends and drops it.
+            tasks.create_task(asyncio.to_thread(self._state.apply_result, merged.result))
+            return await self._commit_record(merged, puts, deletes)
+
+    def _create_round(
         self,
-        snapshot: Snapshot,
+        result: RoundResult,
         parent: CommitRecord | None,
         attempt: int,
         contributions: tuple[Contribution, ...],
     ) -> MergedRound:
         round_number = parent.round + 1 if parent else 0
-        blobs = dict(snapshot.new_parts)
-        view_digest = await _add_blob(blobs, snapshot.view)
-        state_digest = await _add_blob(blobs, snapshot.state)
-        model_digest = None
-        if self._policy.is_final_round(round_number, snapshot.metrics):
-            model = await asyncio.to_thread(self._trainer.get_model_blob, snapshot.state)
-            model_digest = await _add_blob(blobs, model)
+        blobs = dict(result.new_parts)
+
+        def add_blob(content: Buffer) -> str:
+            blobs[digest := compute_digest(content)] = content
+            return digest
+
+        is_final = self._policy.is_final_round(round_number, result.metrics)
         record = CommitRecord(
             job=self._policy.job,
             round=round_number,
             attempt=attempt,
             epoch=self._leadership.epoch,
             parent=compute_record_digest(parent) if parent else None,
-            state=state_digest,
-            is_applied=snapshot.is_applied,
-            view=view_digest,
-            view_parts=snapshot.view_parts,
-            model=model_digest,
-            layout=snapshot.layout,
+            state=add_blob(result.state),
+            is_snapshot=result.is_snapshot,
+            state_size=len(result.state),
+            is_applied=result.is_applied,
+            view=add_blob(result.view),
+            view_parts=result.view_parts,
+            model=add_blob(self._trainer.export_model(self._state, result)) if is_final else None,
+            layout=result.layout,
             quorum=self._policy.quorum,
             contributions=contributions,
-            metrics=snapshot.metrics,
+            metrics=result.metrics,
             time=time.time(),
         )
-        return MergedRound(record, blobs)
+        return MergedRound(record, blobs, result)
 
-    async def commit_merged(
+    async def _commit_record(
         self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]
     ) -> CommitRecord:
-        """Commit `merged`, and in the same write delete the keys `deletes` and store `puts`."""
-        await evaluate_failpoint(RoundPhase.STORE, merged.record.round)
-        replicas = await self._leadership.store_blobs(merged.blobs)
-        record = replace(merged.record, replicas=replicas)
-        log_event("round_stored", round=record.round, replicas=replicas)
-        await evaluate_failpoint(RoundPhase.COMMIT, record.round)
-        await self._leadership.commit(record, puts, deletes)
-        self._state = merged.blobs[record.state]
+        record = merged.record
+        await evaluate_failpoint(RoundPhase.STORE, record.round)
+        replicas = await self._leadership.commit_round(record, merged.blobs, puts, deletes)
         log_event(
             "round_committed",
             round=record.round,
@@ -138,9 +149,3 @@ class Committer:
             contribution_count=len(record.contributions),
         )
         return record
-
-
-async def _add_blob(blobs: dict[str, Buffer], blob: Buffer) -> str:
-    digest = await asyncio.to_thread(compute_digest, blob)
-    blobs[digest] = blob
-    return digest

@@ -1,7 +1,6 @@
 """Assembles and runs a coordinator."""
 
-import asyncio
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 from functools import partial
 
 from aiohttp import web
@@ -16,20 +15,19 @@ from fallowmere.coordinator.handlers import (
     handle_link,
     handle_revocation,
 )
-from fallowmere.coordinator.keys import read_revoked_serials
+from fallowmere.coordinator.proofs import add_proof_route
 from fallowmere.coordinator.status import list_coordinator_metrics
 from fallowmere.events import open_event_log
 from fallowmere.files import lock_directory
 from fallowmere.memory import tune_server_memory
-from fallowmere.protocol.refusals import RefusalError
-from fallowmere.replication.replica import Replica
+from fallowmere.replication.environment import create_replica
+from fallowmere.replication.peer_http import add_peer_routes
+from fallowmere.training.state_deltas import compact_chain
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import BLOB_ROUTE, COMMIT_ROUTE, LINK_PATH, REVOCATIONS_PATH
 from fallowmere.transport.server import add_hello_route, serve
 from fallowmere.transport.telemetry import Telemetry
-
-REVOCATION_REFRESH_SECONDS = 1.0
 
 
 async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> None:
@@ -46,14 +44,14 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         stack.enter_context(lock_directory(node.state_directory))
         open_event_log(node.state_directory)
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
-        replica = Replica(node, force_recovery=force_recovery)
+        replica = create_replica(node, compact_chain, force_recovery)
         election = Election(node, policy, replica, session)
         telemetry = Telemetry(election.get_status, list_coordinator_metrics)
-        revoked_serials: set[int] = set()
 
         app = web.Application()
         add_hello_route(app, node.role, node.name, policy.job)
-        replica.add_routes(app)
+        add_peer_routes(app, replica)
+        add_proof_route(app, node.credentials, replica)
         telemetry.add_routes(app)
         app.router.add_get(LINK_PATH, partial(handle_link, election))
         app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, replica))
@@ -65,7 +63,6 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
                 node.credentials,
                 node.bind_host,
                 node.server.port,
-                revoked_serials=revoked_serials,
                 on_refusal=telemetry.count_refusal,
             )
         )
@@ -73,11 +70,3 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
             group.create_task(replica.run())
             group.create_task(election.run())
             group.create_task(telemetry.watch_event_loop())
-            group.create_task(_refresh_revocations(replica, revoked_serials))
-
-
-async def _refresh_revocations(replica: Replica, revoked_serials: set[int]) -> None:
-    while True:
-        with suppress(RefusalError):
-            revoked_serials |= await read_revoked_serials(replica)
-        await asyncio.sleep(REVOCATION_REFRESH_SECONDS)

@@ -5,7 +5,7 @@ import os
 import tempfile
 import threading
 from collections.abc import AsyncIterator, Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from blake3 import blake3
@@ -15,14 +15,11 @@ from fallowmere.events import log_event
 from fallowmere.files import sync_directory
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.replication.disk import Disk
+from fallowmere.replication.errors import DataUnavailableError
 
 BLOB_DIRECTORY_NAME = "blobs"
 BATCH_BYTES = 4 << 20
 _TEMPORARY_PREFIX = "."
-
-
-class BlobUnavailableError(FallowmereError):
-    """A blob is missing, or its content does not have its digest."""
 
 
 class _BlobWriter:
@@ -45,7 +42,7 @@ class _BlobWriter:
 
     def synchronize(self, digest: str) -> None:
         if self._hasher.hexdigest() != digest:
-            raise BlobUnavailableError(f"the content has digest {self._hasher.hexdigest()}, not {digest}")
+            raise DataUnavailableError(f"the content has digest {self._hasher.hexdigest()}, not {digest}")
         os.fsync(self._file.fileno())
 
     def close(self) -> None:
@@ -57,30 +54,39 @@ class BlobStore:
     """The directory `blobs`, with one file for each digest."""
 
     def __init__(self, disk: Disk) -> None:
+        self.digests: set[str] = set()
         self._disk = disk
         self._directory = disk.directory / BLOB_DIRECTORY_NAME
         # Orders a deletion and the publication of a new copy of the same blob.
         self._rename_lock = threading.Lock()
+        self._unsynced: set[str] = set()
 
     async def open(self) -> None:
         """Create the directory, and delete the temporary files that a crash left in it."""
         await self._disk.run_parallel(self._prepare_directory)
+        await self.refresh_digests()
 
-    async def list_digests(self) -> set[str]:
-        """Return the digests of the stored files, which are not verified."""
-        names = await self._disk.run_parallel(os.listdir, self._directory)
-        return {name for name in names if not name.startswith(_TEMPORARY_PREFIX)}
+    async def refresh_digests(self) -> None:
+        """Make `digests` agree with the directory."""
 
-    async def has_blob(self, digest: str) -> bool:
-        """Return whether there is a file for `digest`, without verifying it."""
-        return await self._disk.run_parallel((self._directory / digest).exists)
+        def list_files() -> None:
+            with self._rename_lock:
+                names = os.listdir(self._directory)  # noqa: PTH208
+                self.digests = {
+                    name for name in names if not name.startswith(_TEMPORARY_PREFIX)
+                } - self._unsynced
 
-    async def write_blob(self, digest: str, chunks: AsyncIterator[Buffer]) -> None:
-        """Durably store `chunks` if they have `digest`. At most two batches are in memory at a time."""
+        await self._disk.run_parallel(list_files)
+
+    async def write_blob(self, digest: str, content: Buffer | AsyncIterator[Buffer]) -> None:
+        """Durably store `content` if it has `digest`. At most two batches of a stream are in memory."""
+        if not isinstance(content, AsyncIterator):
+            await self._disk.run_parallel(self._write_buffer, digest, memoryview(content).cast("B"))
+            return
         writer = await self._disk.run_parallel(_BlobWriter, self._directory)
         pending = asyncio.ensure_future(asyncio.sleep(0))
         try:
-            async for batch in _iterate_batches(chunks):
+            async for batch in _iterate_batches(content):
                 await asyncio.shield(pending)
                 pending = asyncio.ensure_future(self._disk.run_parallel(writer.write_chunks, batch))
             await asyncio.shield(pending)
@@ -119,15 +125,27 @@ class BlobStore:
         for directory in (self._directory, self._disk.directory, self._disk.directory.parent):
             sync_directory(directory)
 
+    def _write_buffer(self, digest: str, content: memoryview) -> None:
+        with closing(_BlobWriter(self._directory)) as writer:
+            for offset in range(0, len(content), BATCH_BYTES):
+                writer.write_chunks([content[offset : offset + BATCH_BYTES]])
+            self._publish(writer, digest)
+
     def _publish(self, writer: _BlobWriter, digest: str) -> None:
         writer.synchronize(digest)
         with self._rename_lock:
             writer.path.replace(self._directory / digest)
+            self._unsynced.add(digest)
         sync_directory(self._directory)
+        with self._rename_lock:
+            self._unsynced.discard(digest)
+            if (self._directory / digest).exists():
+                self.digests.add(digest)
 
     def _set_aside(self, digest: str) -> Path:
         """Rename a blob, so that the slow part of its deletion happens outside the lock."""
         removed_path = self._directory / f"{_TEMPORARY_PREFIX}{digest}"
+        self.digests.discard(digest)
         with suppress(FileNotFoundError):
             (self._directory / digest).replace(removed_path)
         return removed_path
@@ -144,9 +162,11 @@ class BlobStore:
                     # A repair may have replaced the file since it was opened.
                     if os.path.samestat(os.fstat(file.fileno()), path.stat()):
                         path.unlink()
+                        self.digests.discard(digest)
         except FileNotFoundError:
-            raise BlobUnavailableError(f"blob {digest} is missing") from None
-        raise BlobUnavailableError(f"blob {digest} is corrupt")
+            self.digests.discard(digest)
+            raise DataUnavailableError(f"blob {digest} is missing") from None
+        raise DataUnavailableError(f"blob {digest} is corrupt")
 
 
 async def _iterate_batches(chunks: AsyncIterator[Buffer]) -> AsyncIterator[list[Buffer]]:

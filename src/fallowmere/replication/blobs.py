@@ -1,24 +1,26 @@
 """Keeps the retained blobs, and no others, on this replica: catch-up, repair, scrubbing and pruning."""
 
 import asyncio
-from collections import Counter
-from collections.abc import AsyncIterator, Callable
-from contextlib import suppress
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
 
-from fallowmere.concurrency import Signal, open_task_group
+from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.replication.blob_store import BlobStore, BlobUnavailableError
+from fallowmere.replication.errors import DataUnavailableError, PeerError, PeerNotFoundError
 from fallowmere.replication.history import History
-from fallowmere.replication.peers import RETRY_SECONDS, PeerError, Peers
-from fallowmere.transport.client import iterate_chunks
+from fallowmere.replication.peers import RETRY_SECONDS, Peers
+from fallowmere.replication.ports import Chunks
+from fallowmere.replication.writes import HEAD_KEY, Head, StagedWrite
 
-MAINTENANCE_INTERVAL_SECONDS = 2.0
-TRANSFER_STALL_SECONDS = 1.0
-RESTORE_TRANSFER_COUNT = 8
-SCRUB_PAUSE_SECONDS = 0.5
+MAINTENANCE_INTERVAL_SECONDS = 1.0
+TRANSFER_STALL_SECONDS = 0.25
+CONCURRENT_BLOB_COUNT = 8
+RECENT_WRITE_COUNT = 4
+SCRUB_PAUSE_SECONDS = 0.2
 SCRUB_BYTES_PER_SECOND = 10_000_000
 SCRUB_INTERVAL_SECONDS = 30.0
 
@@ -26,143 +28,188 @@ SCRUB_INTERVAL_SECONDS = 30.0
 class Blobs:
     """The blobs of one replica."""
 
-    def __init__(self, store: BlobStore, history: History, peers: Peers, signal: Signal) -> None:
-        self.store = store
+    def __init__(self, history: History, peers: Peers, signal: Signal) -> None:
         self.missing_count = 0
+        self.has_caught_up = asyncio.Event()
+        self._storage = history.storage
+        self._files = history.storage.blobs
         self._history = history
         self._peers = peers
         self._signal = signal
         # The round for which each blob was stored. It is kept until that round is committed.
         self._pending_rounds: dict[str, int] = {}
-        self._incoming_counts: Counter[str] = Counter()
+        self._transfer_count = 0
         self._received_chunk_count = 0
+        self._recent_writes = deque[Mapping[str, Buffer]](maxlen=RECENT_WRITE_COUNT)
         self._cache: dict[str, Buffer] = {}
         self._unobtainable: set[str] = set()
-        self.has_caught_up = asyncio.Event()
 
-    async def receive_blob(self, digest: str, chunks: AsyncIterator[Buffer], round_number: int) -> None:
-        """Durably store a blob that the leader is about to commit in `round_number`."""
-        self._keep_until(digest, round_number)
+    @contextmanager
+    def track_transfer(self, chunks: Chunks) -> Iterator[Chunks]:
+        """Yield `chunks`, which come from the leader, for `wait_for_leader_transfer` to observe."""
 
-        async def count_chunks() -> AsyncIterator[Buffer]:
+        async def count_chunks() -> Chunks:
             async for chunk in chunks:
                 self._received_chunk_count += 1
                 yield chunk
 
-        self._incoming_counts[digest] += 1
+        self._transfer_count += 1
         try:
-            await self.store.write_blob(digest, count_chunks())
+            yield count_chunks()
         finally:
-            self._incoming_counts -= Counter([digest])
+            self._transfer_count -= 1
             self._signal.notify()
 
-    async def store_blob(self, digest: str, content: Buffer, round_number: int) -> None:
-        """Durably store a blob of this replica's own next commit, and keep it in memory for `get_blob`."""
-        await self.receive_blob(digest, iterate_chunks(content), round_number)
-        self._cache[digest] = content
+    async def wait_for_leader_transfer(self, record: CommitRecord) -> None:
+        """Wait while the state of `record` may be arriving, instead of fetching it a second time."""
+
+        def has_state() -> bool:
+            return record.state in self._files.digests or self._find_in_memory(record.state) is not None
+
+        chunk_count = self._received_chunk_count
+        await self._signal.wait_until(has_state, TRANSFER_STALL_SECONDS)
+        while self._transfer_count and chunk_count != self._received_chunk_count:
+            chunk_count = self._received_chunk_count
+            if await self._signal.wait_until(
+                lambda: has_state() or not self._transfer_count, TRANSFER_STALL_SECONDS
+            ):
+                return
+
+    def hold_in_memory(self, blobs: Mapping[str, Buffer]) -> None:
+        """Serve the `blobs` of a staged write from memory. They get files once etcd has their record."""
+        if blobs:
+            self._recent_writes.append(blobs)
+
+    async def store_blob(self, digest: str, content: Buffer | Chunks, round_number: int) -> None:
+        """Durably store a blob that the leader is about to commit in `round_number`."""
+        self._keep_until(digest, round_number)
+        await self._files.write_blob(digest, content)
+
+    async def read_local_blob(self, digest: str) -> Buffer:
+        """Return the verified blob `digest` from this replica's memory or disk."""
+        content = self._find_in_memory(digest)
+        return await self._files.read_blob(digest) if content is None else content
 
     async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`. The client blobs of the latest round are served from memory."""
-        if (content := self._cache.get(digest)) is None:
+        if (content := self._find_in_memory(digest)) is None:
             content = await self._read_or_repair(digest)
-            if (head := self._history.log.tail.record) is not None and digest in head.client_blobs:
+            if (head := self._history.tail.record) is not None and digest in head.client_blobs:
+                self._cache = {item: self._cache[item] for item in head.client_blobs if item in self._cache}
                 self._cache[digest] = content
         return content
 
-    async def ensure_blobs(self, record: CommitRecord) -> None:
-        """Return once this replica has a file for each blob of `record`, sent by the leader or fetched."""
-        for digest in record.blobs:
-            self._keep_until(digest, record.round)
-            await self._wait_for_transfer(digest)
-            if not await self.store.has_blob(digest):
-                await self._fetch_blob(digest)
+    async def get_blobs(self, digests: Sequence[str]) -> list[Buffer]:
+        """Return the result of `get_blob` for each of `digests`."""
+        contents: dict[str, Buffer] = {}
+
+        async def load_blob(digest: str) -> None:
+            contents[digest] = await self.get_blob(digest)
+
+        await _run_concurrently(load_blob, digests)
+        return [contents[digest] for digest in digests]
+
+    async def ensure_chain(self, record: CommitRecord, known_round: int) -> None:
+        """Store the blobs of `record` and the states that it builds on, apart from those up to `known_round`.
+
+        The log must have the ancestors of `record`.
+        """
+        digests, index = list(record.blobs), self._storage.index
+        if not record.is_snapshot and known_round < record.round - 1:
+            first_round = max(index.find_base_round(record.round - 1), known_round + 1)
+            digests += [entry.state for entry in index.entries[first_round : record.round]]
+        await self._ensure_files(digests, record.round)
+
+    async def ensure_omitted_files(self, write: StagedWrite) -> None:
+        """Store the blobs that the commit record in `write` names and `write` does not carry."""
+        if (encoded := write.changes.get(HEAD_KEY)) is not None:
+            record = Head(encoded).record
+            await self._ensure_files([item for item in record.blobs if item not in write.blobs], record.round)
 
     async def verify_blobs(self, record: CommitRecord) -> None:
         """Return once this replica has an intact copy of each blob of `record`."""
-        for digest in record.blobs:
-            self._keep_until(digest, record.round)
-            await self._read_or_repair(digest)
+        await _run_concurrently(self._read_or_repair, record.blobs)
 
     async def restore_retained_blobs(self, on_delay: Callable[[str], None]) -> None:
         """Fetch each missing retained blob, unless all peers that are reachable now say that they lack it.
 
         This disk may have held one of a blob's two copies. Once the replica serves, another disk may be lost.
         """
-        names = self._list_sources()
-        stored = await self.store.list_digests()
-        missing = iter([digest for digest in self._history.log.tail.retained_blobs if digest not in stored])
+        names = self._peers.list_sources()
 
-        async def restore_next_blobs() -> None:
-            for digest in missing:
-                _, undecided_names = await self._request_blob(digest, names)
-                while undecided_names:
-                    on_delay(f"waiting for retained blobs from {', '.join(undecided_names)}")
-                    await asyncio.sleep(RETRY_SECONDS)
-                    _, undecided_names = await self._request_blob(digest, undecided_names)
+        async def restore_blob(digest: str) -> None:
+            _, undecided_names = await self._request_blob(digest, names)
+            while undecided_names:
+                on_delay(f"waiting for retained blobs from {', '.join(undecided_names)}")
+                await asyncio.sleep(RETRY_SECONDS)
+                _, undecided_names = await self._request_blob(digest, undecided_names)
 
-        async with open_task_group() as tasks:
-            for _ in range(RESTORE_TRANSFER_COUNT):
-                tasks.create_task(restore_next_blobs())
+        await _run_concurrently(restore_blob, self._list_missing())
 
-    async def start_maintenance(self) -> None:
+    def start_maintenance(self) -> None:
         """Allow pruning and scrubbing, once the replica has caught up."""
         # A file from before the restart may belong to a commit that is still in progress.
         head = self._history.position.head
-        for digest in await self.store.list_digests():
+        for digest in list(self._files.digests):
             self._keep_until(digest, 0 if head is None else head.record.round + 1)
         self.has_caught_up.set()
 
     async def maintain_blobs(self) -> None:
-        """After each commit, delete the blobs that are no longer needed and fetch the missing ones."""
+        """Delete the blobs that are no longer needed and fetch the missing ones."""
         await self.has_caught_up.wait()
         while True:
-            await self._run_maintenance_pass()
+            await self._delete_unneeded_blobs()
+            await self._fetch_missing_blobs()
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
     async def scrub_blobs(self) -> None:
-        """Verify the retained blobs at a limited rate, and repair those that are corrupt."""
+        """Verify the retained blobs at a limited rate, newest first, and repair those that are corrupt."""
         await self.has_caught_up.wait()
         while True:
-            for digest in self._history.log.tail.retained_blobs:
-                if digest in self._history.log.tail.retained_blobs and not self._incoming_counts[digest]:
+            for digest in reversed(list(self._storage.index.retained_blobs)):
+                if digest in self._storage.index.retained_blobs:
                     size = 0
-                    with suppress(BlobUnavailableError):
+                    with suppress(DataUnavailableError):
                         size = len(await self._read_or_repair(digest))
                     await asyncio.sleep(SCRUB_PAUSE_SECONDS + size / SCRUB_BYTES_PER_SECOND)
             await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
+            await self._files.refresh_digests()
 
-    async def _run_maintenance_pass(self) -> None:
-        tail = self._history.log.tail
+    async def _delete_unneeded_blobs(self) -> None:
+        head_round = self._history.tail.round
         self._pending_rounds = {
-            digest: round_number
-            for digest, round_number in self._pending_rounds.items()
-            if round_number > tail.round
+            item: last for item, last in self._pending_rounds.items() if last > head_round
         }
-        cached_digests = {*self._pending_rounds, *(tail.record.client_blobs if tail.record else ())}
-        self._cache = {digest: self._cache[digest] for digest in cached_digests & self._cache.keys()}
-        stored = await self.store.list_digests()
-        for digest in stored.difference(tail.retained_blobs):
-            await self.store.delete_unless(digest, self._is_needed)
-        self._unobtainable.intersection_update(tail.retained_blobs)
-        missing = [digest for digest in tail.retained_blobs if digest not in stored]
-        self.missing_count = len(missing)
-        # Newest first, but blobs that no peer had last time must not hold up the others.
-        for digest in sorted(missing, key=self._unobtainable.__contains__):
-            if not self._incoming_counts[digest]:
-                with suppress(BlobUnavailableError):
-                    await self._fetch_blob(digest)
-                    self.missing_count -= 1
-                if self._history.log.tail is not tail:
-                    return
-        await self._signal.wait_until(
-            lambda: self._history.log.tail is not tail, MAINTENANCE_INTERVAL_SECONDS
-        )
+        for digest in sorted(set(self._files.digests).difference(self._storage.index.retained_blobs)):
+            if not self._is_needed(digest):
+                await self._files.delete_unless(digest, self._is_needed)
 
-    async def _wait_for_transfer(self, digest: str) -> None:
-        """Wait while a transfer from the leader makes progress, instead of fetching the blob beside it."""
-        chunk_count = None
-        while self._incoming_counts[digest] and chunk_count != self._received_chunk_count:
-            chunk_count = self._received_chunk_count
-            await self._signal.wait_until(lambda: not self._incoming_counts[digest], TRANSFER_STALL_SECONDS)
+    async def _fetch_missing_blobs(self) -> None:
+        missing = self._list_missing()
+        self.missing_count = len(missing)
+        self._unobtainable.intersection_update(missing)
+        deadline = get_loop_time() + MAINTENANCE_INTERVAL_SECONDS
+        # Blobs that no peer had last time must not hold up the others, and none may hold up the pruning.
+        for digest in sorted(missing, key=self._unobtainable.__contains__):
+            if get_loop_time() < deadline and digest in self._storage.index.retained_blobs:
+                with suppress(DataUnavailableError):
+                    await self._obtain_blob(digest)
+                    self.missing_count -= 1
+
+    def _list_missing(self) -> list[str]:
+        return sorted(set(self._storage.index.retained_blobs).difference(self._files.digests))
+
+    def _find_in_memory(self, digest: str) -> Buffer | None:
+        staged = self._storage.staged_write
+        sources = (self._cache, *self._recent_writes, staged.blobs if staged else {})
+        return next((blobs[digest] for blobs in sources if digest in blobs), None)
+
+    async def _ensure_files(self, digests: Sequence[str], round_number: int) -> None:
+        for digest in digests:
+            self._keep_until(digest, round_number)
+        await _run_concurrently(
+            self._obtain_blob, (item for item in digests if item not in self._files.digests)
+        )
 
     def _keep_until(self, digest: str, round_number: int) -> None:
         self._pending_rounds[digest] = max(round_number, self._pending_rounds.get(digest, 0))
@@ -172,41 +219,57 @@ class Blobs:
         return (
             digest in self._pending_rounds
             or (head is not None and digest in head.record.blobs)
-            or digest in self._history.log.tail.retained_blobs
+            or digest in self._storage.index.retained_blobs
         )
 
     async def _read_or_repair(self, digest: str) -> bytes:
-        with suppress(BlobUnavailableError):
-            return await self.store.read_blob(digest)
-        await self._fetch_blob(digest)
-        return await self.store.read_blob(digest)
-
-    def _list_sources(self) -> list[str]:
-        """Return the reachable peers, with the leader last."""
-        return sorted(self._peers.reports, key=lambda name: self._peers.reports[name].is_leading)
+        with suppress(DataUnavailableError):
+            return await self._files.read_blob(digest)
+        await self._obtain_blob(digest)
+        return await self._files.read_blob(digest)
 
     async def _request_blob(self, digest: str, names: list[str]) -> tuple[bool, list[str]]:
         """Return whether `digest` was copied from one of `names` and, if not, those that may have it."""
         undecided_names = []
         for name in names:
             try:
-                async with self._peers.stream_blob(name, digest) as chunks:
-                    await self.store.write_blob(digest, chunks)
-            except (PeerError, BlobUnavailableError) as error:
-                cause = error.__cause__
-                if not (isinstance(cause, RefusalError) and cause.reason is Reason.NOT_FOUND):
-                    undecided_names.append(name)
+                async with self._peers.open_transfer(name) as peer:
+                    await peer.read_blob(digest, partial(self._files.write_blob, digest))
+            except PeerNotFoundError:
+                continue
+            except (PeerError, DataUnavailableError):
+                undecided_names.append(name)
             else:
                 self._unobtainable.discard(digest)
                 log_event("blob_fetched", digest=digest, peer=name)
                 return True, []
         return False, undecided_names
 
-    async def _fetch_blob(self, digest: str) -> None:
-        is_copied, _ = await self._request_blob(digest, self._list_sources())
+    async def _obtain_blob(self, digest: str) -> None:
+        if digest in self._files.digests:
+            return
+        if (content := self._find_in_memory(digest)) is not None:
+            await self._files.write_blob(digest, content)
+            return
+        is_copied, _ = await self._request_blob(digest, self._peers.list_sources())
         if is_copied:
             return
+        # An operator may copy the file from a backup.
+        await self._files.refresh_digests()
         if digest not in self._unobtainable:
             self._unobtainable.add(digest)
             log_event("blob_unobtainable", digest=digest)
-        raise BlobUnavailableError(f"no reachable replica has an intact copy of blob {digest}")
+        raise DataUnavailableError(f"no reachable replica has an intact copy of blob {digest}")
+
+
+async def _run_concurrently(process_blob: Callable[[str], Awaitable[object]], digests: Iterable[str]) -> None:
+    """Call `process_blob` once for each distinct digest, with a bounded number of calls at a time."""
+    queue = deque(dict.fromkeys(digests))
+
+    async def process_queue() -> None:
+        while queue:
+            await process_blob(queue.popleft())
+
+    async with open_task_group() as tasks:
+        for _ in range(min(len(queue), CONCURRENT_BLOB_COUNT)):
+            tasks.create_task(process_queue())

@@ -1,34 +1,65 @@
-"""Claims and gives up the leadership, as `election.py` decides."""
+"""Claims, hands over and gives up the leadership, as `election.py` decides."""
 
 import asyncio
+import secrets
 from collections.abc import Callable
 from contextlib import suppress
 
-from fallowmere.concurrency import Signal, open_task_group
-from fallowmere.replication.election import can_lead, get_claim_rank
+from fallowmere.concurrency import Signal, get_loop_time, open_task_group
+from fallowmere.events import log_event
+from fallowmere.replication.election import (
+    can_lead,
+    choose_successor,
+    get_claim_rank,
+    is_probe_due,
+    list_central_candidates,
+    select_serving,
+)
+from fallowmere.replication.health import LEADER_TRIAL_TIMEOUT_SECONDS, TICK_SECONDS, HealthMonitor
 from fallowmere.replication.leadership import Leadership, LeadershipLostError
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
-from fallowmere.replication.reports import ReplicaReport
+from fallowmere.replication.reports import ProbeRequest, ReplicaReport, Timings
 
 # How long each better-ranked replica has to announce its claim.
 RANK_DELAY_SECONDS = 0.4
+# A leader must still be slow this long after its first suspicion.
+MIN_PROBE_SECONDS = 0.5
+PROBE_TIMEOUT_SECONDS = 2.0
+# After a probe without a handover, only a further slowdown starts another within this time.
+PROBE_INTERVAL_SECONDS = 15.0
+# A healthy leader hands over only to a replica that has served for this long. The time doubles with each
+# leadership that the replica loses, so that an intermittent fault cannot make the leadership alternate.
+MIN_STABLE_SECONDS = 10.0
+MAX_STABLE_SECONDS = 640.0
 
 
 class Campaign:
-    """The election loop of one replica. `leadership` is set from the start of a claim until its loss."""
+    """The election loop of one replica.
+
+    Attributes:
+        leadership: Set from the start of a claim until its loss.
+        successor: The replica to which this one has just handed over.
+    """
 
     def __init__(
         self,
         peers: Peers,
+        monitor: HealthMonitor,
         signal: Signal,
         get_report: Callable[[], ReplicaReport],
         create_leadership: Callable[[], Leadership],
     ) -> None:
         self.leadership: Leadership | None = None
+        self.probe_request: ProbeRequest | None = None
+        self.successor: str | None = None
+        self.is_stable = False
         self._peers = peers
+        self._monitor = monitor
         self._signal = signal
         self._get_report = get_report
         self._create_leadership = create_leadership
+        self._replica_count = len(peers.names) + 1
+        self._stable_seconds = MIN_STABLE_SECONDS
 
     async def run(self) -> None:
         """Lead whenever a majority has no leader and no better-ranked replica steps in."""
@@ -37,22 +68,39 @@ class Campaign:
             leadership = self.leadership = self._create_leadership()
             try:
                 async with open_task_group() as tasks:
-                    tasks.create_task(self._resign_when_unfit(leadership))
-                    with suppress(LeadershipLostError):
-                        await leadership.claim()
+                    leading = tasks.create_task(self._lead(leadership))
+                    await self._resign_when_unfit(leadership)
+                    leading.cancel()
             finally:
                 leadership.resign("the replica is stopping")
-                self.leadership = None
-            # The cause may be local, so every other replica gets its turn before this one tries again.
-            turn_count = len(self._peers.urls) + 1 if leadership.is_established else 0
-            await asyncio.sleep(RETRY_SECONDS + turn_count * RANK_DELAY_SECONDS)
+                self.leadership = self.probe_request = None
+            if leadership.is_established:
+                self._stable_seconds = min(2 * self._stable_seconds, MAX_STABLE_SECONDS)
+                # The cause may be local, so every other replica gets its turn before this one tries again.
+                await asyncio.sleep(self._replica_count * RANK_DELAY_SECONDS)
+            await asyncio.sleep(RETRY_SECONDS)
+            self.successor = None
 
-    def _get_arguments(self) -> tuple[ReplicaReport, list[ReplicaReport], int]:
-        return self._get_report(), list(self._peers.reports.values()), len(self._peers.urls) + 1
+    async def track_stability(self) -> None:
+        """Set `is_stable` once this replica has followed a majority for long enough."""
+
+        def is_following() -> bool:
+            return self.leadership is None and can_lead(*self._get_reports(), self._replica_count)
+
+        while True:
+            await self._signal.wait_until(is_following)
+            self.is_stable = not await self._signal.wait_until(
+                lambda: not is_following(), self._stable_seconds
+            )
+            await self._signal.wait_until(lambda: not is_following())
+            self.is_stable = False
+
+    def _get_reports(self) -> tuple[ReplicaReport, list[ReplicaReport]]:
+        return self._get_report(), list(self._peers.reports.values())
 
     async def _wait_for_turn(self) -> None:
         def get_rank() -> int | None:
-            return get_claim_rank(*self._get_arguments())
+            return get_claim_rank(*self._get_reports(), self._replica_count)
 
         while True:
             await self._signal.wait_until(lambda: get_rank() is not None)
@@ -63,15 +111,70 @@ class Campaign:
 
     async def _resign_when_unfit(self, leadership: Leadership) -> None:
         def find_reason() -> str | None:
-            own, peers, replica_count = self._get_arguments()
+            own, peers = self._get_reports()
             if own.epoch > leadership.epoch:
                 return f"another replica claimed epoch {own.epoch}"
             if own.promised_generation != leadership.generation:
                 return f"generation {own.promised_generation} has started"
-            if not can_lead(own, peers, replica_count):
+            if not can_lead(own, peers, self._replica_count):
                 return f"this replica is {own.phase}, and no majority is serving with it"
             return leadership.loss_reason
 
         while (reason := find_reason()) is None:
             await self._signal.next_change.wait()
         leadership.resign(reason)
+
+    async def _lead(self, leadership: Leadership) -> None:
+        with suppress(LeadershipLostError):
+            await leadership.claim()
+            self.successor, reason = await self._wait_for_successor()
+            await leadership.resign_between_writes(f"handing over to {self.successor}: {reason}")
+
+    async def _wait_for_successor(self) -> tuple[str, str]:
+        accepted, next_probe_time = Timings(), 0.0
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            own, peers = self._get_reports()
+            if get_loop_time() < next_probe_time:
+                is_due = is_probe_due(own.health.timings, accepted)
+            else:
+                is_due = is_probe_due(own.health.timings, Timings()) or bool(
+                    list_central_candidates(own, peers)
+                )
+            if is_due and peers:
+                if choice := await self._compare_replicas(own.head_round):
+                    return choice
+                # The smaller values: a fault that began during the probe has not been judged yet.
+                accepted = Timings(*map(min, own.health.timings, self._monitor.health.timings))
+                next_probe_time = get_loop_time() + PROBE_INTERVAL_SECONDS
+
+    async def _compare_replicas(self, round_number: int) -> tuple[str, str] | None:
+        """Run a probe on all replicas, and return the result of `choose_successor`."""
+        request = self.probe_request = ProbeRequest(
+            secrets.token_hex(8), round_number, self._monitor.round_size
+        )
+        earliest_time = get_loop_time() + MIN_PROBE_SECONDS
+        probe = await self._monitor.run_probe(request, LEADER_TRIAL_TIMEOUT_SECONDS)
+        await asyncio.sleep(earliest_time - get_loop_time())
+
+        def get_choice() -> tuple[str, str] | None:
+            own, peers = self._get_reports()
+            return choose_successor(own, probe, peers)
+
+        def get_results() -> dict[str, Timings | None]:
+            results = {
+                report.name: report.probe_result for report in select_serving(*self._get_reports())[1:]
+            }
+            return {
+                name: item.timings if item and item.request == request else None
+                for name, item in results.items()
+            }
+
+        await self._signal.wait_until(
+            lambda: get_choice() or all(get_results().values()), PROBE_TIMEOUT_SECONDS
+        )
+        self.probe_request = None
+        log_event(
+            "replicas_probed", passive=self._monitor.health.timings, own=probe.timings, peers=get_results()
+        )
+        return get_choice()

@@ -1,6 +1,7 @@
 """Runs file operations off the event loop, and stops the replica at the first one that fails."""
 
 import asyncio
+import os
 import sqlite3
 import threading
 import time
@@ -9,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
-from fallowmere.errors import FallowmereError
+from fallowmere.hashing import Buffer
+from fallowmere.replication.errors import StorageError
 
 BLOB_THREAD_COUNT = 8
 STALL_SECONDS = 20.0
@@ -18,8 +20,12 @@ _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
 
-class StorageError(FallowmereError):
-    """The replica's disk failed, so the replica must stop."""
+def overwrite_file(path: Path, content: Buffer) -> None:
+    """Durably overwrite the start of `path`. Within its old size, that needs no commit of the journal."""
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.write(content)
+        file.flush()
+        os.fdatasync(file.fileno())
 
 
 class Disk:
@@ -35,6 +41,7 @@ class Disk:
         self._failed = asyncio.Event()
         self._start_times: dict[int, float] = {}
         self._ordered_executor = ThreadPoolExecutor(1, "replica-metadata")
+        self._log_executor = ThreadPoolExecutor(1, "replica-log")
         self._parallel_executor = ThreadPoolExecutor(BLOB_THREAD_COUNT, "replica-blobs")
 
     @property
@@ -45,8 +52,14 @@ class Disk:
     async def run_ordered(
         self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
     ) -> _Result:
-        """Call `function` on the one thread that owns the mirror and the commit log."""
+        """Call `function` on the one thread that owns the mirror."""
         return await self._run(self._ordered_executor, lambda: function(*arguments))
+
+    async def run_on_log(
+        self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
+    ) -> _Result:
+        """Call `function` on the one thread that owns the commit log, where a commit waits for no fsync."""
+        return await self._run(self._log_executor, lambda: function(*arguments))
 
     async def run_parallel(
         self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
@@ -62,7 +75,7 @@ class Disk:
     async def close(self) -> None:
         """Refuse further operations, and wait for those that are running."""
         self._failure_message = self._failure_message or f"the replica in {self.directory} has stopped"
-        for executor in (self._ordered_executor, self._parallel_executor):
+        for executor in (self._ordered_executor, self._log_executor, self._parallel_executor):
             await asyncio.to_thread(executor.shutdown)
 
     async def _run(self, executor: ThreadPoolExecutor, function: Callable[[], _Result]) -> _Result:

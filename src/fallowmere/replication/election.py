@@ -1,12 +1,20 @@
 """Decides which replica tries to lead. Pure, and only about liveness: the epoch fences a wrong choice.
 
-A leader stays for as long as a majority reaches it, whatever etcd's own elections do. A replica that alone
-has lost contact with the leader cannot depose it.
+A leader stays for as long as a majority reaches it, whatever etcd's own elections do, unless it hands over
+to a much faster or a more central replica. A replica that alone has lost contact with it cannot depose it.
 """
 
 from collections.abc import Sequence
 
-from fallowmere.replication.reports import Phase, ReplicaReport, get_majority
+from fallowmere.replication.reports import Phase, ProbeResult, ReplicaReport, Timings, get_majority
+
+# A timing counts as slow above its threshold, and only if it is this multiple of another replica's.
+SLOW_THRESHOLDS = Timings(cpu=0.008, disk=0.05, transfer=0.05, round_trip=0.03)
+SLOW_RATIOS = Timings(cpu=4, disk=4, transfer=5, round_trip=4)
+# A replica is more central if its mean round trip to the others is shorter by this share and this time.
+CENTRALITY_SHARE = 0.2
+CENTRALITY_SECONDS = 0.008
+MAX_CANDIDATE_LAG_ROUNDS = 8
 
 
 def find_leader(reports: Sequence[ReplicaReport]) -> str | None:
@@ -17,21 +25,76 @@ def find_leader(reports: Sequence[ReplicaReport]) -> str | None:
 
 def can_lead(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> bool:
     """Return whether `own` reaches enough replicas to have its writes acknowledged."""
-    return len(_select_serving(own, peers)) >= get_majority(replica_count)
+    return len(select_serving(own, peers)) >= get_majority(replica_count)
 
 
 def get_claim_rank(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> int | None:
-    """Return how many replicas may try to claim the next epoch before `own`, or None if it must not try.
-
-    The host of etcd's Raft leader comes last, so that losing one machine rarely costs both elections.
-    """
-    candidates = [report for report in _select_serving(own, peers) if not report.sees_leader]
-    if own.sees_leader or len(candidates) < get_majority(replica_count):
+    """Return how many replicas may try to claim the next epoch before `own`, or None if it must not try."""
+    serving = select_serving(own, peers)
+    if own.sees_leader or sum(not report.sees_leader for report in serving) < get_majority(replica_count):
         return None
-    return sorted(candidates, key=lambda report: (report.is_etcd_leader, report.name)).index(own)
+
+    def get_order(report: ReplicaReport) -> tuple[bool, int, int, bool, str]:
+        return (
+            all(other.successor != report.name for other in (own, *peers)),
+            sum(bool(list_slower_parts(report.health.timings, other.health.timings)) for other in serving),
+            count_more_central(report, serving),
+            not report.is_etcd_leader,
+            report.name,
+        )
+
+    return sorted(serving, key=get_order).index(own)
 
 
-def _select_serving(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[ReplicaReport]:
+def list_slower_parts(timings: Timings, other: Timings) -> list[str]:
+    """Return the names of the `timings` that are slow, and much slower than in `other`."""
+    # Queued data lengthens a leader's round trips, and would do so at any replica with an equally slow link.
+    other = other._replace(round_trip=other.round_trip + other.transfer)
+    parts = zip(Timings._fields, timings, other, SLOW_THRESHOLDS, SLOW_RATIOS, strict=True)
+    return [name for name, own, others, threshold, ratio in parts if own > max(threshold, ratio * others)]
+
+
+def is_probe_due(timings: Timings, accepted: Timings) -> bool:
+    """Return whether one of a leader's `timings` is slow, and twice what the last probe `accepted`."""
+    parts = zip(timings, accepted, SLOW_THRESHOLDS, strict=True)
+    return any(seconds > max(threshold, 2 * previous) for seconds, previous, threshold in parts)
+
+
+def list_central_candidates(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[ReplicaReport]:
+    """Return the replicas that have been stable for a while and are more central than the leader `own`."""
+    serving = select_serving(own, peers)
+    return [report for report in serving if report.is_stable and _is_more_central(report, own, serving)]
+
+
+def choose_successor(
+    own: ReplicaReport, probe: ProbeResult, peers: Sequence[ReplicaReport]
+) -> tuple[str, str] | None:
+    """Return the replica to which the leader `own` hands over after its `probe`, and the reason."""
+    passive = own.health.timings
+    # A probe competes with the leader's traffic, and a commit waits for other replicas. Both must be slow.
+    confirmed = Timings(*map(min, passive, probe.timings))._replace(
+        cpu=probe.timings.cpu if passive.cpu > SLOW_THRESHOLDS.cpu else 0.0
+    )
+    serving, central = select_serving(own, peers), list_central_candidates(own, peers)
+    for report in sorted(serving[1:], key=lambda report: (count_more_central(report, serving), report.name)):
+        result = report.probe_result
+        if result is None or result.request != probe.request or _is_unfit(report, result, probe):
+            continue
+        if parts := list_slower_parts(confirmed, result.timings):
+            own_seconds, other_seconds = getattr(confirmed, parts[0]), getattr(result.timings, parts[0])
+            return report.name, f"{parts[0]} takes {own_seconds:.3f} s here and {other_seconds:.3f} s there"
+        if report in central:
+            return report.name, "its round trips to the other replicas are shorter"
+    return None
+
+
+def count_more_central(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> int:
+    """Return how many of `reports` have clearly shorter round trips to the rest than `report`."""
+    return sum(_is_more_central(other, report, reports) for other in reports)
+
+
+def select_serving(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[ReplicaReport]:
+    """Return `own` and the `peers` that serve in its generation, or nothing if `own` does not serve."""
     if own.phase is not Phase.SERVING:
         return []
     return [
@@ -39,3 +102,24 @@ def _select_serving(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[
         for report in (own, *peers)
         if report.phase is Phase.SERVING and report.promised_generation == own.promised_generation
     ]
+
+
+def _is_unfit(report: ReplicaReport, result: ProbeResult, leader_probe: ProbeResult) -> bool:
+    is_lagging = report.head_round < leader_probe.request.round - MAX_CANDIDATE_LAG_ROUNDS
+    return is_lagging or bool(list_slower_parts(result.timings, leader_probe.timings))
+
+
+def _is_more_central(report: ReplicaReport, other: ReplicaReport, reports: Sequence[ReplicaReport]) -> bool:
+    seconds, other_seconds = (_compute_mean_round_trip(item, reports) for item in (report, other))
+    if seconds is None or other_seconds is None:
+        return False
+    return other_seconds - seconds > max(CENTRALITY_SHARE * other_seconds, CENTRALITY_SECONDS)
+
+
+def _compute_mean_round_trip(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> float | None:
+    """Return the mean over the replicas that any of `reports` has measured, unless `report` lacks one."""
+    names = sorted({name for other in reports for name in other.health.round_trips} - {report.name})
+    round_trips = report.health.round_trips
+    if not names or not round_trips.keys() >= set(names):
+        return None
+    return sum(round_trips[name] for name in names) / len(names)

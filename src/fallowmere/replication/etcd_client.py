@@ -1,4 +1,4 @@
-"""A client for the part of etcd's JSON gateway that the replicas use.
+"""A client for the part of etcd's JSON gateway that implements `EtcdApi`.
 
 The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fields with default values.
 """
@@ -6,13 +6,16 @@ The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fi
 import ssl
 from collections.abc import AsyncGenerator, Iterator, Mapping
 from contextlib import contextmanager
-from typing import TypeVar
+from itertools import groupby
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 from msgspec import Struct
 
-from fallowmere.errors import FallowmereError
+from fallowmere.replication.errors import EtcdError, ResponseTooLargeError, WatchGapError
+from fallowmere.replication.ports import Member, MemberStatus
+from fallowmere.replication.writes import Changes
 from fallowmere.transport.client import CONNECTION_ERRORS
 from fallowmere.transport.identity import Credentials
 from fallowmere.transport.tls import load_context
@@ -22,14 +25,9 @@ BULK_TIMEOUT_SECONDS = 30.0
 PAGE_KEY_COUNT = 1000
 _ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 
-Changes = Mapping[str, bytes | None]
-"""New values by key. None deletes the key."""
+_TOO_LARGE_MESSAGE = b"message larger than max"
 
 _Response = TypeVar("_Response")
-
-
-class EtcdError(FallowmereError):
-    """A request failed or timed out. A write may have been applied, or may still be applied later."""
 
 
 class _Header(Struct, frozen=True):
@@ -67,13 +65,14 @@ class _Event(Struct, frozen=True):
 class _WatchResult(Struct, frozen=True):
     events: tuple[_Event, ...] = ()
     canceled: bool = False
+    compact_revision: int = 0
 
 
 class _WatchMessage(Struct, frozen=True):
     result: _WatchResult = _WatchResult(canceled=True)
 
 
-class Member(Struct, frozen=True, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
+class _Member(Struct, frozen=True, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
     """One entry of the member list. `name` is empty until the member has started."""
 
     id: int
@@ -83,19 +82,12 @@ class Member(Struct, frozen=True, rename={"id": "ID", "peer_urls": "peerURLs", "
 
 
 class _MemberList(Struct, frozen=True):
-    members: tuple[Member, ...]
+    members: tuple[_Member, ...]
 
 
-class MemberStatus(Struct, frozen=True):
-    """What one member knows about the Raft leader, whose id is `leader` (0 if there is none)."""
-
+class _Status(Struct, frozen=True):
     header: _Header
     leader: int = 0
-
-    @property
-    def is_leader(self) -> bool:
-        """Whether this member is the Raft leader."""
-        return self.leader == self.header.member_id
 
 
 def create_etcd_session(credentials: Credentials) -> aiohttp.ClientSession:
@@ -109,28 +101,26 @@ def create_etcd_session(credentials: Credentials) -> aiohttp.ClientSession:
 
 
 class EtcdClient:
-    """Talks to the member at `url`. Every method raises `EtcdError` when it fails."""
+    """Talks to the member at `url`. `peer_urls` has the peer URL of each replica's member."""
 
-    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
+    def __init__(self, session: aiohttp.ClientSession, url: str, peer_urls: Mapping[str, str]) -> None:
+        self._peer_urls = peer_urls
         self._session = session
         self._url = url
 
     async def get_status(self) -> MemberStatus:
         """Return the member's local view of the leadership."""
-        return await self._call("maintenance/status", {}, MemberStatus)
+        status = await self._call("maintenance/status", {}, _Status)
+        return MemberStatus(status.header.member_id, status.leader)
 
-    async def write(self, changes: Changes) -> None:
+    async def write_changes(self, changes: Changes) -> None:
         """Apply `changes` in one unconditional transaction."""
         await self._call("kv/txn", {"success": _encode_changes(changes)}, _Transaction, BULK_TIMEOUT_SECONDS)
 
     async def compare_and_swap(
         self, key: str, expected: bytes, changes: Changes, token_key: str, timeout_seconds: float
     ) -> int | None:
-        """Apply `changes` if `key` has the value `expected`. Return their revision, or None on a mismatch.
-
-        `changes[token_key]` must be unique to this write. That makes a retry idempotent: it recognizes
-        an earlier attempt that was applied although its response was lost.
-        """
+        """Apply `changes` if `key` has the value `expected`. Return their revision, or None on a mismatch."""
         body = {
             "compare": [{"key": key.encode(), "target": "VALUE", "result": "EQUAL", "value": expected}],
             "success": _encode_changes(changes),
@@ -146,8 +136,8 @@ class EtcdClient:
 
     async def read_all(self) -> tuple[int, dict[str, bytes]]:
         """Return the revision of a linearizable read, and every key and value at that revision."""
-        body: dict[str, object] = {**_ALL_KEYS, "limit": PAGE_KEY_COUNT}
-        page = await self._call("kv/range", body, _Range, BULK_TIMEOUT_SECONDS)
+        body: dict[str, Any] = {**_ALL_KEYS, "limit": PAGE_KEY_COUNT}
+        page = await self._read_page(body)
         revision = page.header.revision
         entries: dict[str, bytes] = {}
         while True:
@@ -155,13 +145,10 @@ class EtcdClient:
             if not page.more:
                 return revision, entries
             body.update(key=page.kvs[-1].key + b"\0", revision=revision, serializable=True)
-            page = await self._call("kv/range", body, _Range, BULK_TIMEOUT_SECONDS)
+            page = await self._read_page(body)
 
-    async def watch_all(self, revision: int) -> AsyncGenerator[tuple[int, list[tuple[str, bytes | None]]]]:
-        """Yield batches of the changes after `revision`, in order, each with its last revision.
-
-        etcd never splits a transaction over two messages, so each batch ends in a consistent state.
-        """
+    async def watch_all(self, revision: int) -> AsyncGenerator[list[tuple[int, Changes]]]:
+        """Yield batches of the transactions after `revision`. etcd never splits one over two messages."""
         body = msgspec.json.encode({"create_request": {**_ALL_KEYS, "start_revision": revision + 1}})
         with self._translate_errors("watch"):
             async with self._session.post(
@@ -171,17 +158,20 @@ class EtcdClient:
                 async for chunk in response.content.iter_any():
                     *lines, incomplete_line = (incomplete_line + chunk).split(b"\n")
                     if events := [event for line in lines for event in _decode_events(line)]:
-                        yield events[-1].kv.mod_revision, [_decode_change(event) for event in events]
-        raise EtcdError(f"the watch at {self._url} ended")
+                        groups = groupby(events, lambda event: event.kv.mod_revision)
+                        yield [(number, dict(map(_decode_change, group))) for number, group in groups]
+        # The gateway's last message, its error, has no line feed.
+        error_type = WatchGapError if _TOO_LARGE_MESSAGE in incomplete_line else EtcdError
+        raise error_type(f"the watch at {self._url} ended: {incomplete_line[:300].decode(errors='replace')}")
 
-    async def list_members(self) -> tuple[Member, ...]:
+    async def list_members(self) -> list[Member]:
         """Return the voters and learners."""
-        return (await self._call("cluster/member/list", {}, _MemberList)).members
+        return self._name_members(await self._call("cluster/member/list", {}, _MemberList))
 
-    async def add_learner(self, peer_url: str) -> tuple[Member, ...]:
+    async def add_learner(self, name: str) -> list[Member]:
         """Add a non-voting member with a new id, and return the new member list."""
-        body = {"peerURLs": [peer_url], "isLearner": True}
-        return (await self._call("cluster/member/add", body, _MemberList)).members
+        body = {"peerURLs": [self._peer_urls[name]], "isLearner": True}
+        return self._name_members(await self._call("cluster/member/add", body, _MemberList))
 
     async def promote_learner(self, member_id: int) -> None:
         """Give a learner its vote. etcd refuses until the learner has caught up."""
@@ -190,6 +180,28 @@ class EtcdClient:
     async def remove_member(self, member_id: int) -> None:
         """Remove a voter or learner. Its id is never accepted again."""
         await self._call("cluster/member/remove", {"ID": str(member_id)}, object)
+
+    async def transfer_leadership(self, member_id: int) -> None:
+        """Make `member_id` the Raft leader."""
+        await self._call("maintenance/transfer-leadership", {"targetID": str(member_id)}, object)
+
+    def _name_members(self, listing: _MemberList) -> list[Member]:
+        # After a move to another address, only the name identifies a replica's former member.
+        names = {url: name for name, url in self._peer_urls.items()}
+        return [
+            Member(item.id, names.get(item.peer_urls[0], item.name), item.is_learner, item.peer_urls[0])
+            for item in listing.members
+        ]
+
+    async def _read_page(self, body: dict[str, Any]) -> _Range:
+        """Read one range. etcd limits only its keys, so `body["limit"]` is lowered until the bytes fit."""
+        while True:
+            try:
+                return await self._call("kv/range", body, _Range, BULK_TIMEOUT_SECONDS)
+            except ResponseTooLargeError:
+                if body["limit"] == 1:
+                    raise
+                body["limit"] //= 2
 
     async def _call(
         self,
@@ -206,7 +218,8 @@ class EtcdClient:
             ) as response:
                 content = await response.read()
             if not response.ok:
-                raise EtcdError(f"{method} at {self._url} failed: {content.decode(errors='replace')}")
+                error_type = ResponseTooLargeError if _TOO_LARGE_MESSAGE in content else EtcdError
+                raise error_type(f"{method} at {self._url} failed: {content.decode(errors='replace')}")
             return msgspec.json.decode(content, type=response_type, strict=False)
 
     @contextmanager
@@ -229,7 +242,8 @@ def _encode_changes(changes: Changes) -> list[object]:
 def _decode_events(line: bytes) -> tuple[_Event, ...]:
     result = msgspec.json.decode(line, type=_WatchMessage, strict=False).result
     if result.canceled:
-        raise EtcdError(f"etcd cancelled the watch: {line.decode(errors='replace')}")
+        error_type = WatchGapError if result.compact_revision or _TOO_LARGE_MESSAGE in line else EtcdError
+        raise error_type(f"etcd cancelled the watch: {line.decode(errors='replace')}")
     return result.events
 
 

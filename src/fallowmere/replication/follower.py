@@ -1,75 +1,108 @@
 """Copies what the local etcd member holds to the replica's disk.
 
-The mirror moves on to a commit record only once the record's blobs are on this disk. Every state directory
-is therefore a complete copy of the run at some revision, and the run can be recovered from any one of them.
+The mirror moves on to a commit record only once its blobs, and the chain of states that it builds on, are on
+this disk. Every state directory is therefore a complete copy of the run at some revision.
 """
 
 import asyncio
-from collections.abc import Callable
-from contextlib import aclosing, suppress
+from collections.abc import Callable, Sequence
+from contextlib import aclosing
 
-from fallowmere.replication.blob_store import BlobUnavailableError
+from fallowmere.events import log_event
 from fallowmere.replication.blobs import Blobs
-from fallowmere.replication.etcd_client import EtcdClient, EtcdError
-from fallowmere.replication.history import EPOCH_KEY, GENERATION_KEY, HEAD_KEY, Head, History, Position
+from fallowmere.replication.errors import DataUnavailableError, EtcdError, WatchGapError
+from fallowmere.replication.history import History, Position
 from fallowmere.replication.peers import RETRY_SECONDS
+from fallowmere.replication.ports import EtcdApi
 from fallowmere.replication.reports import Watermark
+from fallowmere.replication.writes import BARRIER_KEY, EPOCH_KEY, GENERATION_KEY, HEAD_KEY, Changes, Head
 
 
 class Follower:
-    """Follows the member of `client`, which belongs to `generation`. `on_delay` gets each reason to wait."""
+    """Follows the member of `client`, which belongs to `generation`. `on_delay` gets each reason to wait.
+
+    Attributes:
+        is_blocked: etcd has a commit record whose data no reachable replica has.
+    """
 
     def __init__(
         self,
-        client: EtcdClient,
+        client: EtcdApi,
         generation: int,
         history: History,
         blobs: Blobs,
         on_delay: Callable[[str], None],
     ) -> None:
+        self.is_blocked = False
         self._client = client
         self._generation = generation
         self._history = history
         self._blobs = blobs
         self._on_delay = on_delay
 
-    async def load_entries(self) -> None:
+    async def catch_up(self) -> None:
+        """Load every write that this replica may have acknowledged before its start."""
+        # A write that an earlier process staged may still be on its way to etcd. Behind the barrier it gets
+        # another revision than it was staged for, and the leader then does not count that acknowledgement.
+        await self._client.write_changes({BARRIER_KEY: b""})
+        await self._load_entries(is_first_load=True)
+
+    async def follow_changes(self) -> None:
+        """Apply each change after `catch_up`, until the member fails."""
+        while True:
+            try:
+                revision = self._history.position.watermark.revision
+                async with aclosing(self._client.watch_all(revision)) as batches:
+                    async for batch in batches:
+                        await self._apply_batch(batch)
+            except (DataUnavailableError, WatchGapError) as error:
+                log_event("mirror_reloading", cause=str(error))
+            await self._load_entries(is_first_load=False)
+
+    async def _load_entries(self, is_first_load: bool) -> None:
         """Catch up with a linearizable read of all keys."""
         while True:
             revision, entries = await self._client.read_all()
             if (generation := entries.get(GENERATION_KEY)) != b"%d" % self._generation:
                 raise EtcdError(f"etcd has generation {generation!r}, expected {self._generation}")
+            watermark = Watermark(self._generation, revision)
+            if watermark < (mirrored := self._history.storage.state.watermark):
+                raise EtcdError(f"etcd answered a read at {watermark}, and the mirror is at {mirrored}")
             head = Head(entries[HEAD_KEY]) if HEAD_KEY in entries else None
+            if is_first_load:
+                await self._history.discard_abandoned_records(head)
             try:
                 if head is not None:
+                    await self._history.log_ancestors(head, await self._history.read_mirrored_head())
+                    await self._blobs.ensure_chain(head.record, known_round=-1)
                     await self._blobs.verify_blobs(head.record)
-            except BlobUnavailableError as error:
+            except DataUnavailableError as error:
+                self.is_blocked = True
                 self._on_delay(str(error))
                 await asyncio.sleep(RETRY_SECONDS)
             else:
-                position = Position(Watermark(self._generation, revision), int(entries[EPOCH_KEY]), head)
-                await self._history.replace_entries(position, entries)
+                await self._history.replace_entries(
+                    Position(watermark, int(entries[EPOCH_KEY]), head), entries
+                )
+                self.is_blocked = False
                 return
 
-    async def follow_changes(self) -> None:
-        """Apply each change after `load_entries`, until the watch fails."""
-        while True:
-            # The blobs of the next round may be pruned already if this replica lags far behind.
-            with suppress(BlobUnavailableError):
-                async with aclosing(
-                    self._client.watch_all(self._history.position.watermark.revision)
-                ) as batches:
-                    async for revision, changes in batches:
-                        await self._apply_batch(revision, changes)
-            await self.load_entries()
-
-    async def _apply_batch(self, revision: int, changes: list[tuple[str, bytes | None]]) -> None:
-        _, epoch, head = self._history.position
-        if heads := [Head(value) for key, value in changes if key == HEAD_KEY and value is not None]:
-            head = heads[-1]
-            await self._blobs.ensure_blobs(head.record)
-        final_values = dict(changes)
-        position = Position(
-            Watermark(self._generation, revision), int(final_values.get(EPOCH_KEY) or epoch), head
-        )
-        await self._history.apply_changes(position, final_values, heads)
+    async def _apply_batch(self, batch: Sequence[tuple[int, Changes]]) -> None:
+        watermark, epoch, head = self._history.position
+        revision, known_round = watermark.revision, -1 if head is None else head.record.round
+        final_values: dict[str, bytes | None] = {}
+        for next_revision, changes in batch:
+            # The watch covers all keys, and every revision changes at least one.
+            if next_revision != revision + 1:
+                raise WatchGapError(f"the watch delivered revision {next_revision}, expected {revision + 1}")
+            revision = next_revision
+            final_values.update(changes)
+            if (encoded := changes.get(HEAD_KEY)) is not None:
+                previous, head = head, Head(encoded)
+                await self._history.log_ancestors(head, previous)
+        if head is not None and HEAD_KEY in final_values:
+            await self._blobs.wait_for_leader_transfer(head.record)
+            await self._blobs.ensure_chain(head.record, known_round)
+        epoch = int(final_values.get(EPOCH_KEY) or epoch)
+        position = Position(Watermark(self._generation, revision), epoch, head)
+        await self._history.apply_changes(position, final_values)

@@ -4,14 +4,17 @@ A write is acknowledged once a majority has fsynced it. A replica that has resta
 disk was wiped or rolled back meanwhile, so its report is not trusted until it has caught up. As long as only
 a minority loses data, a *recovery quorum* still includes an intact copy of every acknowledged write and
 of every promise: a majority, plus one replica for each untrusted report, up to all replicas.
+A restarted replica counts as trusted if its witness vouches for its disk and its peers confirm the witness.
 """
 
 from collections.abc import Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fallowmere.plurals import format_count
-from fallowmere.replication.reports import Phase, ReplicaReport, get_majority
+from fallowmere.replication.election import count_more_central
+from fallowmere.replication.reports import Lineage, Phase, ReplicaReport, Sighting, get_majority
 
 
 class Wait(Struct, frozen=True):
@@ -21,10 +24,10 @@ class Wait(Struct, frozen=True):
 
 
 class Join(Struct, frozen=True):
-    """Join `generation` as a new member, through the members of `sponsors`."""
+    """Join `generation` as a new member, through the members of `serving_names`."""
 
     generation: int
-    sponsors: tuple[str, ...]
+    serving_names: tuple[str, ...]
 
 
 class Seed(Struct, frozen=True):
@@ -44,21 +47,25 @@ def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], names: Sequ
         names: All configured replicas.
     """
     reports = [own, *peers]
-    if obstacle := _check_origins(reports):
-        return obstacle
+    if wait := _check_origins(reports):
+        return wait
     generation = max(report.promised_generation for report in reports)
     phases = {report.name: report.phase for report in reports if report.promised_generation == generation}
     if phases.get(own.name) is Phase.SERVING:
         return Wait("the member is serving")
-    if obstacle := _check_quorum(reports, names):
-        return obstacle
-    if sponsors := tuple(name for name, phase in phases.items() if phase is Phase.SERVING):
-        return Join(generation, sponsors)
+    if wait := check_recovery_quorum(own, peers, names):
+        return wait
+    if serving_names := tuple(name for name, phase in phases.items() if phase is Phase.SERVING):
+        if own.phase is Phase.BLOCKED and own.promised_generation == generation:
+            return Wait(f"waiting for the latest round from {', '.join(serving_names)}")
+        return Join(generation, serving_names)
     if Phase.SEEDING in phases.values():
         return Wait(f"generation {generation} is starting")
-    if obstacle := _check_disks(reports, names):
-        return obstacle
-    newest = max(sorted(reports, key=lambda report: report.name), key=lambda report: report.watermark)
+    if wait := _check_disks(reports, names):
+        return wait
+    # The seed serves first and hosts the first Raft leader, so among equals it is the one that should lead.
+    ranked = sorted(reports, key=lambda report: (count_more_central(report, reports), report.name))
+    newest = max(ranked, key=lambda report: report.position)
     if newest.name != own.name:
         return Wait(f"{newest.name} has the newest data and starts the next generation")
     # No two replicas can choose the same number.
@@ -75,10 +82,47 @@ def confirm_seed(
     """
     if own.promised_generation != seed.generation:
         return Wait(f"generation {own.promised_generation} supersedes generation {seed.generation}")
-    reports = [own, *(peer for peer in peers if peer.promised_generation == seed.generation)]
-    if any(report.watermark > own.watermark for report in reports):
+    promised = [peer for peer in peers if peer.promised_generation == seed.generation]
+    if any(report.position > own.position for report in promised):
         return Wait("another replica has newer data")
-    return _check_quorum(reports, names) or seed
+    return check_recovery_quorum(own, promised, names) or seed
+
+
+def check_recovery_quorum(
+    own: ReplicaReport, peers: Sequence[ReplicaReport], names: Sequence[str]
+) -> Wait | None:
+    """Return why `own` and `peers` are no recovery quorum, or None if they are one."""
+    # A quorum must know of this process before it acknowledges anything: that refutes older witnesses.
+    informed = [peer for peer in peers if own.is_trusted or _get_sighting(peer, own) is not None]
+    return _check_quorum([own, *informed], names)
+
+
+def observe_peer(lineage: Lineage, report: ReplicaReport) -> Lineage:
+    """Return a replica's `lineage` after it has received a peer's `report`."""
+    incarnation, previous = report.lineage.incarnation, lineage.peers.get(report.name)
+    is_continued = (
+        previous is not None
+        and previous.is_current
+        and previous.incarnation in (incarnation, *report.lineage.predecessors)
+    )
+    sighting = Sighting(incarnation, report.is_trusted or is_continued)
+    return replace(lineage, peers={**lineage.peers, report.name: sighting})
+
+
+def _get_sighting(observer: ReplicaReport, report: ReplicaReport) -> Sighting | None:
+    sighting = observer.lineage.peers.get(report.name)
+    return sighting if sighting and sighting.incarnation == report.lineage.incarnation else None
+
+
+def _has_current_disk(report: ReplicaReport, reports: Sequence[ReplicaReport], replica_count: int) -> bool:
+    """Return whether `report` is trusted, or has a witness and has run on no other machine since."""
+    if report.is_trusted or not report.lineage.predecessors:
+        return report.is_trusted
+    confirming = [other for other in reports if (item := _get_sighting(other, report)) and item.is_current]
+    witnessed_count = sum(bool(other.lineage.predecessors) for other in confirming if not other.is_trusted)
+    # If this witness is outdated, so may be those of the rest of a minority, which would confirm it.
+    minority = get_majority(replica_count) - 1
+    return sum(other.is_trusted for other in confirming) + max(witnessed_count - minority + 1, 0) >= minority
 
 
 def _check_origins(reports: Sequence[ReplicaReport]) -> Wait | None:
@@ -90,7 +134,7 @@ def _check_origins(reports: Sequence[ReplicaReport]) -> Wait | None:
 
 
 def _check_quorum(reports: Sequence[ReplicaReport], names: Sequence[str]) -> Wait | None:
-    untrusted_count = sum(not report.is_trusted for report in reports)
+    untrusted_count = sum(not _has_current_disk(report, reports, len(names)) for report in reports)
     required_count = min(get_majority(len(names)) + untrusted_count, len(names))
     if not any(report.watermark.generation for report in reports):
         # Only all replicas together can tell a first start from wiped disks.

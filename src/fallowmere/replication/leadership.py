@@ -2,37 +2,49 @@
 
 Each write is a compare-and-swap that replaces the previous write's unique token by its own. A claim of the
 next epoch replaces the token too, which fences the old leader, and a delayed duplicate of a request can
-never apply. A write returns once this replica and enough others for a majority have fsynced it.
+never apply. While etcd orders a write, the replicas already fsync it. It returns once etcd has accepted it
+and this replica and enough others for a majority have it on disk (journal/one-round-trip-commit.md).
 """
 
 import asyncio
 import itertools
 import secrets
-import time
 from collections.abc import Coroutine, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from fallowmere.concurrency import Signal, open_task_group
+from fallowmere.concurrency import Signal
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
+from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.records import CommitRecord, encode_record
 from fallowmere.replication.blobs import Blobs
-from fallowmere.replication.disk import StorageError
-from fallowmere.replication.etcd_client import Changes, EtcdClient, EtcdError
-from fallowmere.replication.history import DATA_PREFIX, EPOCH_KEY, HEAD_KEY, TOKEN_KEY, Head, History
-from fallowmere.replication.member import MAX_REQUEST_BYTES
-from fallowmere.replication.peers import RETRY_SECONDS, PeerError, Peers
-from fallowmere.replication.reports import Watermark, get_majority
+from fallowmere.replication.errors import DataUnavailableError, EtcdError, StorageError
+from fallowmere.replication.health import HealthMonitor
+from fallowmere.replication.history import History
+from fallowmere.replication.peers import Peers
+from fallowmere.replication.ports import EtcdApi
+from fallowmere.replication.replicator import PendingWrite, Replicator
+from fallowmere.replication.reports import Watermark
+from fallowmere.replication.writes import (
+    DATA_PREFIX,
+    EPOCH_KEY,
+    HEAD_KEY,
+    TOKEN_KEY,
+    Changes,
+    Head,
+    StagedWrite,
+)
 
 # A proposal that etcd forwarded to a dead Raft leader is never answered, so the first attempts are short.
-SWAP_TIMEOUTS_SECONDS = (0.5, 0.5, 0.5, 0.5, 1.0, 2.0, 4.0)
-# Blobs go to the fastest majority first. The other replicas get them from the leader only if that majority
-# takes this multiple of its previous time, and otherwise fetch them from a follower (journal/fan-in.md).
-HEDGE_TIME_FACTOR = 1.5
-# After a stall, the previous time says little; the wait is never longer than a transfer at this rate.
-MIN_HEDGE_BYTES_PER_SECOND = 50e6
+SWAP_TIMEOUTS_SECONDS = (0.3, 0.3, 0.3, 0.3, 0.5, 0.5, 1.0, 2.0, 4.0)
+SWAP_RETRY_SECONDS = 0.03
+HANDOVER_TIMEOUT_SECONDS = 1.0
+# etcd must be able to return any one write in a response of 4 MiB.
+MAX_WRITE_BYTES = 3 << 20
+# A larger blob is streamed into its own file first: a round trip is then small beside the transfer.
+MAX_STAGED_BLOB_BYTES = 4 << 20
 _OPERATION_OVERHEAD_BYTES = 32
 
 _Result = TypeVar("_Result")
@@ -46,7 +58,14 @@ class Leadership:
     """One attempt to hold `epoch`. Its methods retry transient failures, and raise `LeadershipLostError`."""
 
     def __init__(
-        self, name: str, client: EtcdClient, history: History, blobs: Blobs, peers: Peers, signal: Signal
+        self,
+        name: str,
+        client: EtcdApi,
+        history: History,
+        blobs: Blobs,
+        peers: Peers,
+        monitor: HealthMonitor,
+        signal: Signal,
     ) -> None:
         self.epoch = history.position.epoch + 1
         self.generation = history.position.watermark.generation
@@ -55,24 +74,20 @@ class Leadership:
         self._client = client
         self._name = name
         self._history = history
-        self._blobs = blobs
         self._peers = peers
+        self._monitor = monitor
         self._signal = signal
-        self._required_peer_count = get_majority(len(peers.urls) + 1) - 1
+        self._replicator = Replicator(name, history, blobs, peers, monitor, signal, self._start_task)
         self._token = b""
+        self._revision = 0
+        self._pending: PendingWrite | None = None
         self._swap_lock = asyncio.Lock()
         self._commit_lock = asyncio.Lock()
-        self._target = Watermark(self.generation, 0)
-        self._peer_revisions = dict.fromkeys(peers.urls, 0)
-        self._tasks: set[asyncio.Task[Any]] = set()
-        self._fastest_names = list(peers.urls)[: self._required_peer_count]
-        self._store_seconds = 0.0
-        self._late_transfers: list[asyncio.Task[None]] = []
+        self._tasks: dict[asyncio.Task[Any], None] = {}
 
     async def claim(self) -> None:
         """Take the epoch, and complete a commit that the previous leader left unfinished."""
-        for name in self._peers.urls:
-            self._start_task(self._track_watermark(name))
+        self._replicator.start_senders()
         await self._run(self._claim())
         self.is_established = True
         log_event("leadership_started", epoch=self.epoch)
@@ -87,6 +102,13 @@ class Leadership:
                 task.cancel()
             self._signal.notify()
 
+    async def resign_between_writes(self, reason: str) -> None:
+        """Resign once the followers have the current write, so that the next leader need not fetch it."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(HANDOVER_TIMEOUT_SECONDS), self._swap_lock:
+                await self._wait_for_followers(self._revision, self._pending)
+        self.resign(reason)
+
     async def wait_until_lost(self) -> None:
         """Return when this epoch is over."""
         await self._signal.wait_until(lambda: self.loss_reason is not None)
@@ -94,32 +116,32 @@ class Leadership:
     async def read_head(self) -> CommitRecord | None:
         """Return the latest committed record, or None before round 0."""
         self._check_leading()
-        return self._history.log.tail.record
+        return self._history.tail.record
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return the entries whose keys start with `prefix`, ordered by key."""
-        return await self._run(self._history.read_prefix(prefix))
+        return await self._run(self._read_prefix(prefix))
 
     async def write(self, puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> None:
         """Atomically and durably delete the keys `deletes` and store `puts`. Writes apply in call order."""
         await self._run(self._write(_prefix_keys(puts, deletes)))
 
-    async def store_blobs(self, blobs: Mapping[str, Buffer]) -> tuple[str, ...]:
-        """Store the `blobs` of the next round by digest, and return the majority that has fsynced them.
+    async def commit_round(
+        self,
+        record: CommitRecord,
+        blobs: Mapping[str, Buffer],
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str],
+    ) -> list[str]:
+        """Make `record` the next round, in one write with `puts` and `deletes`; return who has fsynced it.
 
-        The buffers must not change afterwards: transfers to the other replicas continue until the next call.
+        `blobs` are its new blobs by digest. They must not change, because transfers outlast this call.
         """
-        return await self._run(self._store_blobs(blobs))
-
-    async def commit(
-        self, record: CommitRecord, puts: Mapping[str, bytes] = {}, deletes: Sequence[str] = ()
-    ) -> None:
-        """Make `record`, whose blobs are stored, the next committed round."""
-        await self._run(self._commit(Head(encode_record(record)), _prefix_keys(puts, deletes)))
+        return await self._run(self._commit(Head(encode_record(record)), blobs, _prefix_keys(puts, deletes)))
 
     def _check_leading(self) -> None:
         # A replica that catches up extends its log before its mirror moves on.
-        record = self._history.log.tail.record
+        record = self._history.tail.record
         latest_epoch = max(self._history.position.epoch, record.epoch if record else 0)
         if latest_epoch > self.epoch:
             self.resign(f"another replica claimed epoch {latest_epoch}")
@@ -128,14 +150,14 @@ class Leadership:
 
     def _start_task(self, coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         def forget_task(task: asyncio.Task[_Result]) -> None:
-            self._tasks.discard(task)
-            if not task.cancelled() and isinstance(task.exception(), StorageError):
+            del self._tasks[task]
+            if not task.cancelled() and isinstance(task.exception(), StorageError | DataUnavailableError):
                 self.resign(str(task.exception()))
             self._signal.notify()
 
         task = asyncio.create_task(coroutine)
         task.add_done_callback(forget_task)
-        self._tasks.add(task)
+        self._tasks[task] = None
         if self.loss_reason is not None:
             task.cancel()
         return task
@@ -148,114 +170,99 @@ class Leadership:
             self._check_leading()
         return task.result()
 
+    async def _read_prefix(self, prefix: str) -> dict[str, bytes]:
+        # A write returns while it is only staged.
+        target = Watermark(self.generation, self._revision)
+        await self._signal.wait_until(lambda: self._history.position.watermark >= target)
+        return await self._history.read_prefix(prefix)
+
     async def _claim(self) -> None:
-        await self._history.verify_mirror()
-        await self._write({EPOCH_KEY: b"%d" % self.epoch}, (EPOCH_KEY, b"%d" % (self.epoch - 1)))
+        await self._history.storage.verify_entries()
+        # A claim is not staged: several replicas may claim at once, and a disk stages one write only.
+        changes = {EPOCH_KEY: b"%d" % self.epoch, TOKEN_KEY: _create_token()}
+        await self._swap(EPOCH_KEY, b"%d" % (self.epoch - 1), changes)
+        await self._wait_for_majority(self._revision, None)
         # A head of a later epoch would not be known to be on a majority.
         self._check_leading()
         if self._history.position.head is not None:
             await self._history.log_head(self._history.position.head)
 
-    async def _commit(self, head: Head, changes: Changes) -> None:
+    async def _commit(self, head: Head, blobs: Mapping[str, Buffer], changes: Changes) -> list[str]:
         async with self._commit_lock:
             self._check_leading()
-            tail, record = self._history.log.tail, head.record
+            tail, record = self._history.tail, head.record
             if (record.round, record.parent, record.epoch) != (tail.round + 1, tail.digest, self.epoch):
                 raise ValueError(
                     f"the record has round {record.round}, parent {record.parent} and epoch {record.epoch}; "
                     f"expected {tail.round + 1}, {tail.digest} and {self.epoch}"
                 )
-            await self._write({**changes, HEAD_KEY: head.encoded})
+            views = {digest: memoryview(content).cast("B") for digest, content in blobs.items()}
+            small = {digest: view for digest, view in views.items() if len(view) <= MAX_STAGED_BLOB_BYTES}
+            self._monitor.round_size = len(head.encoded) + sum(map(len, views.values()))
+            with self._monitor.transfers.measure():
+                if large := {digest: view for digest, view in views.items() if digest not in small}:
+                    await self._replicator.store_blobs(large, record.round)
+                write = await self._propose_write({**changes, HEAD_KEY: head.encoded}, small, record.round)
+                await self._wait_for_followers(*write)
+            replicas = await self._wait_for_majority(*write)
+            log_event("round_stored", round=record.round, replicas=replicas)
             await self._history.log_head(head)
+            return replicas
 
-    async def _write(self, changes: Changes, condition: tuple[str, bytes] | None = None) -> None:
+    async def _write(self, changes: Changes) -> None:
+        await self._wait_for_majority(*await self._propose_write(changes, {}, None))
+
+    async def _propose_write(
+        self, changes: Changes, blobs: dict[str, memoryview], round_number: int | None
+    ) -> tuple[int, PendingWrite]:
+        """Send a write to the replicas and to etcd. Return it and its revision once etcd has accepted it."""
         size = sum(len(key) + len(value or b"") + _OPERATION_OVERHEAD_BYTES for key, value in changes.items())
-        if size > MAX_REQUEST_BYTES // 2:
-            raise ValueError(f"the write has {size} bytes, at most {MAX_REQUEST_BYTES // 2} are allowed")
+        if size > MAX_WRITE_BYTES:
+            raise FallowmereError(f"a write to etcd has {size} bytes, at most {MAX_WRITE_BYTES} are allowed")
+        changes = {**changes, TOKEN_KEY: _create_token()}
         async with self._swap_lock:
-            token = secrets.token_hex(16).encode()
-            revision = await self._swap(
-                *(condition or (TOKEN_KEY, self._token)), {**changes, TOKEN_KEY: token}
-            )
-            self._token = token
-            self._target = Watermark(self.generation, revision)
-        self._signal.notify()
-        await self._signal.wait_until(lambda: self._is_on_majority(revision))
+            # The mirror is ahead of this leader's last write if a joining replica has written a barrier.
+            mirrored = self._history.position.watermark
+            revision = max(self._revision, mirrored.revision * (mirrored.generation == self.generation))
+            write = StagedWrite(Watermark(self.generation, revision), self._token, changes, blobs)
+            pending = self._pending = self._replicator.stage_write(write)
+            if round_number is not None:
+                # If etcd gets a record whose blobs never leave this machine, a new generation must start.
+                await self._signal.wait_until(lambda: pending.is_sent)
+                await evaluate_failpoint(RoundPhase.COMMIT, round_number)
+            await self._swap(TOKEN_KEY, self._token, changes)
+            return self._revision, pending
 
-    async def _swap(self, key: str, expected: bytes, changes: Changes) -> int:
+    async def _swap(self, key: str, expected: bytes, changes: Changes) -> None:
         for timeout in itertools.chain(SWAP_TIMEOUTS_SECONDS, itertools.repeat(SWAP_TIMEOUTS_SECONDS[-1])):
             try:
                 revision = await self._client.compare_and_swap(key, expected, changes, TOKEN_KEY, timeout)
             except EtcdError as error:
                 log_event("write_retried", epoch=self.epoch, error=str(error))
-                await asyncio.sleep(RETRY_SECONDS)
+                await asyncio.sleep(SWAP_RETRY_SECONDS)
                 continue
             if revision is not None:
-                return revision
+                self._token, self._revision = changes[TOKEN_KEY] or b"", revision
+                self._replicator.track_revision(revision)
+                return
             break
         self.resign("another replica claimed an epoch")
         raise LeadershipLostError(f"epoch {self.epoch} is over")
 
-    def _is_on_majority(self, revision: int) -> bool:
-        own = self._history.position.watermark
-        peer_count = sum(peer_revision >= revision for peer_revision in self._peer_revisions.values())
-        is_stored_locally = own.generation == self.generation and own.revision >= revision
-        return is_stored_locally and peer_count >= self._required_peer_count
+    async def _wait_for_followers(self, revision: int, pending: PendingWrite | None) -> None:
+        def count_followers() -> int:
+            return sum(name != self._name for name in self._replicator.list_holders(revision, pending))
 
-    async def _track_watermark(self, name: str) -> None:
-        """Keep one request open to `name` while it is behind, however many writes are waiting."""
-        while True:
-            await self._signal.wait_until(
-                lambda: self._peer_revisions[name] < self._target.revision and self._peers.is_serving(name)
-            )
-            try:
-                watermark = await self._peers.wait_for_watermark(name, self._target)
-            except PeerError:
-                await asyncio.sleep(RETRY_SECONDS)
-            else:
-                self._peer_revisions[name] = watermark.revision
-                self._signal.notify()
+        await self._signal.wait_until(lambda: count_followers() >= self._peers.required_count)
 
-    async def _store_blobs(self, blobs: Mapping[str, Buffer]) -> tuple[str, ...]:
-        # A slow replica pins the buffers of one round at most. It fetches what it missed by itself.
-        while self._late_transfers:
-            self._late_transfers.pop().cancel()
-        round_number = self._history.log.tail.round + 1
-        size = sum(memoryview(content).nbytes for content in blobs.values())
-        hedge_seconds = min(HEDGE_TIME_FACTOR * self._store_seconds, size / MIN_HEDGE_BYTES_PER_SECOND)
-        started_at = time.monotonic()
-        stored_names: list[str] = []
+    async def _wait_for_majority(self, revision: int, pending: PendingWrite | None) -> list[str]:
+        await self._wait_for_followers(revision, pending)
+        await self._signal.wait_until(lambda: self._name in self._replicator.list_holders(revision, pending))
+        return self._replicator.list_holders(revision, pending)
 
-        def has_majority() -> bool:
-            return len(stored_names) >= self._required_peer_count
 
-        async def send_until_stored(name: str) -> None:
-            if name not in self._fastest_names and all(map(self._peers.is_serving, self._fastest_names)):
-                await asyncio.sleep(hedge_seconds)
-            while not has_majority():
-                if self._peers.is_serving(name) and await self._send_blobs(name, blobs, round_number):
-                    stored_names.append(name)
-                    return
-                await asyncio.sleep(RETRY_SECONDS)
-
-        transfers = [self._start_task(send_until_stored(name)) for name in self._peers.urls]
-        async with open_task_group() as tasks:
-            for digest, content in blobs.items():
-                tasks.create_task(self._blobs.store_blob(digest, content, round_number))
-        await self._signal.wait_until(has_majority)
-        self._store_seconds = time.monotonic() - started_at
-        self._late_transfers += transfers
-        self._fastest_names = stored_names[: self._required_peer_count]
-        return tuple(sorted([self._name, *stored_names]))
-
-    async def _send_blobs(self, name: str, blobs: Mapping[str, Buffer], round_number: int) -> bool:
-        """Return whether `name` has fsynced all `blobs`."""
-        with suppress(PeerError):
-            async with open_task_group() as tasks:
-                for digest, content in blobs.items():
-                    tasks.create_task(self._peers.send_blob(name, digest, content, round_number))
-            return True
-        return False
+def _create_token() -> bytes:
+    return secrets.token_hex(16).encode()
 
 
 def _prefix_keys(puts: Mapping[str, bytes], deletes: Sequence[str]) -> Changes:

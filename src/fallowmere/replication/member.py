@@ -13,18 +13,25 @@ import shutil
 import signal
 import socket
 import sys
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
+import aiohttp
+
+from fallowmere.concurrency import open_task_group
 from fallowmere.config import CoordinatorConfig, NodeConfig, format_address
 from fallowmere.errors import FallowmereError
-from fallowmere.replication.disk import Disk
-from fallowmere.replication.etcd_client import EtcdError
+from fallowmere.replication.binary import read_etcd_version
+from fallowmere.replication.errors import MemberExitedError, StorageError
+from fallowmere.replication.etcd_client import EtcdClient
+from fallowmere.replication.ports import Member
+from fallowmere.transport.revocation_files import maintain_crl
 
 DATA_DIRECTORY_NAME = "etcd"
 LOG_FILE_NAME = "etcd.log"
+CRL_FILE_NAME = "etcd.crl"
 PORT_WAIT_SECONDS = 5.0
 MAX_REQUEST_BYTES = 16 << 20
 # etcd preallocates two log segments of 64 MB.
@@ -39,7 +46,7 @@ _FIXED_FLAGS = {
     # The directory is never read again, and an fsync queued behind a large blob would delay heartbeats.
     "unsafe-no-fsync": "true",
     # The check refuses changes for 5 s after a member connects. A replica removes only its own dead
-    # member or an abandoned learner, and adds only learners, so no change can cost the quorum.
+    # member, a revoked one or an abandoned learner, and adds only learners, so no change costs a quorum.
     "strict-reconfig-check": "false",
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "30s",
@@ -50,15 +57,9 @@ _FIXED_FLAGS = {
     "max-request-bytes": MAX_REQUEST_BYTES,
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
-    # Behind NAT, a peer's source address is not in its certificate. The authority signs only coordinators.
-    "experimental-peer-skip-client-san-verification": "true",
     "logger": "zap",
     "log-level": "error",
 }
-
-
-class MemberExitedError(EtcdError):
-    """The etcd process ended by itself."""
 
 
 def get_peer_url(coordinator: CoordinatorConfig) -> str:
@@ -74,11 +75,14 @@ def get_client_url(coordinator: CoordinatorConfig) -> str:
 class MemberLauncher:
     """Starts the members of the coordinator `node`, one at a time."""
 
-    def __init__(self, node: NodeConfig, executable: Path, disk: Disk) -> None:
-        self.config = next(config for config in node.run.coordinators if config.name == node.name)
+    def __init__(self, node: NodeConfig, executable: Path, session: aiohttp.ClientSession) -> None:
+        self._configs = {config.name: config for config in node.run.coordinators}
+        self._config = self._configs[node.name]
         self._node = node
         self._executable = executable
-        self._disk = disk
+        self._version = read_etcd_version(executable)
+        self._session = session
+        self._crl_path = maintain_crl(node.credentials, node.state_directory / CRL_FILE_NAME)
         self._data_directory = node.state_directory / DATA_DIRECTORY_NAME
         self._log_path = node.state_directory / LOG_FILE_NAME
         # etcd binds only to IP addresses.
@@ -86,25 +90,24 @@ class MemberLauncher:
         self._family = family
         self._bind_address = str(address[0])
 
-    @property
-    def local_url(self) -> str:
-        """The client URL that bypasses the advertised address."""
+    def get_client(self, name: str) -> EtcdClient:
+        """Return the client for the member of the replica `name`."""
+        url = self._get_local_url() if name == self._node.name else get_client_url(self._configs[name])
+        peer_urls = {config.name: get_peer_url(config) for config in self._configs.values()}
+        return EtcdClient(self._session, url, peer_urls)
+
+    def _get_local_url(self) -> str:
+        """Return the client URL that bypasses the advertised address."""
         loopback = "::1" if self._family == socket.AF_INET6 else "127.0.0.1"
         host = loopback if ipaddress.ip_address(self._bind_address).is_unspecified else self._bind_address
-        return _format_url(host, self.config.etcd_client_port)
+        return _format_url(host, self._config.etcd_client_port)
 
     @asynccontextmanager
-    async def run_member(
-        self, generation: int, other_members: Mapping[str, str]
-    ) -> AsyncIterator[asyncio.subprocess.Process]:
-        """Run a member until the context exits.
-
-        Args:
-            other_members: The peer URLs of the cluster to join, by name; empty to start a new cluster.
-        """
+    async def run_member(self, generation: int, others: Sequence[Member]) -> AsyncIterator[None]:
+        """Run a member that joins `others`, or starts a new cluster. Its exit interrupts the context."""
         await self._wait_for_ports()
-        flags = {**_FIXED_FLAGS, **self._get_flags(generation, other_members)}
-        with await self._disk.run_parallel(self._prepare_files) as log_file:
+        flags = {**_FIXED_FLAGS, **self._get_flags(generation, others)}
+        with await asyncio.to_thread(self._prepare_files) as log_file:
             process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-IS", str(Path(__file__).with_name("exec_child.py")), str(os.getpid())),
                 self._executable,
@@ -116,7 +119,10 @@ class MemberLauncher:
                 env={"GOMAXPROCS": "2", **_get_architecture_variables()},
             )
         try:
-            yield process
+            async with open_task_group() as tasks:
+                watchdog = tasks.create_task(self._raise_on_exit(process))
+                yield
+                watchdog.cancel()
         finally:
             # `process.kill()` would race with asyncio's child watcher to reap a member that has just exited.
             if process.returncode is None:
@@ -125,7 +131,7 @@ class MemberLauncher:
             await process.wait()
             await asyncio.to_thread(shutil.rmtree, self._data_directory, ignore_errors=True)
 
-    async def raise_on_exit(self, process: asyncio.subprocess.Process) -> None:
+    async def _raise_on_exit(self, process: asyncio.subprocess.Process) -> None:
         """Raise `MemberExitedError`, with the end of the member's log, when `process` ends."""
         exit_code = await process.wait()
         log_tail = self._log_path.read_text(errors="replace")[-_LOG_TAIL_CHARACTERS:].strip()
@@ -133,15 +139,22 @@ class MemberLauncher:
 
     def _prepare_files(self) -> BinaryIO:
         """Empty the data directory, and return the empty log file."""
-        with suppress(FileNotFoundError):
-            shutil.rmtree(self._data_directory)
-        # Without this check, a member that cannot allocate its log would be restarted forever.
-        if (free_bytes := shutil.disk_usage(self._disk.directory).free) < MIN_FREE_BYTES:
-            raise OSError(errno.ENOSPC, f"etcd needs {MIN_FREE_BYTES} free bytes, and there are {free_bytes}")
-        return self._log_path.open("wb")
+        directory = self._node.state_directory
+        try:
+            with suppress(FileNotFoundError):
+                shutil.rmtree(self._data_directory)
+            # Without this check, a member that cannot allocate its log would be restarted forever.
+            if (free_bytes := shutil.disk_usage(directory).free) < MIN_FREE_BYTES:
+                raise OSError(errno.ENOSPC, f"etcd needs {MIN_FREE_BYTES} free bytes, not {free_bytes}")
+            return self._log_path.open("wb")
+        except OSError as error:
+            raise StorageError(f"storage failure in {directory}: {error}") from error
 
-    def _get_flags(self, generation: int, other_members: Mapping[str, str]) -> dict[str, object]:
-        members = {**other_members, self.config.name: get_peer_url(self.config)}
+    def _get_flags(self, generation: int, others: Sequence[Member]) -> dict[str, object]:
+        members = {f"{member.id:x}": member.peer_url for member in others}
+        members[self._config.name] = get_peer_url(self._config)
+        # etcd 3.6 added the flag without this prefix, and 3.7 removes the one with it.
+        prefix = "experimental-" if self._version < (3, 6) else ""
         credentials = self._node.etcd_credentials
         tls_flags = {
             "trusted-ca-file": credentials.ca_path,
@@ -149,15 +162,19 @@ class MemberLauncher:
             "key-file": credentials.key_path,
         }
         return {
-            "name": self.config.name,
+            "name": self._config.name,
             "data-dir": self._data_directory,
-            "listen-client-urls": _format_url(self._bind_address, self.config.etcd_client_port),
-            "listen-peer-urls": _format_url(self._bind_address, self.config.etcd_peer_port),
-            "advertise-client-urls": get_client_url(self.config),
-            "initial-advertise-peer-urls": get_peer_url(self.config),
+            "listen-client-urls": _format_url(self._bind_address, self._config.etcd_client_port),
+            "listen-peer-urls": _format_url(self._bind_address, self._config.etcd_peer_port),
+            "advertise-client-urls": get_client_url(self._config),
+            "initial-advertise-peer-urls": get_peer_url(self._config),
             "initial-cluster": ",".join(f"{name}={url}" for name, url in members.items()),
-            "initial-cluster-state": "existing" if other_members else "new",
+            "initial-cluster-state": "existing" if others else "new",
             "initial-cluster-token": f"fallowmere-{generation}",
+            "client-crl-file": self._crl_path,
+            "peer-crl-file": self._crl_path,
+            # Behind NAT, a peer's source address is not in its certificate, which only coordinators get.
+            f"{prefix}peer-skip-client-san-verification": "true",
             **tls_flags,
             **{f"peer-{name}": path for name, path in tls_flags.items()},
         }
@@ -165,7 +182,7 @@ class MemberLauncher:
     async def _wait_for_ports(self) -> None:
         """Wait for the member of a killed predecessor to exit, and name a port that stays in use."""
         deadline = asyncio.get_running_loop().time() + PORT_WAIT_SECONDS
-        for port in (self.config.etcd_client_port, self.config.etcd_peer_port):
+        for port in (self._config.etcd_client_port, self._config.etcd_peer_port):
             while True:
                 try:
                     socket.create_server((self._bind_address, port), family=self._family).close()

@@ -1,8 +1,8 @@
-"""A replica's durable copy of the etcd keys, with its watermark and its promise. Blocking I/O."""
+"""A replica's durable copy of the etcd keys, with its watermark, promise and staged write. Blocking I/O."""
 
 import sqlite3
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -12,12 +12,17 @@ from msgspec.structs import replace
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.files import sync_directory
-from fallowmere.hashing import compute_digest
-from fallowmere.replication.etcd_client import Changes
+from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.replication.disk import overwrite_file
+from fallowmere.replication.errors import DataUnavailableError
+from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.reports import Watermark
+from fallowmere.replication.writes import TOKEN_KEY, Changes, StagedWrite, decode_write
 
 MIRROR_FILE_NAME = "mirror.sqlite"
-MIRROR_FORMAT_VERSION = 1
+STAGED_FILE_NAME = "staged.bin"
+# Version 1 differs only in having no staged write, which a reader of that version would lose.
+MIRROR_FORMAT_VERSION = 2
 
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
@@ -29,31 +34,32 @@ CREATE TABLE IF NOT EXISTS metadata (id INTEGER PRIMARY KEY, state BLOB NOT NULL
 _MAX_CHARACTER = chr(0x10FFFF)
 
 
-class SupersededError(FallowmereError):
-    """This replica has promised a later generation than that of the write."""
-
-
 class _CorruptMirrorError(Exception):
     pass
 
 
-class MirrorState(Struct, frozen=True):
-    """The durable position of a mirror."""
-
-    format_version: int = MIRROR_FORMAT_VERSION
-    promised_generation: int = 0
-    watermark: Watermark = Watermark()
+class _Metadata(Struct, frozen=True):
+    format_version: int
+    promised_generation: int
+    watermark: Watermark
 
 
 class Mirror:
     """An SQLite database that changes one whole etcd revision at a time. A corrupt one is started afresh.
 
     SQLite does not checksum its pages, so each transaction stores the XOR of the digests of all rows.
+    The staged write has a file of its own. It is overwritten only after the database has moved past it.
+
+    Attributes:
+        on_change: Gets each new state once it is durable, and before it appears in `state`.
     """
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / MIRROR_FILE_NAME
+        self._staged_path = directory / STAGED_FILE_NAME
         self.state = MirrorState()
+        self.staged_write: StagedWrite | None = None
+        self.on_change: Callable[[MirrorState], None] = lambda _: None
         self._entries_checksum = 0
         try:
             self._open()
@@ -63,6 +69,10 @@ class Mirror:
             self._path.replace(self._path.with_suffix(".corrupt"))
             Path(f"{self._path}-wal").unlink(missing_ok=True)
             self._open()
+        self._load_staged_write()
+        # A killed process may have left a change in the page cache only, and this one is about to report it.
+        for path in (self._staged_path, *directory.glob(f"{MIRROR_FILE_NAME}-wal")):
+            overwrite_file(path, b"")
         sync_directory(directory)
 
     def close(self) -> None:
@@ -89,12 +99,23 @@ class Mirror:
 
     def promise_generation(self, generation: int) -> None:
         """Durably refuse the writes of every generation before `generation`."""
-        with self._write_transaction(generation, self.state.watermark):
+        with self._write_transaction(self.state.promise_generation(generation)):
             pass
+
+    def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
+        """Durably store `write` if it directly follows the watermark, and return whether it does."""
+        if not self.state.can_stage(write, self.read_value(TOKEN_KEY)):
+            return False
+        # A token has one successor, so a write that is already staged is this one.
+        if not self.state.has_staged_write:
+            overwrite_file(self._staged_path, encoded)
+            self.staged_write = write
+            self._publish_state(replace(self.state, has_staged_write=True))
+        return True
 
     def apply_changes(self, watermark: Watermark, changes: Changes) -> None:
         """Durably apply the `changes` that lead from the current watermark to `watermark`."""
-        with self._write_transaction(watermark.generation, watermark):
+        with self._write_transaction(self.state.advance_watermark(watermark)):
             for key, value in changes.items():
                 if (old_value := self.read_value(key)) is not None:
                     self._entries_checksum ^= _hash_entries([(key, old_value)])
@@ -106,24 +127,33 @@ class Mirror:
 
     def replace_entries(self, watermark: Watermark, entries: dict[str, bytes]) -> None:
         """Durably replace the whole content by `entries`, the keys at `watermark`."""
-        with self._write_transaction(watermark.generation, watermark):
+        with self._write_transaction(self.state.advance_watermark(watermark)):
             self._connection.execute("DELETE FROM entries")
             self._connection.executemany("INSERT INTO entries VALUES (?, ?)", entries.items())
             self._entries_checksum = _hash_entries(entries.items())
 
     @contextmanager
-    def _write_transaction(self, generation: int, watermark: Watermark) -> Iterator[None]:
-        if generation < self.state.promised_generation:
-            raise SupersededError(
-                f"generation {self.state.promised_generation} supersedes generation {generation}"
-            )
-        state = replace(self.state, promised_generation=generation, watermark=watermark)
-        encoded_state = msgspec.json.encode(state)
+    def _write_transaction(self, state: MirrorState) -> Iterator[None]:
+        metadata = _Metadata(MIRROR_FORMAT_VERSION, state.promised_generation, state.watermark)
+        encoded_state = msgspec.json.encode(metadata)
         with self._connection:
             yield
             checksum = _compute_checksum(self._entries_checksum, encoded_state)
             self._connection.execute("REPLACE INTO metadata VALUES (0, ?, ?)", (encoded_state, checksum))
+        self._publish_state(state)
+
+    def _publish_state(self, state: MirrorState) -> None:
+        self.on_change(state)
         self.state = state
+        if not state.has_staged_write:
+            self.staged_write = None
+
+    def _load_staged_write(self) -> None:
+        with suppress(FileNotFoundError, DataUnavailableError):
+            write = decode_write(self._staged_path.read_bytes())
+            if write.base == self.state.watermark:
+                self.staged_write = write
+                self.state = replace(self.state, has_staged_write=True)
 
     def _open(self) -> None:
         self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
@@ -145,10 +175,11 @@ class Mirror:
             return
         if metadata is None or metadata[1] != _compute_checksum(entries_checksum, metadata[0]).encode():
             raise _CorruptMirrorError("the checksum does not match")
-        self.state = msgspec.json.decode(metadata[0], type=MirrorState)
+        stored = msgspec.json.decode(metadata[0], type=_Metadata)
+        if stored.format_version > MIRROR_FORMAT_VERSION:
+            raise FallowmereError(f"{self._path} has format {stored.format_version}, of a newer release")
+        self.state = MirrorState(stored.promised_generation, stored.watermark)
         self._entries_checksum = entries_checksum
-        if self.state.format_version != MIRROR_FORMAT_VERSION:
-            raise FallowmereError(f"{self._path} has format {self.state.format_version}, of a newer release")
 
 
 def _hash_entries(entries: Iterable[tuple[str, bytes]]) -> int:

@@ -1,153 +1,156 @@
-"""Requests to the other replicas, and their latest reports. `routes.py` is the serving side."""
+"""The other replicas: their latest reports, their round-trip times, and which of them count as failed."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
-from typing import Any
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
+from typing import TypeVar
 
-import aiohttp
-import msgspec
-from aiohttp import hdrs
+from msgspec.structs import replace
 
-from fallowmere.concurrency import Signal
-from fallowmere.config import NodeConfig
-from fallowmere.errors import FallowmereError
+from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.events import log_event
-from fallowmere.hashing import Buffer
-from fallowmere.protocol.refusals import RefusalError
-from fallowmere.replication.reports import Phase, ReplicaReport, Watermark
-from fallowmere.transport.client import CONNECTION_ERRORS, DEFAULT_TIMEOUT, iterate_chunks, raise_for_refusal
+from fallowmere.replication.errors import PeerError, PeerTimeoutError
+from fallowmere.replication.gate import observe_peer
+from fallowmere.replication.ports import Environment, PeerApi
+from fallowmere.replication.reports import Phase, ReplicaReport, get_majority
 
-PATH_PREFIX = "/v1/replica"
-# A replica that does not answer for this long counts as failed. A refused connection counts at once.
-FAILURE_TIMEOUT_SECONDS = 2.5
-STABLE_POLL_SECONDS = 0.2
+# A replica that is silent for this long, plus twice the slowest recent answer of any replica, counts as
+# failed. A refused connection counts at once.
+MIN_FAILURE_TIMEOUT_SECONDS = 1.5
+MAX_FAILURE_TIMEOUT_SECONDS = 5.0
+STABLE_POLL_SECONDS = 0.15
 UNSTABLE_POLL_SECONDS = 0.04
 RETRY_SECONDS = 0.1
+ROUND_TRIP_SAMPLE_COUNT = 150
+_TIMEOUT_SAMPLE_COUNT = 30
+_CURRENT_SAMPLE_COUNT = 3
 
-_CONTROL_TIMEOUT = aiohttp.ClientTimeout(total=FAILURE_TIMEOUT_SECONDS)
-
-
-class PeerError(FallowmereError):
-    """A request to another replica failed or was refused."""
+_Result = TypeVar("_Result")
 
 
 class Peers:
-    """The other replicas of `node`. Every request raises `PeerError` when it fails."""
+    """The other replicas of one replica.
 
-    def __init__(self, node: NodeConfig, session: aiohttp.ClientSession, signal: Signal) -> None:
-        self.urls = {config.name: config.url for config in node.run.coordinators if config.name != node.name}
+    Attributes:
+        reports: The latest report of each replica that is reachable.
+        required_count: How many of them form a majority with this replica.
+    """
+
+    def __init__(self, environment: Environment, signal: Signal) -> None:
+        self.names = list(environment.peers)
+        self.required_count = get_majority(len(self.names) + 1) - 1
         self.reports: dict[str, ReplicaReport] = {}
-        """The latest report of each replica that is reachable."""
-        self._session = session
+        self._apis = environment.peers
+        self._storage = environment.storage
         self._signal = signal
+        self._silent_seconds = dict.fromkeys(self.names, 0.0)
+        self._round_trips = {name: deque[float](maxlen=ROUND_TRIP_SAMPLE_COUNT) for name in self.names}
+        self._failure_timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS
 
     def is_serving(self, name: str) -> bool:
         """Return whether `name` is reachable and has caught up."""
         return name in self.reports and self.reports[name].phase is Phase.SERVING
 
+    def list_sources(self) -> list[str]:
+        """Return the reachable peers, with the leader last."""
+        return sorted(self.reports, key=lambda name: self.reports[name].is_leading)
+
+    def get_round_trips(self) -> dict[str, float]:
+        """Return the shortest recent round trip to each reachable peer. The first one had a handshake."""
+        return {
+            name: min(self._round_trips[name]) for name in self.reports if len(self._round_trips[name]) > 1
+        }
+
+    def get_majority_round_trip(self) -> float:
+        """Return the current round-trip time to the nearest majority, or 0 if it is unknown."""
+        seconds = sorted(map(self.get_current_round_trip, self.get_round_trips()))
+        return max(seconds[: self.required_count], default=0.0)
+
+    def get_current_round_trip(self, name: str) -> float:
+        """Return the shortest of the last few round trips to `name`."""
+        return min(list(self._round_trips[name])[-_CURRENT_SAMPLE_COUNT:], default=0.0)
+
     async def poll_reports(self, name: str, is_stable: Callable[[], bool]) -> None:
         """Keep `reports[name]` current, and poll faster unless `is_stable()`."""
         while True:
+            start_time = get_loop_time()
             try:
-                self.reports[name] = await self.fetch_report(name)
+                report = await self._fetch_report(name)
+            except PeerTimeoutError:
+                continue
             except PeerError as error:
-                if self.reports.pop(name, None) is not None:
-                    log_event("replica_unreachable", peer=name, error=str(error))
-            self._signal.notify()
+                self._mark_unreachable(name, str(error))
+            else:
+                self._round_trips[name].append(get_loop_time() - start_time)
+                self._receive_report(report)
             await asyncio.sleep(STABLE_POLL_SECONDS if is_stable() else UNSTABLE_POLL_SECONDS)
 
-    async def fetch_report(self, name: str) -> ReplicaReport:
-        """Return the current report of `name`."""
-        async with self._request(name, "GET", "report") as response:
-            report = msgspec.json.decode(await response.read(), type=ReplicaReport)
-        if report.name != name:
-            raise PeerError(f"the replica at {self.urls[name]} is {report.name}, expected {name}")
-        return report
+    async def detect_failures(self) -> None:
+        """Drop the report of each silent peer. Silence is counted in ticks, which a local pause stops."""
+        while True:
+            await asyncio.sleep(STABLE_POLL_SECONDS)
+            samples = (list(self._round_trips[name])[-_TIMEOUT_SAMPLE_COUNT:] for name in self.reports)
+            timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS + 2 * max(map(max, samples), default=0.0)
+            self._failure_timeout_seconds = min(timeout_seconds, MAX_FAILURE_TIMEOUT_SECONDS)
+            for name in list(self.reports):
+                self._silent_seconds[name] += STABLE_POLL_SECONDS
+                if self._silent_seconds[name] > self._failure_timeout_seconds:
+                    self._mark_unreachable(name, f"no answer for {self._silent_seconds[name]:.1f} s")
 
     async def fetch_reports(self, names: Iterable[str]) -> list[ReplicaReport]:
         """Return the current reports of those of `names` that answer."""
 
         async def fetch_if_reachable(name: str) -> ReplicaReport | None:
             with suppress(PeerError):
-                return await self.fetch_report(name)
+                return await self._fetch_report(name)
             return None
 
         return [report for report in await asyncio.gather(*map(fetch_if_reachable, names)) if report]
 
-    async def request_promise(self, name: str, generation: int) -> None:
-        """Make `name` refuse the writes of every generation before `generation`."""
-        async with self._request(name, "POST", f"promises/{generation}"):
-            pass
-
-    async def wait_for_watermark(self, name: str, target: Watermark) -> Watermark:
-        """Wait until `name` has fsynced every write up to `target`, and return its watermark."""
-        async with self._request(
-            name, "GET", f"watermarks/{target.generation}/{target.revision}"
-        ) as response:
-            return msgspec.json.decode(await response.read(), type=Watermark)
-
-    async def fetch_records(self, name: str, first_round: int, last_round: int, digest: str) -> list[bytes]:
-        """Return encoded records from `first_round` on, of the chain that has `digest` at `last_round`."""
-        path = f"records/{first_round}/{last_round}/{digest}"
-        async with self._transfer(name, "GET", path) as response:
-            return (await response.read()).split(b"\n")
-
-    async def send_blob(self, name: str, digest: str, content: Buffer, round_number: int) -> None:
-        """Make `name` fsync `content`, and keep it at least until `round_number` is committed."""
-        async with self._transfer(
-            name,
-            "POST",
-            f"blobs/{digest}/{round_number}",
-            data=iterate_chunks(content),
-            headers={hdrs.CONTENT_LENGTH: str(memoryview(content).nbytes)},
-        ):
-            pass
+    async def call_peer(self, name: str, request: Callable[[PeerApi], Awaitable[_Result]]) -> _Result:
+        """Make a short request to `name`. Raise `PeerError` if it fails or times out."""
+        try:
+            async with asyncio.timeout(self._failure_timeout_seconds + MIN_FAILURE_TIMEOUT_SECONDS):
+                return await request(self._apis[name])
+        except TimeoutError:
+            raise PeerTimeoutError(f"a request to {name} timed out") from None
 
     @asynccontextmanager
-    async def stream_blob(self, name: str, digest: str) -> AsyncIterator[AsyncIterator[bytes]]:
-        """Yield the unverified chunks of the blob `digest` of `name`."""
-        async with self._transfer(name, "GET", f"blobs/{digest}") as response:
-            yield response.content.iter_any()
-
-    @asynccontextmanager
-    async def _transfer(
-        self, name: str, method: str, path: str, **options: Any
-    ) -> AsyncIterator[aiohttp.ClientResponse]:
-        """Make a request that may take long, but fails as soon as `name` counts as failed."""
+    async def open_transfer(self, name: str) -> AsyncIterator[PeerApi]:
+        """Yield `name` for a request that may take long, but fails as soon as `name` counts as failed."""
 
         async def expire_when_unreachable(deadline: asyncio.Timeout) -> None:
             await self._signal.wait_until(lambda: name not in self.reports)
             deadline.reschedule(0)
 
-        with _translate_errors(name, path):
+        try:
             async with asyncio.timeout(None) as deadline:
                 watchdog = asyncio.create_task(expire_when_unreachable(deadline))
                 try:
-                    async with self._request(name, method, path, DEFAULT_TIMEOUT, **options) as response:
-                        yield response
+                    yield self._apis[name]
                 finally:
                     watchdog.cancel()
+        except TimeoutError:
+            raise PeerTimeoutError(f"{name} became unreachable during a transfer") from None
 
-    @asynccontextmanager
-    async def _request(
-        self,
-        name: str,
-        method: str,
-        path: str,
-        client_timeout: aiohttp.ClientTimeout = _CONTROL_TIMEOUT,
-        **options: Any,
-    ) -> AsyncIterator[aiohttp.ClientResponse]:
-        url = f"{self.urls[name]}{PATH_PREFIX}/{path}"
-        with _translate_errors(name, path):
-            async with self._session.request(method, url, timeout=client_timeout, **options) as response:
-                await raise_for_refusal(response)
-                yield response
+    async def _fetch_report(self, name: str) -> ReplicaReport:
+        report = await self.call_peer(name, lambda peer: peer.get_report())
+        if report.name != name:
+            raise PeerError(f"the replica at the address of {name} is {report.name}")
+        return report
 
+    def _receive_report(self, report: ReplicaReport) -> None:
+        previous = self.reports.get(report.name)
+        self.reports[report.name] = report
+        self._silent_seconds[report.name] = 0.0
+        # Measurements differ in every report, and whoever needs them polls.
+        if previous is None or replace(previous, health=report.health) != report:
+            if (lineage := observe_peer(self._storage.lineage, report)) != self._storage.lineage:
+                self._storage.record_lineage(lineage)
+            self._signal.notify()
 
-@contextmanager
-def _translate_errors(name: str, path: str) -> Iterator[None]:
-    try:
-        yield
-    except (*CONNECTION_ERRORS, RefusalError, msgspec.DecodeError) as error:
-        raise PeerError(f"request {path} to {name} failed: {type(error).__name__} {error}") from error
+    def _mark_unreachable(self, name: str, cause: str) -> None:
+        if self.reports.pop(name, None) is not None:
+            log_event("replica_unreachable", peer=name, error=cause)
+            self._signal.notify()

@@ -1,24 +1,23 @@
 """One coordinator's share of the replicated state."""
 
-import asyncio
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractAsyncContextManager, contextmanager
 
-from aiohttp import web
 from msgspec import Struct
 
 from fallowmere.concurrency import Signal
-from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.replication.assembly import Assembly, open_assembly
-from fallowmere.replication.binary import find_etcd
+from fallowmere.replication.assembly import Assembly
 from fallowmere.replication.election import find_leader
+from fallowmere.replication.errors import DataUnavailableError, StorageError, SupersededError
+from fallowmere.replication.gate import check_recovery_quorum
 from fallowmere.replication.leadership import Leadership
+from fallowmere.replication.ports import Environment
 from fallowmere.replication.reports import ReplicaReport
-from fallowmere.replication.routes import add_peer_routes, translate_storage_errors
+from fallowmere.replication.service import PeerService
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -47,26 +46,29 @@ class Replica:
             for one start when the gate waits for a replica that will not return (journal/recovery-gate.md).
     """
 
-    def __init__(self, node: NodeConfig, force_recovery: bool = False) -> None:
-        self._node = node
+    def __init__(
+        self,
+        name: str,
+        open_environment: Callable[[], AbstractAsyncContextManager[Environment]],
+        force_recovery: bool = False,
+    ) -> None:
+        self._name = name
+        self._open_environment = open_environment
         self._force_recovery = force_recovery
         self._signal = Signal()
         self._assembly: Assembly | None = None
 
-    def add_routes(self, app: web.Application) -> None:
-        """Add the routes that the other replicas call."""
-        add_peer_routes(app, lambda: self._get_assembly().handlers)
-
     async def run(self) -> None:
         """Take part in the replication until cancelled. Raise `StorageError` if the disk fails."""
-        etcd_path = await asyncio.to_thread(find_etcd, self._node.etcd_path)
-        async with open_assembly(self._node, self._signal) as assembly:
+        async with self._open_environment() as environment:
+            assembly = Assembly(environment, self._signal)
+            await assembly.history.load_revocations()
             if self._force_recovery:
                 log_event("recovery_forced", watermark=assembly.get_report().watermark)
                 assembly.supervisor.is_trusted = True
             self._assembly = assembly
             try:
-                await assembly.run(etcd_path)
+                await assembly.run()
             finally:
                 self._assembly = None
 
@@ -88,31 +90,36 @@ class Replica:
     @property
     def head(self) -> CommitRecord | None:
         """The latest record that this replica knows to be committed. Its round never decreases."""
-        return self._get_assembly().history.log.tail.record if self._has_caught_up() else None
+        return self._get_assembly().history.tail.record if self._has_caught_up() else None
 
     def is_committed_blob(self, digest: str) -> bool:
         """Return whether `digest` is a blob of a committed round that is still retained."""
-        return self._has_caught_up() and digest in self._get_assembly().history.log.tail.retained_blobs
+        return self._has_caught_up() and digest in self._get_assembly().history.storage.index.retained_blobs
 
     async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`, after repairing it from a peer if it is missing or corrupt."""
-        with self._read() as assembly:
+        with self._open_read() as assembly:
             return await assembly.blobs.get_blob(digest)
+
+    async def read_state_chain(self, round_number: int) -> list[Buffer]:
+        """Return a snapshot and the deltas that lead from it to the state of the committed `round_number`."""
+        with self._open_read() as assembly:
+            return await assembly.snapshots.read_chain(round_number)
 
     async def get_record(self, round_number: int) -> CommitRecord:
         """Return the committed record of `round_number`."""
-        with self._read() as assembly:
+        with self._open_read() as assembly:
             return await assembly.history.read_record(round_number)
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return this replica's copy of the entries under `prefix`. It may lag, or have a pending write."""
-        with self._read() as assembly:
+        with self._open_read() as assembly:
             return await assembly.history.read_prefix(prefix)
 
     def get_status(self) -> ReplicaStatus:
         """Return this replica's health."""
         if self._assembly is None:
-            return ReplicaStatus(report=ReplicaReport(name=self._node.name), wait_reason="opening the disk")
+            return ReplicaStatus(report=ReplicaReport(name=self._name), wait_reason="opening the disk")
         return ReplicaStatus(
             report=self._assembly.get_report(),
             leader_name=self.leader_name,
@@ -121,17 +128,42 @@ class Replica:
             missing_blob_count=self._assembly.blobs.missing_count,
         )
 
+    @contextmanager
+    def serve_peer(self, name: str, reads_state: bool) -> Iterator[PeerService]:
+        """Yield the handlers for a request of the replica `name`, and turn their failures into refusals."""
+        assembly = self._get_assembly()
+        if reads_state and not self._has_caught_up():
+            # This disk may lack the revocation of `name`. A recovery quorum has a replica that refuses it.
+            own, peers = assembly.get_report(), list(assembly.peers.reports.values())
+            is_accepted = all(name == peer.name or name in peer.health.round_trips for peer in peers)
+            if not is_accepted or check_recovery_quorum(own, peers, [self._name, *assembly.peers.names]):
+                raise RefusalError(
+                    Reason.UNAVAILABLE, f"replica {self._name} does not know the revocations yet"
+                )
+        with _translate_errors():
+            yield assembly.service
+
     def _has_caught_up(self) -> bool:
         return self._assembly is not None and self._assembly.blobs.has_caught_up.is_set()
 
     def _get_assembly(self) -> Assembly:
         if self._assembly is None:
-            raise RefusalError(Reason.UNAVAILABLE, f"replica {self._node.name} is not running")
+            raise RefusalError(Reason.UNAVAILABLE, f"replica {self._name} is not running")
         return self._assembly
 
     @contextmanager
-    def _read(self) -> Iterator[Assembly]:
+    def _open_read(self) -> Iterator[Assembly]:
         if not self._has_caught_up():
-            raise RefusalError(Reason.UNAVAILABLE, f"replica {self._node.name} has not caught up yet")
-        with translate_storage_errors():
+            raise RefusalError(Reason.UNAVAILABLE, f"replica {self._name} has not caught up yet")
+        with _translate_errors():
             yield self._get_assembly()
+
+
+@contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except DataUnavailableError as error:
+        raise RefusalError(Reason.NOT_FOUND, str(error)) from error
+    except (StorageError, SupersededError) as error:
+        raise RefusalError(Reason.UNAVAILABLE, str(error)) from error

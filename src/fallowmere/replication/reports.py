@@ -1,6 +1,7 @@
 """What replicas tell each other about themselves."""
 
 from enum import StrEnum
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -20,6 +21,59 @@ class Phase(StrEnum):
     JOINING = "joining"  # It is catching up with a running generation.
     SERVING = "serving"
     STALLED = "stalled"  # It has had no Raft leader for several election timeouts, or the disk hangs.
+    BLOCKED = "blocked"  # It has a commit record whose blobs no reachable replica has.
+
+
+class Sighting(Struct, frozen=True, array_like=True):
+    """The latest process of a peer, and whether it continues a process that had caught up."""
+
+    incarnation: str
+    is_current: bool
+
+
+class Lineage(Struct, frozen=True):
+    """Links a replica's process to its earlier ones.
+
+    Attributes:
+        incarnation: The random id of this process.
+        predecessors: The processes just before it, if the witness shows that its disk has all their writes.
+        peers: What it has last seen of each other replica.
+    """
+
+    incarnation: str = ""
+    predecessors: tuple[str, ...] = ()
+    peers: dict[str, Sighting] = {}
+
+
+class Timings(NamedTuple):
+    """The seconds for fixed work, to fsync a round, to transfer it, and of a round trip to a majority."""
+
+    cpu: float = 0.0
+    disk: float = 0.0
+    transfer: float = 0.0
+    round_trip: float = 0.0
+
+
+class Health(Struct, frozen=True):
+    """A replica's passive `timings`, and its shortest recent round trip to each peer that it reaches."""
+
+    timings: Timings = Timings()
+    round_trips: dict[str, float] = {}
+
+
+class ProbeRequest(Struct, frozen=True):
+    """A leader's request, after `round`, that all replicas time a commit of `size` bytes."""
+
+    id: str
+    round: int
+    size: int
+
+
+class ProbeResult(Struct, frozen=True):
+    """The answer of one replica to `request`."""
+
+    request: ProbeRequest
+    timings: Timings
 
 
 class ReplicaReport(Struct, frozen=True, kw_only=True):
@@ -29,19 +83,24 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
         is_trusted: It has caught up since its process started, so its disk cannot be a rolled-back one.
         promised_generation: It stores no write of an earlier generation.
         watermark: It has fsynced every write up to here.
+        has_staged_write: It has also fsynced the write that the leader sent to follow `watermark`.
         origin: The digest of its record of round 0, which identifies the run, once round 1 confirms it.
         head_round: The last round in its commit log, or -1.
         head_digest: The digest of that round's record.
         epoch: The latest leader epoch that it has stored.
         is_leading: It holds `epoch`, or is claiming the next one.
         sees_leader: It is leading, or reaches a replica that is.
+        is_stable: It has followed for long enough to take over from a healthy leader.
+        successor: The replica to which it has just handed over the leadership.
     """
 
     name: str
     phase: Phase = Phase.WAITING
     is_trusted: bool = False
+    lineage: Lineage = Lineage()
     promised_generation: int = 0
     watermark: Watermark = Watermark()
+    has_staged_write: bool = False
     origin: str | None = None
     head_round: int = -1
     head_digest: str | None = None
@@ -49,6 +108,16 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     is_leading: bool = False
     sees_leader: bool = False
     is_etcd_leader: bool = False
+    is_stable: bool = False
+    successor: str | None = None
+    health: Health = Health()
+    probe_request: ProbeRequest | None = None
+    probe_result: ProbeResult | None = None
+
+    @property
+    def position(self) -> tuple[Watermark, bool]:
+        """Orders the disks of the replicas from the oldest to the newest."""
+        return self.watermark, self.has_staged_write
 
 
 def get_majority(replica_count: int) -> int:

@@ -1,0 +1,56 @@
+"""Connects the replication core to this machine: its files, its network, its etcd and its processor."""
+
+import asyncio
+import hashlib
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
+
+from fallowmere.config import NodeConfig
+from fallowmere.replication.binary import find_etcd
+from fallowmere.replication.etcd_client import create_etcd_session
+from fallowmere.replication.member import MemberLauncher
+from fallowmere.replication.peer_http import connect_peer
+from fallowmere.replication.ports import CompactChain, Environment
+from fallowmere.replication.replica import Replica
+from fallowmere.replication.storage import open_storage
+from fallowmere.replication.witness import get_witness_path
+from fallowmere.transport.client import create_session
+from fallowmere.transport.identity import Role
+
+_HASH_ITERATIONS_PER_SECOND = 4_000_000
+
+
+def create_replica(node: NodeConfig, compact_chain: CompactChain, force_recovery: bool = False) -> Replica:
+    """Return the replica of the coordinator `node`."""
+    return Replica(node.name, partial(_open_environment, node, compact_chain), force_recovery)
+
+
+@asynccontextmanager
+async def _open_environment(node: NodeConfig, compact_chain: CompactChain) -> AsyncIterator[Environment]:
+    executable = await asyncio.to_thread(find_etcd, node.etcd_path)
+    directory = node.state_directory
+    async with AsyncExitStack() as stack:
+        enter_context = stack.enter_async_context
+        storage = await enter_context(
+            open_storage(directory, node.run.retention, get_witness_path(directory))
+        )
+        sessions = [await enter_context(create_session(node.credentials, Role.COORDINATOR)) for _ in range(2)]
+        etcd_session = await enter_context(create_etcd_session(node.etcd_credentials))
+        others = (config for config in node.run.coordinators if config.name != node.name)
+        yield Environment(
+            name=node.name,
+            storage=storage,
+            peers={config.name: connect_peer(config.url, *sessions) for config in others},
+            etcd=await asyncio.to_thread(MemberLauncher, node, executable, etcd_session),
+            revocations=node.revocations,
+            compact_chain=compact_chain,
+            run_cpu_probe=_run_cpu_probe,
+        )
+
+
+async def _run_cpu_probe(seconds: float) -> None:
+    # One call that needs no memory and releases the interpreter lock, so other threads do not slow it.
+    await asyncio.to_thread(
+        hashlib.pbkdf2_hmac, "sha256", b"", b"", int(seconds * _HASH_ITERATIONS_PER_SECOND)
+    )

@@ -1,0 +1,148 @@
+"""`PeerApi` over HTTPS: the calling side and the routes."""
+
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from fallowmere.hashing import Buffer
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.replication.errors import PeerError, PeerNotFoundError
+from fallowmere.replication.ports import Chunks, PeerApi
+from fallowmere.replication.replica import Replica
+from fallowmere.replication.reports import ReplicaReport, Watermark
+from fallowmere.replication.service import PeerService
+from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
+from fallowmere.transport.identity import Role
+from fallowmere.transport.server import get_peer, send_blob
+
+PATH_PREFIX = "/v1/replica"
+
+_DIGEST = "{digest:[0-9a-f]{64}}"
+_INTEGER = "[0-9]{1,18}"
+
+_Result = TypeVar("_Result")
+_Answer = Callable[[PeerService, web.Request], Awaitable[object]]
+
+
+class _RemotePeer:
+    def __init__(
+        self, url: str, session: aiohttp.ClientSession, write_session: aiohttp.ClientSession
+    ) -> None:
+        self._url = url
+        self._session = session
+        self._write_session = write_session
+
+    async def get_report(self) -> ReplicaReport:
+        return await self._call(self._session, "GET", "report", ReplicaReport)
+
+    async def promise_generation(self, generation: int) -> None:
+        await self._call(self._session, "POST", f"promises/{generation}", object)
+
+    async def wait_for_watermark(self, target: Watermark) -> bool:
+        return await self._call(
+            self._session, "GET", f"watermarks/{target.generation}/{target.revision}", bool
+        )
+
+    async def stage_write(self, chunks: Chunks) -> bool:
+        return await self._call(self._write_session, "POST", "writes", bool, chunks)
+
+    async def read_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
+        return await self._call(
+            self._session, "GET", f"records/{first_round}/{last_round}/{digest}", list[bytes]
+        )
+
+    async def store_blob(self, digest: str, round_number: int, chunks: Chunks) -> None:
+        await self._call(self._write_session, "POST", f"blobs/{digest}/{round_number}", object, chunks)
+
+    async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
+        async with self._request(self._session, "GET", f"blobs/{digest}", None) as response:
+            await consume(response.content.iter_any())
+
+    async def receive_probe(self, chunks: Chunks) -> None:
+        await self._call(self._write_session, "POST", "probes", object, chunks)
+
+    async def _call(
+        self,
+        session: aiohttp.ClientSession,
+        method: str,
+        path: str,
+        result_type: type[_Result],
+        chunks: Chunks | None = None,
+    ) -> _Result:
+        async with self._request(session, method, path, chunks) as response:
+            return msgspec.json.decode(await response.read(), type=result_type)
+
+    @asynccontextmanager
+    async def _request(
+        self, session: aiohttp.ClientSession, method: str, path: str, chunks: Chunks | None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        url = f"{self._url}{PATH_PREFIX}/{path}"
+        try:
+            async with session.request(method, url, data=chunks) as response:
+                await raise_for_refusal(response)
+                yield response
+        except (*CONNECTION_ERRORS, RefusalError, msgspec.DecodeError) as error:
+            is_missing = isinstance(error, RefusalError) and error.reason is Reason.NOT_FOUND
+            error_type = PeerNotFoundError if is_missing else PeerError
+            raise error_type(f"request {url} failed: {type(error).__name__} {error}") from error
+
+
+def connect_peer(url: str, session: aiohttp.ClientSession, write_session: aiohttp.ClientSession) -> PeerApi:
+    """Return the replica at `url`.
+
+    Writes have their own `write_session`, so that each reuses the connection whose congestion window the
+    previous one has opened.
+    """
+    return _RemotePeer(url, session, write_session)
+
+
+def add_peer_routes(app: web.Application, replica: Replica) -> None:
+    """Let the other coordinators, and nobody else, call `replica`."""
+
+    def add_route(method: str, path: str, answer: _Answer, reads_state: bool = False) -> None:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            with replica.serve_peer(get_peer(request, Role.COORDINATOR).name, reads_state) as service:
+                result = await answer(service, request)
+            if isinstance(result, bytes | bytearray | memoryview):
+                return await send_blob(request, result)
+            return web.json_response(body=msgspec.json.encode(result))
+
+        app.router.add_route(method, f"{PATH_PREFIX}/{path}", handle_request)
+
+    add_route("GET", "report", lambda service, _: service.get_report())
+    add_route("POST", "writes", lambda service, request: service.stage_write(request.content.iter_any()))
+    add_route("POST", "probes", lambda service, request: service.receive_probe(request.content.iter_any()))
+    add_route("POST", f"promises/{{generation:{_INTEGER}}}", _promise_generation)
+    add_route("GET", f"watermarks/{{generation:{_INTEGER}}}/{{revision:{_INTEGER}}}", _wait_for_watermark)
+    add_route("POST", f"blobs/{_DIGEST}/{{round:{_INTEGER}}}", _store_blob)
+    add_route(
+        "GET", f"records/{{first:{_INTEGER}}}/{{last:{_INTEGER}}}/{_DIGEST}", _read_records, reads_state=True
+    )
+    add_route("GET", f"blobs/{_DIGEST}", _read_blob, reads_state=True)
+
+
+async def _promise_generation(service: PeerService, request: web.Request) -> None:
+    await service.promise_generation(int(request.match_info["generation"]))
+
+
+async def _wait_for_watermark(service: PeerService, request: web.Request) -> bool:
+    match = request.match_info
+    return await service.wait_for_watermark(Watermark(int(match["generation"]), int(match["revision"])))
+
+
+async def _store_blob(service: PeerService, request: web.Request) -> None:
+    match = request.match_info
+    await service.store_blob(match["digest"], int(match["round"]), request.content.iter_any())
+
+
+async def _read_records(service: PeerService, request: web.Request) -> list[bytes]:
+    match = request.match_info
+    return await service.read_records(int(match["first"]), int(match["last"]), match["digest"])
+
+
+async def _read_blob(service: PeerService, request: web.Request) -> Buffer:
+    return await service.read_blob(request.match_info["digest"])

@@ -1,0 +1,234 @@
+"""Everything that the replication core needs from outside: a disk, its peers, etcd and a processor.
+
+`environment.py` implements these with files, HTTPS and a child process. The core reads time only from its
+event loop, so it also runs unchanged on the virtual loop of the simulation.
+"""
+
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence, Set
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+from fallowmere.hashing import Buffer
+from fallowmere.replication.mirror_state import MirrorState
+from fallowmere.replication.record_index import RecordIndex
+from fallowmere.replication.reports import Lineage, ReplicaReport, Watermark
+from fallowmere.replication.writes import Changes, StagedWrite
+from fallowmere.transport.revocations import Revocations
+
+Chunks = AsyncIterator[Buffer]
+CompactChain = Callable[[Sequence[Buffer]], Buffer]
+"""Turns a snapshot and the deltas after it into one snapshot."""
+
+
+class BlobFiles(Protocol):
+    """Content-addressed files. Reads and writes raise `DataUnavailableError` for another content."""
+
+    @property
+    def digests(self) -> Set[str]:
+        """The digests of the stored files, which are not verified."""
+
+    async def refresh_digests(self) -> None:
+        """Notice the files that an operator has added or deleted."""
+
+    async def write_blob(self, digest: str, content: Buffer | Chunks) -> None:
+        """Durably store `content`."""
+
+    async def read_blob(self, digest: str) -> bytes:
+        """Return the verified blob `digest`. A corrupt file is deleted."""
+
+    async def delete_unless(self, digest: str, is_needed: Callable[[str], bool]) -> None:
+        """Delete the blob `digest`, unless `is_needed(digest)` holds at the moment of the deletion."""
+
+
+class Storage(Protocol):
+    """One replica's state directory. Every method raises `StorageError` once the disk has failed."""
+
+    @property
+    def blobs(self) -> BlobFiles:
+        """The blobs."""
+
+    @property
+    def state(self) -> MirrorState:
+        """What the mirror has fsynced."""
+
+    @property
+    def staged_write(self) -> StagedWrite | None:
+        """The write that follows the mirror's watermark, if one is staged."""
+
+    @property
+    def index(self) -> RecordIndex:
+        """The committed records."""
+
+    @property
+    def lineage(self) -> Lineage:
+        """This process, its witnessed predecessors, and the processes of the peers."""
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether a file operation hangs."""
+
+    def record_lineage(self, lineage: Lineage) -> None:
+        """Replace `lineage`, also for the next process on this machine."""
+
+    async def start_witness(self) -> None:
+        """From now on, let the next process on this machine prove that its disk is current."""
+
+    async def raise_on_failure(self) -> None:
+        """Raise `StorageError` as soon as any operation has failed."""
+
+    async def promise_generation(self, generation: int) -> None:
+        """Durably refuse the writes of every generation before `generation`."""
+
+    async def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
+        """Durably store `write` if it directly follows the mirror, and return whether it does."""
+
+    async def apply_changes(self, watermark: Watermark, changes: Changes) -> None:
+        """Make the log durable, and then the `changes` that lead the mirror to `watermark`."""
+
+    async def replace_entries(self, watermark: Watermark, entries: dict[str, bytes]) -> None:
+        """Make the log durable, and then replace the mirror by `entries`, the keys at `watermark`."""
+
+    async def read_entries(self, prefix: str) -> dict[str, bytes]:
+        """Return the mirrored entries whose keys start with `prefix`, ordered by key."""
+
+    async def verify_entries(self) -> None:
+        """Fail if the mirror was damaged after it was opened."""
+
+    async def read_records(self, first_round: int, count: int) -> list[bytes]:
+        """Return up to `count` verified, encoded records from `first_round` on."""
+
+    async def append_records(self, records: Sequence[bytes]) -> int:
+        """Append the longest prefix of `records` that extends the chain, and return its length."""
+
+    async def truncate_records(self, record_count: int) -> None:
+        """Set aside all but the first `record_count` records."""
+
+    async def write_snapshot(self, round_number: int, content: Buffer) -> None:
+        """Replace the local snapshot by `content`, the whole state of the committed `round_number`."""
+
+    async def read_snapshot(self, rounds: range) -> tuple[int, bytes] | None:
+        """Return the round and content of an intact local snapshot of one of `rounds`."""
+
+    async def write_probe(self, size: int) -> None:
+        """Write and fsync `size` bytes that nothing reads."""
+
+
+class PeerApi(Protocol):
+    """What one replica asks of another. Over a network, every method raises `PeerError` when it fails."""
+
+    async def get_report(self) -> ReplicaReport:
+        """Return the replica's current report."""
+
+    async def promise_generation(self, generation: int) -> None:
+        """Durably refuse the writes of every generation before `generation`."""
+
+    async def wait_for_watermark(self, target: Watermark) -> bool:
+        """Wait briefly until the replica has fsynced every write up to `target`; return whether it has."""
+
+    async def stage_write(self, chunks: Chunks) -> bool:
+        """Return whether the replica has fsynced this encoded write and all that it builds on."""
+
+    async def read_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
+        """Return encoded records from `first_round` on, of the chain that has `digest` at `last_round`."""
+
+    async def store_blob(self, digest: str, round_number: int, chunks: Chunks) -> None:
+        """Fsync a blob, and keep it at least until `round_number` is committed."""
+
+    async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
+        """Pass the content of the blob `digest` to `consume`, which must verify it."""
+
+    async def receive_probe(self, chunks: Chunks) -> None:
+        """Discard `chunks`."""
+
+
+class Member(NamedTuple):
+    """An etcd member, and the name of the replica that runs it."""
+
+    id: int
+    name: str
+    is_learner: bool
+    peer_url: str
+
+
+class MemberStatus(NamedTuple):
+    """The id of a member, and that of the Raft leader that it knows, or 0."""
+
+    member_id: int = 0
+    leader_id: int = 0
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this member is the Raft leader."""
+        return self.leader_id == self.member_id != 0
+
+
+class EtcdApi(Protocol):
+    """One etcd member. Every method raises `EtcdError` when it fails."""
+
+    async def get_status(self) -> MemberStatus:
+        """Return the member's local view of the leadership."""
+
+    async def write_changes(self, changes: Changes) -> None:
+        """Apply `changes` in one unconditional transaction."""
+
+    async def compare_and_swap(
+        self, key: str, expected: bytes, changes: Changes, token_key: str, timeout_seconds: float
+    ) -> int | None:
+        """Apply `changes` if `key` has the value `expected`. Return their revision, or None on a mismatch.
+
+        `changes[token_key]` must be unique to this write. That makes a retry idempotent: it recognizes
+        an earlier attempt that was applied although its response was lost.
+        """
+
+    async def read_all(self) -> tuple[int, dict[str, bytes]]:
+        """Return the revision of a linearizable read, and every key and value at that revision."""
+
+    def watch_all(self, revision: int) -> AsyncGenerator[list[tuple[int, Changes]]]:
+        """Yield batches of the transactions after `revision`, in order, each with its revision."""
+
+    async def list_members(self) -> list[Member]:
+        """Return the voters and learners. A learner refuses this request."""
+
+    async def add_learner(self, name: str) -> list[Member]:
+        """Add a non-voting member with a new id for the replica `name`, and return the new member list."""
+
+    async def promote_learner(self, member_id: int) -> None:
+        """Give a learner its vote. etcd refuses until the learner has caught up."""
+
+    async def remove_member(self, member_id: int) -> None:
+        """Remove a voter or learner. Its id is never accepted again."""
+
+    async def transfer_leadership(self, member_id: int) -> None:
+        """Make `member_id` the Raft leader. Only the current Raft leader accepts this request."""
+
+
+class EtcdLauncher(Protocol):
+    """Starts one replica's etcd members, one at a time."""
+
+    def get_client(self, name: str) -> EtcdApi:
+        """Return the client for the member of the replica `name`."""
+
+    def run_member(self, generation: int, others: Sequence[Member]) -> AbstractAsyncContextManager[None]:
+        """Run a member during the context, which gets `MemberExitedError` if the member ends.
+
+        It joins the cluster of `others` as the learner that was added for it, or else starts a new cluster.
+        """
+
+
+@dataclass(frozen=True)
+class Environment:
+    """The ports of the replica `name`.
+
+    Attributes:
+        peers: The other replicas by name.
+        run_cpu_probe: Computes for about the given number of seconds of a current, idle processor.
+    """
+
+    name: str
+    storage: Storage
+    peers: Mapping[str, PeerApi]
+    etcd: EtcdLauncher
+    revocations: Revocations
+    compact_chain: CompactChain
+    run_cpu_probe: Callable[[float], Awaitable[None]]

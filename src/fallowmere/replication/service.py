@@ -1,0 +1,86 @@
+"""What a replica answers to the other replicas: the serving side of `PeerApi`."""
+
+from collections.abc import Callable
+
+from fallowmere.concurrency import Signal
+from fallowmere.hashing import Buffer
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.replication.blobs import Blobs
+from fallowmere.replication.health import HealthMonitor
+from fallowmere.replication.history import History
+from fallowmere.replication.ports import Chunks
+from fallowmere.replication.reports import Phase, ReplicaReport, Watermark
+from fallowmere.replication.writes import decode_write
+
+WATERMARK_WAIT_SECONDS = 1.0
+
+
+class PeerService:
+    """The handlers of one running replica."""
+
+    def __init__(
+        self,
+        history: History,
+        blobs: Blobs,
+        monitor: HealthMonitor,
+        signal: Signal,
+        get_report: Callable[[], ReplicaReport],
+    ) -> None:
+        self._history = history
+        self._blobs = blobs
+        self._monitor = monitor
+        self._signal = signal
+        self._get_report = get_report
+
+    async def get_report(self) -> ReplicaReport:
+        """Return this replica's report."""
+        return self._get_report()
+
+    async def promise_generation(self, generation: int) -> None:
+        """Durably refuse the writes of earlier generations."""
+        await self._history.promise_generation(generation)
+
+    async def wait_for_watermark(self, target: Watermark) -> bool:
+        """Return whether this replica has caught up and, after a short wait, has fsynced `target`."""
+
+        def is_reached() -> bool:
+            report = self._get_report()
+            is_same_generation = report.watermark.generation == target.generation
+            return report.phase is Phase.SERVING and is_same_generation and report.watermark >= target
+
+        return await self._signal.wait_until(is_reached, WATERMARK_WAIT_SECONDS)
+
+    async def stage_write(self, chunks: Chunks) -> bool:
+        """Fsync a write once the mirror has reached its base, and return whether that was possible."""
+        with self._blobs.track_transfer(chunks) as tracked, self._monitor.transfers.measure() as sample:
+            encoded = b"".join([chunk async for chunk in tracked])
+            write = decode_write(encoded)
+            self._blobs.hold_in_memory(write.blobs)
+            sample.is_representative = bool(write.blobs)
+        if not await self.wait_for_watermark(write.base):
+            return False
+        await self._blobs.ensure_omitted_files(write)
+        with self._monitor.disk_writes.measure() as sample:
+            is_staged = await self._history.stage_write(write, encoded)
+            sample.is_representative = is_staged and bool(write.blobs)
+        return is_staged
+
+    async def read_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
+        """Return one page of commit records."""
+        return await self._history.read_chain(first_round, last_round, digest)
+
+    async def store_blob(self, digest: str, round_number: int, chunks: Chunks) -> None:
+        """Durably store a large blob of the next round."""
+        if (phase := self._get_report().phase) is not Phase.SERVING:
+            raise RefusalError(Reason.UNAVAILABLE, f"this replica is {phase}")
+        with self._blobs.track_transfer(chunks) as tracked:
+            await self._blobs.store_blob(digest, tracked, round_number)
+
+    async def read_blob(self, digest: str) -> Buffer:
+        """Return a verified blob. That is safe in every phase, because the digest defines it."""
+        return await self._blobs.read_local_blob(digest)
+
+    async def receive_probe(self, chunks: Chunks) -> None:
+        """Discard `chunks`."""
+        async for _ in chunks:
+            pass

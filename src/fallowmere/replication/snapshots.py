@@ -1,0 +1,58 @@
+"""Bounds the deltas that a new leader replays. Each replica compacts its own copy, off the round's path."""
+
+import asyncio
+from contextlib import suppress
+
+from fallowmere.concurrency import Signal
+from fallowmere.events import log_event
+from fallowmere.hashing import Buffer
+from fallowmere.replication.blobs import Blobs
+from fallowmere.replication.errors import DataUnavailableError
+from fallowmere.replication.ports import Environment
+
+MIN_SNAPSHOT_INTERVAL_ROUNDS = 32
+MAX_SNAPSHOT_INTERVAL_ROUNDS = 512
+
+
+class Snapshots:
+    """Reads and compacts the chain of states of one replica."""
+
+    def __init__(self, environment: Environment, blobs: Blobs, signal: Signal) -> None:
+        self._storage = environment.storage
+        self._compact_chain = environment.compact_chain
+        self._blobs = blobs
+        self._signal = signal
+        self._snapshot_round = 0
+        self._interval_rounds = MIN_SNAPSHOT_INTERVAL_ROUNDS
+
+    async def read_chain(self, round_number: int) -> list[Buffer]:
+        """Return a snapshot and the deltas that lead from it to the committed `round_number`."""
+        index = self._storage.index
+        first_round = index.find_base_round(round_number)
+        chain: list[Buffer] = []
+        if snapshot := await self._storage.read_snapshot(range(first_round, round_number + 1)):
+            first_round, chain = snapshot[0] + 1, [snapshot[1]]
+        entries = index.entries[first_round : round_number + 1]
+        return chain + await self._blobs.get_blobs([entry.state for entry in entries])
+
+    async def write_snapshots(self) -> None:
+        """Write a snapshot whenever the deltas since the last one are about as large as it is."""
+        await self._blobs.has_caught_up.wait()
+        while True:
+            await self._signal.wait_until(
+                lambda: self._storage.index.tail.round >= self._snapshot_round + self._interval_rounds
+            )
+            self._snapshot_round = self._storage.index.tail.round
+            if not self._storage.index.entries[self._snapshot_round].is_snapshot:
+                with suppress(DataUnavailableError):
+                    await self._write_snapshot(self._snapshot_round)
+
+    async def _write_snapshot(self, round_number: int) -> None:
+        chain = await self.read_chain(round_number)
+        content = await asyncio.to_thread(self._compact_chain, chain)
+        # The cost for each round then depends on the size of a delta, not on that of the state.
+        delta_count = min(len(content) // len(chain[-1]), MAX_SNAPSHOT_INTERVAL_ROUNDS)
+        self._interval_rounds = max(delta_count, MIN_SNAPSHOT_INTERVAL_ROUNDS)
+        chain.clear()
+        await self._storage.write_snapshot(round_number, content)
+        log_event("snapshot_written", round=round_number, size=len(content))

@@ -1,0 +1,72 @@
+"""Local snapshots, and the state of a committed round as read from a state directory. Blocking I/O.
+
+A local snapshot is a cache: the committed blobs alone determine every state.
+"""
+
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from fallowmere.files import write_atomically
+from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.protocol.records import CommitRecord, compute_record_digest
+from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
+
+SNAPSHOT_DIRECTORY_NAME = "snapshots"
+_NAME_PATTERN = re.compile(r"(?P<round>[0-9]+)-(?P<record>[0-9a-f]{64})-(?P<content>[0-9a-f]{64})")
+
+
+def write_snapshot(state_directory: Path, round_number: int, record_digest: str, content: Buffer) -> None:
+    """Store `content`, the whole state of the record `record_digest`, and delete the other snapshots."""
+    directory = state_directory / SNAPSHOT_DIRECTORY_NAME
+    directory.mkdir(exist_ok=True)
+    path = directory / f"{round_number}-{record_digest}-{compute_digest(content)}"
+    write_atomically(path, content)
+    for other_path in set(directory.iterdir()) - {path}:
+        other_path.unlink()
+
+
+def read_snapshot(
+    state_directory: Path, rounds: range, get_record_digest: Callable[[int], str]
+) -> tuple[int, bytes] | None:
+    """Return the round and content of an intact snapshot of one of `rounds` of this history."""
+    for path in (state_directory / SNAPSHOT_DIRECTORY_NAME).glob("*"):
+        match = _NAME_PATTERN.fullmatch(path.name)
+        if (
+            match is not None
+            and (round_number := int(match["round"])) in rounds
+            and get_record_digest(round_number) == match["record"]
+            and (content := _read_verified(path, match["content"])) is not None
+        ):
+            return round_number, content
+    return None
+
+
+def read_state_chain(
+    state_directory: Path, records: Sequence[CommitRecord], round_number: int
+) -> list[bytes] | None:
+    """Return a snapshot and the deltas that lead to `round_number`, or None if one is missing or corrupt.
+
+    `records` are the committed records from round 0 on. The replica may be running.
+    """
+    base_round = next(index for index in range(round_number, -1, -1) if records[index].is_snapshot)
+    snapshot = read_snapshot(
+        state_directory,
+        range(base_round, round_number + 1),
+        lambda index: compute_record_digest(records[index]),
+    )
+    first_round, chain = (base_round, []) if snapshot is None else (snapshot[0] + 1, [snapshot[1]])
+    for record in records[first_round : round_number + 1]:
+        content = _read_verified(state_directory / BLOB_DIRECTORY_NAME / record.state, record.state)
+        if content is None:
+            return None
+        chain.append(content)
+    return chain
+
+
+def _read_verified(path: Path, digest: str) -> bytes | None:
+    with suppress(FileNotFoundError):
+        if compute_digest(content := path.read_bytes()) == digest:
+            return content
+    return None

@@ -1,0 +1,122 @@
+"""The files of one replica behind the `Storage` port, which documents the methods."""
+
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
+
+from fallowmere.hashing import Buffer
+from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.replication.blob_store import BlobStore
+from fallowmere.replication.commit_log import CommitLog
+from fallowmere.replication.disk import Disk, overwrite_file
+from fallowmere.replication.mirror import Mirror
+from fallowmere.replication.mirror_state import MirrorState
+from fallowmere.replication.ports import Storage
+from fallowmere.replication.record_index import RecordIndex
+from fallowmere.replication.reports import Lineage, Watermark
+from fallowmere.replication.state_chain import read_snapshot, write_snapshot
+from fallowmere.replication.witness import Witness
+from fallowmere.replication.writes import Changes, StagedWrite
+
+PROBE_FILE_NAME = "probe.bin"
+
+
+class _FileStorage:
+    def __init__(self, disk: Disk, mirror: Mirror, log: CommitLog, witness: Witness) -> None:
+        self.blobs = BlobStore(disk)
+        self._disk = disk
+        self._mirror = mirror
+        self._log = log
+        self._witness = witness
+
+    @property
+    def state(self) -> MirrorState:
+        return self._mirror.state
+
+    @property
+    def staged_write(self) -> StagedWrite | None:
+        return self._mirror.staged_write
+
+    @property
+    def index(self) -> RecordIndex:
+        return self._log.index
+
+    @property
+    def lineage(self) -> Lineage:
+        return self._witness.lineage
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._disk.is_stalled
+
+    def record_lineage(self, lineage: Lineage) -> None:
+        self._witness.record_lineage(lineage)
+
+    async def start_witness(self) -> None:
+        await self._disk.run_ordered(self._witness.start_recording)
+
+    async def raise_on_failure(self) -> None:
+        await self._disk.raise_on_failure()
+
+    async def promise_generation(self, generation: int) -> None:
+        await self._disk.run_ordered(self._mirror.promise_generation, generation)
+
+    async def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
+        return await self._disk.run_ordered(self._mirror.stage_write, write, encoded)
+
+    async def apply_changes(self, watermark: Watermark, changes: Changes) -> None:
+        await self._disk.run_ordered(self._log.synchronize)
+        await self._disk.run_ordered(self._mirror.apply_changes, watermark, changes)
+
+    async def replace_entries(self, watermark: Watermark, entries: dict[str, bytes]) -> None:
+        await self._disk.run_ordered(self._log.synchronize)
+        await self._disk.run_ordered(self._mirror.replace_entries, watermark, entries)
+
+    async def read_entries(self, prefix: str) -> dict[str, bytes]:
+        return await self._disk.run_ordered(self._mirror.read_prefix, prefix)
+
+    async def verify_entries(self) -> None:
+        await self._disk.run_ordered(self._mirror.verify_entries)
+
+    async def read_records(self, first_round: int, count: int) -> list[bytes]:
+        return await self._disk.run_on_log(self._log.read_records, first_round, count)
+
+    async def append_records(self, records: Sequence[bytes]) -> int:
+        return await self._disk.run_on_log(self._log.append_records, records)
+
+    async def truncate_records(self, record_count: int) -> None:
+        await self._disk.run_on_log(self._log.truncate, record_count)
+
+    async def write_snapshot(self, round_number: int, content: Buffer) -> None:
+        digest = self.index.entries[round_number].digest
+        await self._disk.run_parallel(write_snapshot, self._disk.directory, round_number, digest, content)
+
+    async def read_snapshot(self, rounds: range) -> tuple[int, bytes] | None:
+        entries = self.index.entries
+        return await self._disk.run_parallel(
+            read_snapshot, self._disk.directory, rounds, lambda round_number: entries[round_number].digest
+        )
+
+    async def write_probe(self, size: int) -> None:
+        await self._disk.run_parallel(overwrite_file, self._disk.directory / PROBE_FILE_NAME, bytes(size))
+
+
+@asynccontextmanager
+async def open_storage(
+    directory: Path, retention: RetentionSettings, witness_path: Path
+) -> AsyncIterator[Storage]:
+    """Verify the files in the state directory `directory`, and keep them open until the context exits."""
+    disk = Disk(directory)
+    async with AsyncExitStack() as stack, AsyncExitStack() as thread_stack:
+        # The threads must have finished before the files are closed.
+        thread_stack.push_async_callback(disk.close)
+        mirror = await disk.run_ordered(Mirror, directory)
+        stack.callback(mirror.close)
+        witness = await disk.run_ordered(Witness, witness_path, mirror.state)
+        stack.callback(witness.close)
+        mirror.on_change = witness.record_state
+        log = await disk.run_on_log(CommitLog, directory, retention)
+        stack.callback(log.close)
+        storage = _FileStorage(disk, mirror, log, witness)
+        await storage.blobs.open()
+        yield storage

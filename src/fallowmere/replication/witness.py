@@ -1,0 +1,101 @@
+"""A copy of the mirror's position in shared memory, which outlives the process but not the boot.
+
+Restoring or wiping the state directory does not change it. A restarted replica whose disk has reached that
+position has therefore lost nothing that its predecessor acknowledged (journal/restart-witness.md).
+"""
+
+import os
+import secrets
+import threading
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fallowmere.events import log_event
+from fallowmere.hashing import compute_digest
+from fallowmere.replication.mirror_state import MirrorState
+from fallowmere.replication.reports import Lineage
+
+WITNESS_DIRECTORY = Path("/dev/shm")
+MAX_PREDECESSOR_COUNT = 16
+# One page, allocated when the file is opened, so that no later write can fail for lack of space.
+_FILE_SIZE = 4096
+
+
+class _Content(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    state: MirrorState
+    lineage: Lineage
+
+
+def get_witness_path(state_directory: Path) -> Path:
+    """Return the witness file of the replica in `state_directory`. Deleting it is always safe."""
+    digest = compute_digest(os.fsencode(state_directory.resolve()))
+    return WITNESS_DIRECTORY / f"fallowmere-witness-{digest[:32]}"
+
+
+class Witness:
+    """The witness file of one process, whose mirror was opened at `state`. Any thread may call it."""
+
+    def __init__(self, path: Path, state: MirrorState) -> None:
+        self.lineage = Lineage(secrets.token_hex(8))
+        self._state = state
+        self._is_recording = False
+        self._lock = threading.Lock()
+        self._descriptor: int | None = None
+        try:
+            self._descriptor, encoded = _take_file(path)
+        except OSError as error:
+            log_event("witness_unavailable", error=str(error))
+            return
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            previous = msgspec.json.decode(encoded, type=_Content)
+            if state.includes_state(previous.state):
+                lineage = previous.lineage
+                predecessors = (lineage.incarnation, *lineage.predecessors)[:MAX_PREDECESSOR_COUNT]
+                self.lineage = Lineage(self.lineage.incarnation, predecessors, lineage.peers)
+                self.start_recording()
+
+    def close(self) -> None:
+        """Close the file, which stays for the next process."""
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+
+    def start_recording(self) -> None:
+        """Declare that the disk is current. Until then the file is blank."""
+        self._is_recording = True
+        self._write_file()
+
+    def record_state(self, state: MirrorState) -> None:
+        """Record the fsynced `state`, before any other replica learns of it."""
+        self._state = state
+        self._write_file()
+
+    def record_lineage(self, lineage: Lineage) -> None:
+        """Record `lineage`, before any other replica learns of it."""
+        self.lineage = lineage
+        self._write_file()
+
+    def _write_file(self) -> None:
+        with self._lock:
+            if self._is_recording and self._descriptor is not None:
+                encoded = msgspec.json.encode(_Content(1, self._state, self.lineage))
+                os.pwrite(self._descriptor, encoded.ljust(_FILE_SIZE), 0)
+
+
+def _take_file(path: Path) -> tuple[int, bytes]:
+    """Return a descriptor and the content of `path`, and leave the file blank."""
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+    try:
+        # Every user may create files in the directory.
+        status = os.fstat(descriptor)
+        if (status.st_uid, status.st_nlink) != (os.geteuid(), 1):
+            raise PermissionError(f"{path} belongs to user {status.st_uid} and has {status.st_nlink} links")
+        encoded = os.pread(descriptor, _FILE_SIZE, 0)
+        os.pwrite(descriptor, b" " * _FILE_SIZE, 0)
+    except OSError:
+        os.close(descriptor)
+        raise
+    return descriptor, encoded

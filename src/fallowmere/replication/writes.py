@@ -1,0 +1,79 @@
+"""The keys in etcd, and the form in which a leader sends a write to the replicas' disks."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable, Mapping
+
+import msgspec
+from msgspec import Struct
+
+from fallowmere.hashing import DIGEST_LENGTH, Buffer, compute_digest
+from fallowmere.protocol.records import decode_record
+from fallowmere.replication.errors import DataUnavailableError
+from fallowmere.replication.reports import Watermark
+
+GENERATION_KEY = "generation"
+EPOCH_KEY = "epoch"
+TOKEN_KEY = "token"
+HEAD_KEY = "head"
+BARRIER_KEY = "barrier"
+DATA_PREFIX = "data/"
+REVOKED_PREFIX = "revoked/"
+
+CHUNK_BYTES = 256 << 10
+_HEADER_SIZE = DIGEST_LENGTH + 8
+
+Changes = Mapping[str, bytes | None]
+"""New values by key. None deletes the key."""
+
+
+class Head:
+    """A commit record as etcd holds it. It may not be on a majority yet."""
+
+    def __init__(self, encoded: bytes) -> None:
+        self.encoded = encoded
+        self.record = decode_record(encoded)
+        self.digest = compute_digest(encoded)
+
+
+class StagedWrite(Struct, frozen=True):
+    """A write that replicas fsync while etcd is still ordering it.
+
+    Attributes:
+        base: The watermark that the write directly follows, if etcd accepts it at the next revision.
+        previous_token: The value of `TOKEN_KEY` that its compare-and-swap expects.
+        blobs: The small new blobs of the commit record in `changes`, by digest.
+    """
+
+    base: Watermark
+    previous_token: bytes
+    changes: dict[str, bytes | None]
+    blobs: dict[str, memoryview]
+
+
+def encode_write(write: StagedWrite) -> bytes:
+    """Return the digest, the length and the content of `write`, as it is sent and stored."""
+    content = msgspec.msgpack.encode(write)
+    return b"".join([compute_digest(content).encode(), len(content).to_bytes(8), content])
+
+
+def decode_write(encoded: Buffer) -> StagedWrite:
+    """Invert `encode_write`, ignoring trailing bytes. Raise `DataUnavailableError` for a torn write."""
+    view = memoryview(encoded)
+    content = view[_HEADER_SIZE:][: int.from_bytes(view[DIGEST_LENGTH:_HEADER_SIZE])]
+    if compute_digest(content).encode() != view[:DIGEST_LENGTH]:
+        raise DataUnavailableError("the staged write does not match its digest")
+    return msgspec.msgpack.decode(content, type=StagedWrite)
+
+
+async def split_chunks(content: Buffer) -> AsyncIterator[Buffer]:
+    """Yield `content` in chunks, and let other tasks run between them."""
+    view = memoryview(content).cast("B")
+    for offset in range(0, len(view), CHUNK_BYTES):
+        yield view[offset : offset + CHUNK_BYTES]
+        await asyncio.sleep(0)
+
+
+def parse_revoked_serials(keys: Iterable[str]) -> list[int]:
+    """Return the serial numbers of the certificates that the etcd `keys` revoke."""
+    prefix = DATA_PREFIX + REVOKED_PREFIX
+    return [int(key.removeprefix(prefix)) for key in keys if key.startswith(prefix)]

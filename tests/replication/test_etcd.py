@@ -1,0 +1,94 @@
+"""The limits and faults of a real etcd member."""
+
+import asyncio
+import sys
+
+import pytest
+
+from fallowmere.errors import FallowmereError
+from fallowmere.replication import supervisor
+from fallowmere.replication.binary import find_etcd, read_etcd_version
+from fallowmere.replication.errors import EtcdError
+from fallowmere.replication.etcd_client import EtcdClient
+from tests.support.replica_cluster import provision_replicas
+from tests.support.replica_tasks import run_replicas, wait_for_leader
+
+# Prints the version of etcd 3.7, refuses what that version has removed, and runs the installed etcd.
+_NEW_ETCD_SCRIPT = """#!{python}
+import os, sys
+if "--version" in sys.argv:
+    sys.exit(print("etcd Version: 3.7.0"))
+if any(flag.startswith("--experimental-") for flag in sys.argv):
+    sys.exit("flag provided but not defined")
+assert "--peer-skip-client-san-verification=true" in sys.argv
+os.execv("{etcd}", [flag.replace("--peer-skip", "--{prefix}peer-skip") for flag in sys.argv])
+"""
+
+
+async def test_ledger_larger_than_a_response_survives_a_late_watch_and_a_restart(tmp_path, monkeypatch):
+    watch_all, is_written = EtcdClient.watch_all, asyncio.Event()
+
+    async def watch_late(self, revision):
+        async for batch in watch_all(self, revision):
+            yield batch
+            break
+        await is_written.wait()
+        async for batch in watch_all(self, revision + 1):
+            yield batch
+
+    run = provision_replicas(tmp_path, 1)
+    entries = {f"ledger/{index:04d}": bytes(15_000) for index in range(600)}
+    with monkeypatch.context() as patch:
+        patch.setattr(EtcdClient, "watch_all", watch_late)
+        async with run_replicas(tmp_path, run) as replicas:
+            _, leadership = await wait_for_leader(replicas)
+            writes = asyncio.gather(
+                *(leadership.write(dict([*entries.items()][index::6])) for index in range(6))
+            )
+            await asyncio.wait([writes], timeout=2)
+            is_written.set()
+            await writes
+    async with run_replicas(tmp_path, run) as replicas:
+        _, leadership = await wait_for_leader(replicas)
+        assert await leadership.read_prefix("ledger/") == entries
+
+
+async def test_revision_that_the_watch_skips_still_reaches_the_mirror(tmp_path, monkeypatch):
+    watch_all, has_skipped = EtcdClient.watch_all, asyncio.Event()
+
+    async def skip_revision(self, revision):
+        async for batch in watch_all(self, revision):
+            if "skipped" in repr(batch):
+                has_skipped.set()
+            else:
+                yield batch
+
+    monkeypatch.setattr(EtcdClient, "watch_all", skip_revision)
+    async with run_replicas(tmp_path, provision_replicas(tmp_path, 1)) as replicas:
+        _, leadership = await wait_for_leader(replicas)
+        skipped_write = asyncio.create_task(leadership.write({"skipped": b"1"}))
+        await has_skipped.wait()
+        await asyncio.gather(skipped_write, leadership.write({"next": b"2"}))
+        assert await leadership.read_prefix("") == {"skipped": b"1", "next": b"2"}
+
+
+async def test_start_that_keeps_failing_ends_the_replica_with_the_cause(tmp_path, monkeypatch):
+    async def refuse_read(self):
+        raise EtcdError("the read is refused")
+
+    monkeypatch.setattr(EtcdClient, "read_all", refuse_read)
+    monkeypatch.setattr(supervisor, "MAX_RETRY_SECONDS", 0.1)
+    with pytest.raises(FallowmereError, match="etcd does not start: the read is refused"):
+        async with run_replicas(tmp_path, provision_replicas(tmp_path, 1)):
+            pass
+
+
+async def test_member_gets_no_flag_that_etcd_3_7_has_removed(tmp_path, monkeypatch):
+    prefix = "experimental-" if read_etcd_version(find_etcd()) < (3, 6) else ""
+    (tmp_path / "etcd").write_text(
+        _NEW_ETCD_SCRIPT.format(python=sys.executable, etcd=find_etcd(), prefix=prefix)
+    )
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    async with run_replicas(tmp_path / "run", provision_replicas(tmp_path / "run", 1)) as replicas:
+        assert (await wait_for_leader(replicas))[1].epoch == 1
