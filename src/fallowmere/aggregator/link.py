@@ -26,7 +26,7 @@ from fallowmere.transport.link import (
 from fallowmere.transport.routes import LINK_PATH
 
 
-class _Reporter:
+class Reporter:
     """Creates the reports of one link, with the sum of each new batch in the first report that names it.
 
     A batch from before this link is not pushed, in case its size ended the previous link.
@@ -37,6 +37,7 @@ class _Reporter:
         self._sent_batch: tuple[Contribution, ...] | None = state.core.batch
 
     def create_report(self) -> Report:
+        """Return the next report."""
         report = self._state.core.create_report(get_loop_time())
         if report.batch is None or report.batch is self._sent_batch:
             return report
@@ -88,7 +89,7 @@ async def _follow_coordinator(
                 )
             async with socket:
                 await exchange_messages(
-                    socket, state.changes, _Reporter(state).create_report, Directive, receive_directive
+                    socket, state.changes, Reporter(state).create_report, Directive, receive_directive
                 )
         except CONNECTION_ERRORS as error:
             if (

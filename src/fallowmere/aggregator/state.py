@@ -15,7 +15,7 @@ from fallowmere.events import log_event
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS
 from fallowmere.protocol.messages import BankState, Directive
-from fallowmere.protocol.records import Contribution
+from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tree import is_sum_pushed
@@ -45,7 +45,6 @@ class AggregatorState:
         self.directive_time = get_loop_time()
         self.batch_sum = b""
         self._spool_directory = spool_directory
-        self._poll_turn = asyncio.Lock()
         self._directives = Signal()
         self._metered_bytes = 0
         self._accumulator: Accumulator | None = None
@@ -72,7 +71,7 @@ class AggregatorState:
             self.upstream.publish(head, directive.blobs)
             if self._accumulator is not None:
                 asyncio.get_running_loop().run_in_executor(None, self._accumulator.close)
-            self._accumulator = Accumulator(head.round + 1, head.layout, self._spool_directory)
+            self._accumulator = self._create_accumulator(head)
         self._directives.notify()
         self._announce_change()
 
@@ -121,6 +120,9 @@ class AggregatorState:
             metered_bytes=self._metered_bytes,
             suspension=self.core.suspension,
         )
+
+    def _create_accumulator(self, head: CommitRecord) -> Accumulator:
+        return Accumulator(head.round + 1, head.layout, self._spool_directory)
 
     def _announce_change(self) -> None:
         for listener in self.directive_listeners:

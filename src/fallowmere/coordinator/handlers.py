@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 
 from fallowmere.coordinator.election import Election
+from fallowmere.coordinator.epoch import EpochRunner
 from fallowmere.events import log_event
 from fallowmere.protocol.messages import Report, Revocation
 from fallowmere.protocol.records import encode_record
@@ -17,6 +18,7 @@ from fallowmere.transport.link import (
     CLOSE_TIMEOUT_SECONDS,
     LINK_TIMEOUT_SECONDS,
     MAX_LINK_MESSAGE_BYTES,
+    WebSocket,
     exchange_messages,
     receive_message,
 )
@@ -35,21 +37,26 @@ async def handle_link(election: Election, request: web.Request) -> web.StreamRes
         timeout=CLOSE_TIMEOUT_SECONDS, compress=False, max_msg_size=MAX_LINK_MESSAGE_BYTES
     )
     await socket.prepare(request)
+    await serve_link(runner, peer.name, peer.serial, socket)
+    return socket
+
+
+async def serve_link(runner: EpochRunner, aggregator: str, serial: int, socket: WebSocket) -> None:
+    """Connect `runner` to `aggregator`, whose certificate has `serial`, until `socket` or the epoch ends."""
     link = None
     try:
         report = await receive_message(socket, Report)
-        link = runner.open_link(peer.name, peer.serial)
+        link = runner.open_link(aggregator, serial)
         receive_report = partial(runner.receive_report, link)
         receive_report(report)
         await exchange_messages(
             socket, runner.changes, partial(runner.create_directive, link), Report, receive_report
         )
     except (ConnectionError, TimeoutError, RefusalError) as error:
-        log_event("link_ended", aggregator=peer.name, error=repr(error))
+        log_event("link_ended", aggregator=aggregator, error=repr(error))
     finally:
         if link is not None:
             runner.close_link(link)
-    return socket
 
 
 async def handle_blob_request(replica: Replica, request: web.Request) -> web.StreamResponse:
