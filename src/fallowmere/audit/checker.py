@@ -24,6 +24,7 @@ from fallowmere.config import RUN_FILE_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.run_layout import RunLayout
+from fallowmere.training.blobs import JobDigests
 from fallowmere.transport.identity import Role
 
 # A promise is inconclusive if there is not one item of this kind to check.
@@ -61,7 +62,11 @@ class _Audit:
         log_sizes = _measure_logs(self._replicas)
         leaders = collect_leader_evidence(map(read_node_log, self._replicas.values()))
         chain = read_chain(self._replicas, findings[Promise.DURABILITY])
-        if any(record.job != self._policy.job for record in chain.records):
+        jobs = JobDigests(self._run.training, self._run.schema)
+        if any(
+            record.job != (jobs.version_one if record.format_version == 1 else jobs.current)
+            for record in chain.records
+        ):
             raise InputError(
                 f"the commit log has other training settings or another schema than {RUN_FILE_NAME}"
             )
