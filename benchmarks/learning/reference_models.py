@@ -88,13 +88,14 @@ def train_booster(
     leaf_count = int(np.clip(np.sqrt(np.count_nonzero(train.labels)) / 4, 6, 127))
     defaults = {
         "objective": "binary",
-        "learning_rate": 0.06,
+        "learning_rate": 0.1,
         "num_leaves": leaf_count,
         "lambda_l2": 20,
         "max_delta_step": 2,
         "feature_fraction": 0.7,
         "cat_smooth": 100,
         "cat_l2": 200,
+        "force_col_wise": True,
         "num_threads": torch.get_num_threads(),
         "verbose": -1,
     }
@@ -158,10 +159,15 @@ class Network(nn.Module):
 
 
 def iterate_network_logits(
-    train: Matrix, test: Matrix, step_counts: Sequence[int], has_bank_heads: bool = False
+    train: Matrix,
+    test: Matrix,
+    step_counts: Sequence[int],
+    has_bank_heads: bool = False,
+    weights: np.ndarray | None = None,
 ) -> Iterator[np.ndarray]:
     """Yield the logits of `test` under a moving average of the network, after each of `step_counts`."""
     torch.manual_seed(0)
+    torch.set_flush_denormal(True)
     rng, row_count = np.random.default_rng(0), len(train.labels)
     width, batch_size = (192, 4096) if row_count > 1_500_000 else (96, 512)
     network = Network(train, width, has_bank_heads)
@@ -175,8 +181,14 @@ def iterate_network_logits(
     schedule = torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0.1, step_counts[-1])
     average = AveragedModel(network, avg_fn=lambda old, new, count: old.lerp(new, 8 / (count + 8)))
     for step in range(1, step_counts[-1] + 1):
-        rows = train.take_rows(rng.integers(row_count, size=batch_size))
-        loss = nn.functional.binary_cross_entropy_with_logits(network(rows), torch.from_numpy(rows.labels))
+        indices = rng.integers(row_count, size=batch_size)
+        rows, row_weights = (
+            train.take_rows(indices),
+            None if weights is None else torch.tensor(weights[indices]),
+        )
+        loss = nn.functional.binary_cross_entropy_with_logits(
+            network(rows), torch.from_numpy(rows.labels), row_weights
+        )
         optimizer.zero_grad()
         (loss + network.compute_penalty() / row_count).backward()
         optimizer.step()

@@ -39,7 +39,7 @@ USEFUL_GAP_SHARE = 0.8
 ALONE_ROW_LIMITS, POOLED_ROW_LIMITS = (200_000, 500_000), (12_000, 60_000)
 # Of smaller pooled tables, the legitimate rows are sampled down to about this many in all.
 POOLED_NEGATIVE_COUNT = 4_000_000
-ALONE_TREE_COUNTS, POOLED_TREE_COUNTS = (30, 100, 250, 500), (60, 200, 500, 1200)
+ALONE_TREE_COUNTS, POOLED_TREE_COUNTS = (20, 60, 150, 300), (40, 120, 300, 700)
 # Each bank alone uses the candidate that is best for this many banks with similar numbers of fraud labels.
 SIZE_GROUP_BANK_COUNT = 30
 MIN_TRUSTED_FRAUD_COUNT = 5
@@ -120,7 +120,7 @@ def estimate_label_weights(train: Matrix, sources: np.ndarray) -> np.ndarray:
 
     The trusted rows follow the noisy rows, which have `sources`.
     """
-    weights, trusted = np.ones(len(train.labels)), train.take_rows(slice(len(sources), None))
+    weights, trusted = np.ones(len(train.labels), np.float32), train.take_rows(slice(len(sources), None))
     positives = np.flatnonzero(train.labels[: len(sources)])
     if trusted.labels.sum() >= MIN_TRUSTED_FRAUD_COUNT and len(positives):
         offset = np.log(trusted.labels.mean())
@@ -161,16 +161,16 @@ def score_bank_alone(dataset: Dataset, bank_id: str) -> tuple[int, Candidates]:
         schema, [pa.concat_tables([noisy, trusted], promote_options="default")], [test_table]
     )
     sources = noisy[schema.source].combine_chunks().dictionary_encode().indices.to_numpy()
-    plain, weighted = (
-        name_candidates(name, iterate_booster_logits(train, test, ALONE_TREE_COUNTS, weights))
-        for name, weights in (
-            ("LightGBM", None),
-            ("weighted LightGBM", estimate_label_weights(train, sources)),
-        )
+    weights = estimate_label_weights(train, sources)
+    plain = name_candidates("LightGBM", iterate_booster_logits(train, test, ALONE_TREE_COUNTS))
+    weighted = name_candidates(
+        "weighted LightGBM", iterate_booster_logits(train, test, ALONE_TREE_COUNTS, weights)
     )
     candidates = plain | weighted
     if len(schema.feature_columns) <= MAX_NETWORK_COLUMN_COUNT:
-        network = name_candidates("network", iterate_network_logits(train, test, list_step_counts(train)))
+        network = name_candidates(
+            "weighted network", iterate_network_logits(train, test, list_step_counts(train), weights=weights)
+        )
         candidates |= network | average_candidates("ensemble", weighted, network)
     agreement = estimate_source_agreement(train, sources, test)
     candidates |= {
