@@ -12,6 +12,7 @@ import numpy as np
 from benchmarks.learning.reporting import format_range, map_in_processes, print_table
 from benchmarks.learning.runs import COHORT_SIZE, select_evaluated_banks
 from benchmarks.learning.storage import REPORTED_SEEDS, Dataset
+from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.payload import encode_payload
 from fallowmere.training.client import ClientTrainer
@@ -43,9 +44,11 @@ class FaultyClient:
         payload, private_state = self._honest.train_on_view(view, private_state)
         total = IntegerSum(view.header.layout)
         total.add_payload(payload)
-        upload = {
-            name: SCALE * self._corrupt(values, view.header.round) for name, values in total.decode().items()
-        }
+        upload = total.decode()
+        for name, honest in upload.items():
+            values = honest.values if isinstance(honest, RowValues) else honest
+            faulty = SCALE * self._corrupt(values, view.header.round).reshape(values.shape)
+            upload[name] = RowValues(honest.indices, faulty) if isinstance(honest, RowValues) else faulty
         return encode_payload(view.header.layout, upload, view.header.round), private_state
 
 

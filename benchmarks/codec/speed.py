@@ -3,21 +3,16 @@
 Usage: python -m benchmarks.codec.speed
 """
 
-import operator
 import statistics
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import numpy as np
 
 from benchmarks.learning.reporting import limit_threads, print_table
-from benchmarks.learning.storage import Dataset
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.layout import Segment, UploadLayout, get_sum_size
+from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.codec.payload import encode_payload, parse_payload
-from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.simulator import Simulator
-from fallowmere.training.views import decode_view
 
 SIZE = 5_400_000
 REPEAT_COUNT = 21
@@ -49,53 +44,20 @@ def measure_upload(values: np.ndarray, bits: int) -> list[object]:
     other.add_payload(payload)
     error = np.sum((other.decode()["x"] - values) ** 2) / np.sum(values**2)
     assert error < 0.6, f"relative squared error {error} at {bits} bits"
+    serialized = other.to_bytes()
     stages = (
         lambda: encode_payload(layout, {"x": values}, 1),
         lambda: parse_payload(layout, payload),
         lambda: total.add_payload(payload),
-        lambda: list(map(operator.iadd, total.list_chunks(), other.list_chunks())),
+        lambda: total.add_bytes(serialized, 1),
         total.decode,
     )
-    sizes = (f"{size / 1e6:.2f}" for size in (len(payload), get_sum_size(layout)))
+    sizes = (f"{size / 1e6:.2f}" for size in (len(payload), len(serialized)))
     return [bits, f"{error:.2g}", *sizes, *map(time_call, stages)]
 
 
-def measure_round(settings: TrainingSettings, dataset: Dataset) -> list[object]:
-    """Time the stages of a real round."""
-    simulator = Simulator(settings, dataset.directory, dataset.cache_directory)
-    for _ in range(3):
-        simulator.run_round(simulator.bank_ids)
-    snapshot = simulator.snapshot
-    total = IntegerSum(snapshot.layout)
-    payloads = [client.compute_update(snapshot.view, None)[0] for client in simulator.clients.values()]
-    total.add_payload(payloads[0])
-    upload, other = total.decode(), total.copy()
-    for payload in payloads[1:]:
-        total.add_payload(payload)
-
-    def merge_total() -> None:
-        assert simulator.server.merge(snapshot.state, total, total.payload_count).metrics["skipped"] == 0
-
-    stages = (
-        lambda: decode_view(snapshot.view),
-        lambda: encode_payload(snapshot.layout, upload, 1),
-        lambda: other.add_payload(payloads[0]),
-        merge_total,
-    )
-    sizes = (f"{len(blob) / 1e6:.3g}" for blob in (snapshot.state, snapshot.view, payloads[0]))
-    return [settings.algorithm, *sizes, *map(time_call, stages)]
-
-
-def measure_rounds() -> Iterator[list[object]]:
-    """Yield a row without learning and a row for the default algorithm."""
-    dataset = Dataset(bank_count=4)
-    dataset.generate()
-    for algorithm in ("noop", "default"):
-        yield measure_round(TrainingSettings(algorithm=algorithm, model="full"), dataset)
-
-
 def main() -> None:
-    """Print the three tables. Times are the median and, in parentheses, the worst."""
+    """Print the two tables. Times are the median and, in parentheses, the worst."""
     limit_threads()
     values = np.random.default_rng(0).laplace(size=SIZE).astype(np.float32)
     print_table(
@@ -115,11 +77,6 @@ def main() -> None:
             "decode sum",
         ],
         (measure_upload(values, bits) for bits in (1, 2, 4, 8, 32)),
-    )
-    print_table(
-        "Full model, ms",
-        ["algorithm", "state MB", "view MB", "upload MB", "decode view", "encode", "decode + add", "merge"],
-        measure_rounds(),
     )
 
 

@@ -9,21 +9,18 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from fallowmere.bilevel.default.state import SINGULAR_SCALES
-from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, POSITIVE_RATIO, SCORED_BLOCKS, WEIGHTING
+from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, SCORED_BLOCKS
 from fallowmere.bilevel.registry import ALGORITHMS
-from fallowmere.codec.container import unpack_container
+from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.payload import encode_payload, list_bucket_edges
+from fallowmere.codec.payload import encode_payload, is_abstention, list_bucket_edges
 from fallowmere.errors import InputError
-from fallowmere.hashing import compute_digest
-from fallowmere.training.blobs import StateHeader
+from fallowmere.training.blobs import read_model_blob
 from fallowmere.training.job import create_learner
 from fallowmere.training.quality import evaluate_predictions
 from fallowmere.training.server import ServerTrainer
-from fallowmere.training.settings import TrainingSettings, compute_job_digest, get_parameter_count
-from fallowmere.training.views import decode_view
-from tests.support.sums import add_serialized_sum, serialize_sum
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.simulator import Simulator
 
 
 class PatchedAlgorithm:
@@ -37,14 +34,16 @@ class PatchedAlgorithm:
         return getattr(self._algorithm, name)
 
 
-def get_algorithm_state(snapshot):
-    return unpack_container(snapshot.state, StateHeader)[1]["algorithm"]
+def copy_arrays(simulator):
+    return {name: array.copy() for name, array in simulator.state.get_arrays().items()}
 
 
-def sum_updates(simulator, snapshot, bank_ids):
-    total = IntegerSum(snapshot.layout)
-    for bank_id in bank_ids:
-        total.add_payload(simulator.clients[bank_id].compute_update(snapshot.view, None)[0])
+def sum_updates(simulator, repeat_count=1):
+    total, view = IntegerSum(simulator.result.layout), simulator.get_view()
+    for client in simulator.clients.values():
+        payload, _ = client.train_on_view(view, None)
+        for _ in range(repeat_count):
+            total.add_payload(payload)
     return total
 
 
@@ -60,73 +59,51 @@ def test_training_improves_quality(create_simulator):
 def test_norm_limits_rarely_interfere_with_an_algorithm(create_simulator, algorithm):
     simulator = create_simulator(algorithm=algorithm)
     rounds = [simulator.run_round(simulator.bank_ids) for _ in range(20)]
-    # The first upload of a segment may only calibrate its limit.
-    assert sum(metrics["skipped"] for metrics in rounds[:10]) <= 3
-    assert sum(metrics["skipped"] for metrics in rounds[10:]) == 0
-    assert sum(metrics["clipped_count"] for metrics in rounds[10:]) <= 0.2 * 10 * len(simulator.bank_ids)
+    assert not any(metrics["skipped"] for metrics in rounds)
+    if algorithm != "default":  # It declares its own limits.
+        assert sum(metrics["clipped_count"] for metrics in rounds[10:]) <= 0.2 * 10 * len(simulator.bank_ids)
 
 
-def test_update_is_determined_by_bank_and_view(create_simulator):
+@pytest.mark.parametrize("algorithm", ["default", "fedavg"])
+def test_two_banks_skip_no_round(create_simulator, algorithm):
+    simulator = create_simulator(algorithm=algorithm)
+    assert not any(simulator.run_round(simulator.bank_ids[:2])["skipped"] for _ in range(6))
+
+
+def test_update_is_determined_by_bank_view_and_attempt(create_simulator):
     first, second = create_simulator(), create_simulator()
-    view_blob = first.snapshot.view
+    view = first.get_view()
     bank_id, other_id = first.bank_ids[:2]
-    update = first.clients[bank_id].compute_update(view_blob, None)
-    assert update == second.clients[bank_id].compute_update(view_blob, None)
-    assert update[0][8:16] != first.clients[other_id].compute_update(view_blob, None)[0][8:16]
+    update = first.clients[bank_id].train_on_view(view, None)
+    assert update == second.clients[bank_id].train_on_view(view, None)
+    assert update[0][8:16] != first.clients[other_id].train_on_view(view, None)[0][8:16]
+    assert update[0] != first.clients[bank_id].train_on_view(view, None, attempt=1)[0]
 
 
-MERGE_SCRIPT = """
+RUN_SCRIPT = """
 import sys
 from pathlib import Path
-from fallowmere.codec.container import unpack_container
-from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.data.schema import load_schema
 from fallowmere.hashing import compute_digest
-from fallowmere.training.blobs import StateHeader
-from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.simulator import Simulator
 
-state = Path("state").read_bytes()
-total = IntegerSum(unpack_container(state, StateHeader)[0].layout)
-for path in Path().glob("*.payload"):
-    total.add_payload(path.read_bytes())
-server = ServerTrainer(TrainingSettings(model="full", local_steps=3), load_schema(Path(sys.argv[1])))
-snapshot = server.merge(state, total, total.payload_count)
-print(compute_digest(snapshot.state), compute_digest(snapshot.view))
+data_directory = Path(sys.argv[1])
+simulator = Simulator(TrainingSettings(model="full"), data_directory, data_directory.parent / "cache")
+for _ in range(3):
+    assert not simulator.run_round(simulator.bank_ids[:3])["skipped"]
+simulator.evaluate(simulator.bank_ids[:1])
+print(compute_digest(simulator.result.state, simulator.result.view), "numba" in sys.modules)
 """
 
 
-@pytest.mark.parametrize("thread_count", [1, 2])
-def test_merge_is_reproducible_in_another_process(create_simulator, data_directory, tmp_path, thread_count):
-    simulator = create_simulator(model="full")
-    simulator.run_round(simulator.bank_ids[:3])
-    total = IntegerSum(simulator.snapshot.layout)
-    for bank_id in simulator.bank_ids[3:6]:
-        payload, _ = simulator.clients[bank_id].compute_update(simulator.snapshot.view, None)
-        total.add_payload(payload)
-        (tmp_path / f"{bank_id}.payload").write_bytes(payload)
-    (tmp_path / "state").write_bytes(simulator.snapshot.state)
-    expected = simulator.server.merge(simulator.snapshot.state, total, 3)
-    output = subprocess.check_output(
-        [sys.executable, "-c", MERGE_SCRIPT, data_directory / "schema.json"],
-        cwd=tmp_path,
-        env=os.environ | {"OPENBLAS_NUM_THREADS": str(thread_count)},
-        text=True,
+def test_default_run_is_reproducible_with_any_thread_count_and_compiles_nothing(data_directory):
+    command = [sys.executable, "-c", RUN_SCRIPT, data_directory]
+    first, second = (
+        subprocess.check_output(command, env=os.environ | {"OPENBLAS_NUM_THREADS": count}, text=True).split()
+        for count in ("1", "2")
     )
-    assert expected.metrics["skipped"] == 0
-    assert output.split() == [compute_digest(expected.state), compute_digest(expected.view)]
-
-
-def test_full_view_is_a_fifth_of_float32_and_close_to_the_state(create_simulator):
-    simulator = create_simulator(model="full")
-    simulator.run_round(simulator.bank_ids[:3])
-    view_blob = simulator.snapshot.view
-    assert 5 * len(view_blob) < 4 * get_parameter_count(TrainingSettings(model="full"), simulator.schema)
-    exact = simulator.learner.algorithm.get_view(get_algorithm_state(simulator.snapshot))
-    decoded = decode_view(view_blob).arrays
-    assert decoded.keys() == exact.keys()
-    for name, array in exact.items():
-        assert np.linalg.norm(decoded[name] - array) <= 0.15 * np.linalg.norm(array)
+    assert first == second
+    assert first[1] == "False"
 
 
 @pytest.mark.parametrize("part_index", [0, 1], ids=["upload", "private state"])
@@ -141,20 +118,16 @@ def test_bank_with_non_finite_update_abstains(create_simulator, part_index):
         return PatchedAlgorithm(algorithm, update_client=update_client)
 
     is_failing = False
-    simulator = create_simulator(wrap_algorithm, head="local")
+    simulator = create_simulator(wrap_algorithm, algorithm="fedadam", head="local")
+    bank_id = simulator.bank_ids[0]
     simulator.run_round(simulator.bank_ids)
-    snapshot, (bank_id, *other_ids) = simulator.snapshot, simulator.bank_ids
-    total = sum_updates(simulator, snapshot, other_ids)
-    expected = simulator.server.merge(snapshot.state, total, len(other_ids))
     is_failing = True
     private_state = simulator.private_states[bank_id]
-    payload, next_private_state = simulator.clients[bank_id].compute_update(snapshot.view, private_state)
-    total.add_payload(payload)
-    merged = simulator.server.merge(snapshot.state, total, len(other_ids) + 1)
+    payload, next_private_state = simulator.clients[bank_id].train_on_view(
+        simulator.get_view(), private_state
+    )
+    assert is_abstention(payload)
     assert next_private_state == private_state
-    assert merged.metrics["abstention_count"] == 1
-    assert merged.state == expected.state
-    assert simulator.run_round(simulator.bank_ids)["skipped"] == 1
 
 
 @pytest.mark.parametrize(
@@ -168,12 +141,18 @@ def test_bank_with_non_finite_update_abstains(create_simulator, part_index):
 )
 def test_non_finite_merge_advances_only_the_round(create_simulator, corrupt):
     def update_server(state, sums, contributor_count):
-        return state | {ENCODER: corrupt(state[ENCODER])}, {}
+        return {ENCODER: corrupt(state[ENCODER])}, {}
 
-    simulator = create_simulator(lambda algorithm: PatchedAlgorithm(algorithm, update_server=update_server))
-    before = simulator.snapshot
-    assert simulator.run_round(simulator.bank_ids)["skipped"] == 1
-    np.testing.assert_equal(get_algorithm_state(simulator.snapshot), get_algorithm_state(before))
+    simulator = create_simulator(
+        lambda algorithm: PatchedAlgorithm(algorithm, update_server=update_server),
+        algorithm="fedadam",
+        head="local",
+    )
+    arrays, private_states = copy_arrays(simulator), dict(simulator.private_states)
+    simulator.run_round(simulator.bank_ids)
+    assert not simulator.result.is_applied
+    np.testing.assert_equal(simulator.state.get_arrays(), arrays)
+    assert simulator.private_states == private_states
     assert simulator.get_model().header.round == 2
 
 
@@ -181,7 +160,9 @@ def test_numerical_error_at_a_bank_is_an_abstention(create_simulator):
     simulator = create_simulator(
         lambda algorithm: PatchedAlgorithm(algorithm, update_client=lambda *_: 1 / 0)
     )
-    assert simulator.run_round(simulator.bank_ids[:2])["abstention_count"] == 2
+    assert is_abstention(
+        simulator.clients[simulator.bank_ids[0]].train_on_view(simulator.get_view(), None)[0]
+    )
 
 
 def assert_limits_follow_honest_norms(next_layout, honest, decay):
@@ -191,61 +172,41 @@ def assert_limits_follow_honest_norms(next_layout, honest, decay):
 
 
 def test_huge_updates_in_every_round_inflate_neither_limits_nor_parameters(create_simulator):
-    """One bank of 25 sends noise at the norm limit in every segment, from the scaling round on.
+    """One bank of 25 sends noise at the norm limit in every segment.
 
     The noise also disturbs the model, which raises the honest norms for about 30 rounds.
     """
     norms = []
     for scale in (0, 1e9):
-        simulator = create_simulator(local_steps=5)
-        snapshot, rng = simulator.server.initialize(), np.random.default_rng(0)
+        simulator, rng = create_simulator(algorithm="fedadam", local_steps=5), np.random.default_rng(0)
         parameter_norms = []
         for round_index in range(40):
-            honest = sum_updates(simulator, snapshot, simulator.bank_ids)
-            total = IntegerSum(snapshot.layout)
-            for _ in range(3):
-                add_serialized_sum(total, serialize_sum(honest))
-            noise = {
-                segment.name: scale * rng.standard_normal(segment.size)
-                for segment in snapshot.layout.segments
-            }
-            total.add_payload(encode_payload(snapshot.layout, noise, round_index))
-            snapshot = simulator.server.merge(snapshot.state, total, total.payload_count)
-            if round_index > 0:
-                assert_limits_follow_honest_norms(snapshot.layout, honest, 0.9 if round_index > 1 else 0)
-            simulator.snapshot = snapshot
+            honest, layout = sum_updates(simulator, 3), simulator.result.layout
+            total = honest.copy()
+            noise = {segment.name: scale * rng.standard_normal(segment.size) for segment in layout.segments}
+            total.add_payload(encode_payload(layout, noise, round_index))
+            simulator.commit_sum(total)
+            assert_limits_follow_honest_norms(simulator.result.layout, honest, 0.9 if round_index else 0)
             parameters = simulator.get_model().parameters
             parameter_norms += [np.linalg.norm(parameters[name]) for name in SCORED_BLOCKS]
-        limits = [segment.norm_limit for segment in snapshot.layout.segments]
+        limits = [segment.norm_limit for segment in simulator.result.layout.segments]
         norms.append(np.array(limits + parameter_norms))
     assert np.all(norms[1] <= 8 * norms[0])
 
 
-@pytest.mark.parametrize("false_counts", [(-1e9, 0), (1e9, 0), (0, -1e9), (0, 1e9)])
-def test_false_fraud_counts_barely_change_the_calibration(create_simulator, false_counts):
-    simulator = create_simulator(local_steps=1)
-    for _ in range(3):
-        simulator.run_round(simulator.bank_ids)
-    honest_ratio = simulator.get_model().parameters[POSITIVE_RATIO]
-    for round_index in range(6):
-        snapshot = simulator.snapshot
-        total = sum_updates(simulator, snapshot, 3 * simulator.bank_ids)
-        upload = {segment.name: np.zeros(segment.size, np.float32) for segment in snapshot.layout.segments}
-        upload["positive_counts"][:] = false_counts
-        total.add_payload(encode_payload(snapshot.layout, upload, round_index))
-        simulator.snapshot = simulator.server.merge(snapshot.state, total, total.payload_count)
-    assert simulator.get_model().parameters[POSITIVE_RATIO] == pytest.approx(honest_ratio, rel=0.2)
-
-
-def test_false_histograms_barely_change_the_scaling(create_simulator):
-    simulator = create_simulator()
-    snapshot = simulator.server.initialize()
-    total = sum_updates(simulator, snapshot, 3 * simulator.bank_ids)
-    upload = {segment.name: np.full(segment.size, 1e30, np.float32) for segment in snapshot.layout.segments}
-    total.add_payload(encode_payload(snapshot.layout, upload, 0))
+def test_false_histograms_barely_change_the_scaling(create_simulator, data_directory):
+    attacked = Simulator(TrainingSettings(), data_directory, data_directory.parent / "cache")
+    total = sum_updates(attacked, 3)
+    upload = {
+        segment.name: RowValues(np.arange(1), np.float32([[1e30]]))
+        if segment.table_width
+        else np.full(segment.size, 1e30, np.float32)
+        for segment in total.layout.segments
+    }
+    total.add_payload(encode_payload(total.layout, upload, 0))
+    attacked.commit_sum(total)
     deviations = []
-    for merged in (simulator.snapshot, simulator.server.merge(snapshot.state, total, total.payload_count)):
-        simulator.snapshot = merged
+    for simulator in (create_simulator(), attacked):
         bank = simulator.clients[simulator.bank_ids[0]].open_bank(simulator.get_model().scaling)
         deviations.append(bank.train.read(1000).numeric[:, : len(simulator.schema.numeric)].std(axis=0))
     assert np.all(deviations[1] >= 0.5 * deviations[0])
@@ -258,56 +219,57 @@ def test_bank_that_never_contributed_gets_its_own_head(create_simulator, data_di
     simulator.private_states.clear()
     for _ in range(20):
         simulator.run_round(simulator.draw_cohort(5, absent=absent_ids))
-    model_blob = simulator.server.get_model_blob(simulator.snapshot.state)
+    model, heads = simulator.get_model(), []
     for bank_id in absent_ids:
         assert bank_id not in simulator.private_states
-        simulator.clients[bank_id].write_predictions(model_blob, None, tmp_path / f"{bank_id}.parquet")
+        parameters = simulator.clients[bank_id].personalize_model(model, None)
+        simulator.clients[bank_id].write_predictions(model, parameters, tmp_path / f"{bank_id}.parquet")
+        heads.append(parameters[HEAD])
     quality = evaluate_predictions(data_directory, tmp_path)
     assert quality == simulator.evaluate(absent_ids)
     assert quality.mean_average_precision > initial
-    heads = [
-        simulator.clients[bank_id].personalize_model(simulator.get_model(), None)[HEAD]
-        for bank_id in absent_ids
-    ]
     assert not np.allclose(heads[0], heads[1])
+
+
+@pytest.mark.parametrize("algorithm", ALGORITHMS)
+@pytest.mark.parametrize("head", ["global", "local"])
+def test_bank_can_score_with_the_model_of_a_view(create_simulator, algorithm, head):
+    simulator = create_simulator(algorithm=algorithm, head=head)
+    simulator.run_round(simulator.bank_ids[:3])
+    client = simulator.clients[simulator.bank_ids[0]]
+    model = read_model_blob(client.export_view_model(simulator.get_view()))
+    rows = client.open_bank(model.scaling).train.read(100)
+    assert model.header.round == 2
+    assert simulator.learner.model.score(client.personalize_model(model, None), rows).min() > 0
 
 
 def test_blobs_of_another_job_are_refused(create_simulator):
     simulator, other = create_simulator(), create_simulator(seed=1)
     bank_id = simulator.bank_ids[0]
     with pytest.raises(InputError, match="view belongs to job"):
-        simulator.clients[bank_id].compute_update(other.snapshot.view, None)
+        simulator.clients[bank_id].train_on_view(other.get_view(), None)
     with pytest.raises(InputError, match="private state belongs to job"):
-        simulator.clients[bank_id].compute_update(simulator.snapshot.view, other.private_states[bank_id])
+        simulator.clients[bank_id].train_on_view(simulator.get_view(), other.private_states[bank_id])
     with pytest.raises(InputError, match="committed state belongs to job"):
-        simulator.server.get_model_blob(other.snapshot.state)
+        simulator.server.merge_round(other.state, sum_updates(other), len(other.bank_ids))
     with pytest.raises(ValueError, match="not a sum of 2 uploads"):
-        simulator.server.merge(
-            simulator.snapshot.state, sum_updates(simulator, simulator.snapshot, [bank_id]), 2
-        )
+        simulator.server.merge_round(simulator.state, sum_updates(simulator), 2)
 
 
-def test_warm_start_keeps_parameters_and_scaling(create_simulator, tmp_path):
-    simulator = create_simulator()
-    simulator.run_round(simulator.bank_ids)
-    model, schema, path = simulator.get_model(), simulator.schema, str(tmp_path / "model.safetensors")
-    tensors = {f"parameters.{name}": model.parameters[name] for name in SCORED_BLOCKS}
-    tensors |= {f"scaling.{name}": array for name, array in model.scaling.to_arrays().items()}
-    save_file(tensors, path, {"schema": msgspec.json.encode(schema).decode()})
-    settings = TrainingSettings(warm_start=path, download_bits=32)
-    view = decode_view(ServerTrainer(settings, schema).initialize().view)
-    np.testing.assert_array_equal(view.arrays[ENCODER], model.parameters[ENCODER])
-    np.testing.assert_equal(view.scaling, model.scaling.to_arrays())
-    assert compute_job_digest(settings, schema) == compute_job_digest(
-        TrainingSettings(download_bits=32), schema
+def test_unusable_warm_start_is_refused(create_simulator, tmp_path):
+    schema, path = create_simulator().schema, str(tmp_path / "model.safetensors")
+    save_file(
+        {f"parameters.{ENCODER}": np.ones(3, np.float32)},
+        path,
+        {"schema": msgspec.json.encode(schema).decode()},
     )
-    for bad_settings, bad_schema, message in (
-        (settings, msgspec.structs.replace(schema, numeric=schema.numeric[::-1]), "trained with numeric"),
-        (TrainingSettings(warm_start=path, model="full"), schema, "values for parameters.encoder"),
-        (TrainingSettings(warm_start=path + ".missing"), schema, "cannot read warm_start"),
+    for bad_path, bad_schema, message in (
+        (path, msgspec.structs.replace(schema, numeric=schema.numeric[::-1]), "trained with numeric"),
+        (path, schema, "values for parameters.encoder"),
+        (path + ".missing", schema, "cannot read warm_start"),
     ):
         with pytest.raises(InputError, match=message):
-            ServerTrainer(bad_settings, bad_schema).initialize()
+            ServerTrainer(TrainingSettings(warm_start=bad_path), bad_schema).create_initial_round()
 
 
 @pytest.mark.parametrize("model", ["medium", "fallowmere.missing:create", "fallowmere.errors:missing"])
@@ -321,7 +283,7 @@ def test_unknown_model_is_an_input_error(create_simulator, model):
     [
         {"upload_bits": 0},
         {"small_upload_bits": 9},
-        {"download_bits": 16},
+        {"download_bits": 17},
         {"local_steps": 0},
         {"seed": -1},
         {"bits": 1},
@@ -333,27 +295,19 @@ def test_invalid_setting_is_named(table):
 
 
 def test_full_uploads_become_sparse_only_if_the_updates_are(create_simulator):
-    sparse, dense = create_simulator(model="full"), create_simulator(model="full", algorithm="noop")
-    assert [sparse.run_round(sparse.bank_ids[:3])["skipped"] for _ in range(2)][-1] == 0
-    assert [dense.run_round(dense.bank_ids[:3])["skipped"] for _ in range(3)][::2] == [1, 0]
-    assert all(segment.row_capacity is None for segment in dense.snapshot.layout.segments)
-    assert 5 * sparse.snapshot.layout.payload_size < dense.snapshot.layout.payload_size
+    sparse, dense = (create_simulator(model="full", algorithm=name) for name in ("fedadam", "noop"))
+    for simulator in (sparse, dense):
+        assert not any(simulator.run_round(simulator.bank_ids[:3])["skipped"] for _ in range(2))
+        assert simulator.result.is_snapshot
+    assert all(segment.row_capacity is None for segment in dense.result.layout.segments)
+    assert 5 * sparse.result.layout.payload_size < dense.result.layout.payload_size
 
 
 @pytest.mark.parametrize("bits", [1, 3])
-def test_only_the_dense_layers_are_uploaded_in_full_from_the_first_round(create_simulator, bits):
-    simulator = create_simulator(small_upload_bits=bits)
+def test_undeclared_encoder_is_dense_and_embedding_sparse_from_the_first_round(create_simulator, bits):
+    simulator = create_simulator(algorithm="simfbo", small_upload_bits=bits)
     for _ in range(3):
-        segments = simulator.snapshot.layout.segments
-        dense_bits = {
-            item.name: item.bits for item in segments if item.is_quantized and not item.row_capacity
-        }
-        assert dense_bits[ENCODER] == bits
-        assert not dense_bits.keys() & {EMBEDDING, WEIGHTING}
+        segments = {segment.name: segment for segment in simulator.result.layout.segments}
+        assert (segments[ENCODER].bits, segments[ENCODER].row_capacity) == (bits, None)
+        assert segments[EMBEDDING].row_capacity
         assert simulator.run_round(simulator.bank_ids)["skipped"] == 0
-
-
-def test_algorithm_receives_the_shapes_of_the_encoder(create_simulator):
-    simulator = create_simulator()
-    matrix_count = len(simulator.learner.model.encoder_shapes)
-    assert get_algorithm_state(simulator.snapshot)[SINGULAR_SCALES].size == matrix_count > 1

@@ -9,7 +9,6 @@ from fallowmere.bilevel.problem import Arrays
 from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.storage import (
     CACHE_DIRECTORY_NAME,
-    MODEL_FILE_NAME,
     read_progress,
     read_verified_blob,
 )
@@ -86,14 +85,3 @@ def read_committed_model(
         f"the state of round {round_number} was pruned by [retention] or is damaged; "
         f"the latest stored rounds are {stored_rounds[-20:]}"
     )
-
-
-def read_downloaded_model(state_directory: Path, round_number: int | None) -> SharedModel:
-    """Return the model that a bank's client received at the end of the run."""
-    path = state_directory / MODEL_FILE_NAME
-    if not path.exists():
-        raise InputError(f"{path} does not exist: a bank receives the model when the run ends")
-    model = read_model_blob(path.read_bytes())
-    if round_number not in (None, model.header.round):
-        raise InputError(f"a bank has only the final round, {model.header.round}, not round {round_number}")
-    return model

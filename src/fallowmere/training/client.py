@@ -55,7 +55,7 @@ class ClientTrainer:
 
         `get_index` returns the rows to use. By default that is the complete index, which is reproducible.
         """
-        self._category_key = category_key or CategoryKey.from_seed(settings.seed)  # Transitional.
+        self._category_key = category_key
         self._get_index = get_index or partial(open_index, bank_directory, schema, cache_directory)
         self._settings = settings
         self._schema = schema

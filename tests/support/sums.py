@@ -1,5 +1,0 @@
-"""Transitional."""
-
-
-def serialize_sum(total):
-    return total.to_bytes()
