@@ -1,167 +1,204 @@
-"""One run of an aggregator: the real `Leaf` behind simulated requests."""
+"""One run of an aggregator: the real state, link and bank sessions around a sum of integers."""
 
-from dataclasses import dataclass, field
+import asyncio
+from contextlib import suppress
+from functools import partial
+from types import SimpleNamespace
 
-from fallowmere.protocol.bank_messages import Outcome, Poll, Receipt
-from fallowmere.protocol.leaf import Duplicate, Leaf
-from fallowmere.protocol.membership import HEARTBEAT_SECONDS
+from fallowmere.aggregator.link import Reporter
+from fallowmere.aggregator.state import AggregatorState
+from fallowmere.concurrency import get_loop_time, open_task_group
+from fallowmere.protocol.aggregator import AggregatorCore, Duplicate
+from fallowmere.protocol.bank_messages import (
+    Continue,
+    Decline,
+    Heartbeat,
+    Offer,
+    PrefetchAck,
+    Receipt,
+    Refused,
+)
+from fallowmere.protocol.bank_session import BankSession
+from fallowmere.protocol.messages import Directive
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import check_partial_sum, compute_contributions_digest, list_contributions
-from tests.simulation.coordinator import SUM_TIMEOUT_SECONDS
-from tests.simulation.history import Upload, decode_value
-from tests.simulation.runtime import Process, suspend
+from fallowmere.transport.link import exchange_messages
+from fallowmere.transport.sums import SumUnavailableError
+from tests.simulation.history import Acceptance, Upload, decode_value, get_serial
 
 CONTROL_REQUEST_BYTES = 300
-POLL_SECONDS = 1.5
+HEARTBEAT_SECONDS = 0.4
+ISOLATION_SECONDS = 2.0
 BODY_TIMEOUT_SECONDS = 1.5
-REPORT_DELAY_SECONDS = 0.01
+SUM_BYTES = 32
 
 
-@dataclass
-class _Stream:
-    poll: Poll
-    deadline: float
-    waiters: list = field(default_factory=list)
+async def fetch_total(network, requests, pushed_sums=(), layout=None):
+    """Return the total of `pushed_sums` and of the answers to `requests`."""
+    total = sum(decode_value(encoded[:SUM_BYTES]) for _, encoded in pushed_sums)
+    for request in requests:
+        try:
+            with network.connect(request.aggregator, "sums") as socket:
+                socket.send_message(request)
+                included_digest, value = await socket.receive_message(20.0)
+        except (ConnectionError, TimeoutError) as error:
+            raise SumUnavailableError(request.aggregator, error) from error
+        check_partial_sum(request, included_digest)
+        total += value
+    return total
 
-    def wake(self):
-        if self.waiters:
-            self.waiters.pop()(None)
+
+class _Accumulator:
+    """It keeps the payloads of all rounds, so only the cores keep those of other rounds out of a sum."""
+
+    def __init__(self, values, encoded_size):
+        self._values = values
+        self._encoded_size = encoded_size
+
+    def encode_sum(self, contributions):
+        total = sum(self._values[contribution.digest] for contribution in contributions)
+        return total.to_bytes(SUM_BYTES).ljust(self._encoded_size)
+
+    def close(self):
+        pass
 
 
-class Aggregator(Process):
-    """It reports to every coordinator that runs, so that it hears deposed leaders too."""
+class Aggregator(AggregatorState):
+    """It reports to every coordinator that leads, so that it hears deposed leaders too."""
 
     def __init__(self, world, name):
-        super().__init__(world, name)
-        self._leaf = Leaf(world.scenario.policy, f"{name}/{world.rng.getrandbits(64):x}")
-        self._streams = {}
-        self._admissions = {}
+        super().__init__(world.scenario.policy, SimpleNamespace(publish=lambda head, blobs: None), None)
+        self.incarnation = f"{name}/{world.rng.getrandbits(64):x}"
+        self.core = AggregatorCore(world.scenario.policy, self.incarnation)
+        self.directive_listeners.append(self._advance_sessions)
+        self._world = world
+        self._name = name
         self._values = {}
-        self._is_report_scheduled = False
-        self.spawn(self._send_heartbeats())
+        self._sessions = {}
 
-    def receive_directive(self, directive):
-        previous = self._leaf.directive
-        self._leaf.receive_directive(directive)
-        if self._leaf.directive is not directive:
-            return
-        if directive.head or previous is None or directive.sequence != previous.sequence:
-            self._schedule_report()
-        for stream in list(self._streams.values()):
-            stream.wake()
+    async def serve(self):
+        self._world.network.listen("banks", self._serve_bank)
+        self._world.network.listen("sums", self._serve_sum)
+        async with open_task_group() as group:
+            group.create_task(self._close_batches())
+            group.create_task(self._send_heartbeats())
+            for coordinator in self._world.coordinator_names:
+                group.create_task(self._follow_coordinator(coordinator))
 
-    def receive_poll(self, reply, bank, poll):
-        self._leaf.meter_bytes(bank, CONTROL_REQUEST_BYTES, self.clock)
-        try:
-            self._leaf.open_poll(bank, poll, self.clock)
-        except RefusalError as refusal:
-            self._refuse(reply, refusal)
-            return
-        self._streams[bank] = stream = _Stream(poll, self.clock + POLL_SECONDS)
-        self.schedule(POLL_SECONDS + 1e-6, stream.wake)
-        self.spawn(self._stream_notices(reply, bank, stream))
-        self._schedule_report()
+    def _create_accumulator(self, head):
+        return _Accumulator(self._values, self._world.scenario.sum_bytes)
 
-    def receive_offer(self, reply, bank, offer):
-        """Reply with a `Receipt` for a duplicate, or with `None` to ask for the body."""
-        self._leaf.meter_bytes(bank, CONTROL_REQUEST_BYTES, self.clock)
-        try:
-            admission = self._leaf.admit_upload(bank, offer, self.clock)
-        except RefusalError as refusal:
-            self._refuse(reply, refusal)
-            return
-        if isinstance(admission, Duplicate):
-            self.world.history.coverage["duplicate"] += 1
-            reply(Receipt(is_duplicate=True))
-            return
-        self._admissions[offer] = admission
-        self.schedule(BODY_TIMEOUT_SECONDS, self._finish_upload, admission)
-        reply(None)
-
-    def receive_body(self, reply, offer, payload, byte_count):
-        admission = self._admissions.get(offer)
-        if admission is None or self.clock >= admission.grant.deadline:
-            return
-        self._leaf.meter_bytes(offer.bank, byte_count, self.clock)
-        self.world.history.uploads.append(
-            Upload(self.world.scheduler.now, offer.bank, offer.round, offer.digest, offer.grant, byte_count)
-        )
-        try:
-            if byte_count < offer.size:
-                raise RefusalError(Reason.TRUNCATED, "the body ended early")
-            self._leaf.accept_upload(admission)
-            self._values[offer.digest] = decode_value(payload)
-            reply(Receipt(is_duplicate=False))
-        except RefusalError as refusal:
-            self._refuse(reply, refusal)
-        self._finish_upload(admission)
-
-    def receive_sum_request(self, reply, request):
-        self.spawn(self._compute_sum(reply, request))
-
-    async def _compute_sum(self, reply, request):
-        # Payloads are never dropped here, so only the cores keep those of other rounds out of a sum.
-        if any(entry.digest not in self._values for entry in request.contributions):
-            self._refuse(reply, RefusalError(Reason.NOT_FOUND, "a contribution is not held"))
-            return
-        total = sum(self._values[entry.digest] for entry in request.contributions)
-        for child in request.children:
-            try:
-                included, value = await self.call(
-                    child.aggregator, "receive_sum_request", child, timeout_seconds=SUM_TIMEOUT_SECONDS / 2
+    async def _follow_coordinator(self, coordinator):
+        network, receive_directive = self._world.network, partial(self.receive_directive, coordinator)
+        while True:
+            # This stands for the request that a follower holds until it leads.
+            await self._world.epoch_starts.wait_until(lambda: coordinator in self._world.runners)
+            is_lossy = bool(network.loss_rate or network.duplicate_rate)
+            with (
+                suppress(ConnectionError, TimeoutError),
+                network.connect(coordinator, "link", is_lossy) as socket,
+            ):
+                await exchange_messages(
+                    socket, self.changes, Reporter(self).create_report, Directive, receive_directive
                 )
-            except RefusalError as refusal:
-                reply(refusal)
-                return
-            check_partial_sum(child, included)
-            total += value
-        reply((compute_contributions_digest(list_contributions(request)), total))
+            await asyncio.sleep(0.1)
 
-    def _refuse(self, reply, refusal):
-        self.world.history.coverage[f"refusal:{refusal.reason}"] += 1
-        reply(RefusalError(refusal.reason, refusal.detail))
-
-    def _finish_upload(self, admission):
-        if self._admissions.get(admission.offer) is admission:
-            del self._admissions[admission.offer]
-            self._leaf.finish_upload(admission)
-            self._schedule_report()
-
-    async def _stream_notices(self, reply, bank, stream):
-        """Reply with all notices of one response, once it ends."""
-        notices, pending = [], stream.poll.pending
-        while self._streams.get(bank) is stream:
-            if self._leaf.has_outcome(bank):
-                record = self._leaf.head
-                if record.round != pending.round:
-                    record = await self.call_store(self.world.store.read_record, pending.round)
-                notices.append(Outcome(pending.round, pending.digest, record.includes(bank, pending.digest)))
-                if self._streams.get(bank) is stream:
-                    self._leaf.confirm_outcome(bank, record)
-                    self._schedule_report()
-            elif (work := self._leaf.get_work(bank, self.clock)) or self.clock >= stream.deadline:
-                if work:
-                    notices.append(work)
-                    self.world.faults.inject_after_assignment(self)
-                del self._streams[bank]
-                self._leaf.close_poll(bank)
-            else:
-                await suspend(stream.waiters.append)
-        reply(notices)
-
-    def _schedule_report(self):
-        if not self._is_report_scheduled:
-            self._is_report_scheduled = True
-            self.schedule(REPORT_DELAY_SECONDS, self._send_report)
-
-    def _send_report(self):
-        self._is_report_scheduled = False
-        report = self._leaf.create_report(self.clock)
-        for coordinator in self.world.coordinators:
-            if coordinator.is_alive:
-                self.send(coordinator.name, "receive_report", self.name, report)
+    async def _serve_sum(self, socket):
+        request = await socket.receive_message()
+        if all(contribution.digest in self._values for contribution in request.contributions):
+            with suppress(SumUnavailableError):
+                total = sum(self._values[contribution.digest] for contribution in request.contributions)
+                total += await fetch_total(self._world.network, request.children)
+                digest = compute_contributions_digest(list_contributions(request))
+                socket.send_message((digest, total), self._world.scenario.sum_bytes)
 
     async def _send_heartbeats(self):
         while True:
-            await self.sleep(HEARTBEAT_SECONDS)
-            self._send_report()
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+            heartbeat = Heartbeat(HEARTBEAT_SECONDS, self._is_serving())
+            for _, socket in self._sessions.values():
+                socket.send_message(heartbeat)
+
+    def _is_serving(self):
+        return not self.core.is_suspended and get_loop_time() < self.directive_time + ISOLATION_SECONDS
+
+    async def _serve_bank(self, socket):
+        bank, join = socket.peer.process.name, await socket.receive_message()
+        if not self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES, get_loop_time()) or not self._is_serving():
+            return
+        self._close_session(bank)
+        session = BankSession(self.core, bank, join)
+        self._sessions[bank] = session, socket
+        try:
+            while not session.is_caught_up:
+                with suppress(RefusalError):
+                    if action := session.accept_bank_state(await self.fetch_bank_state(bank)):
+                        socket.send_message(action)
+                        break
+                with suppress(TimeoutError):
+                    await socket.receive_message(0.3)
+            await self._receive_requests(bank, session, socket)
+        finally:
+            if self._sessions.get(bank) == (session, socket):
+                self._close_session(bank)
+
+    async def _receive_requests(self, bank, session, socket):
+        while True:
+            self._advance_session(session, socket)
+            self.changes.notify()
+            match request := await socket.receive_message():
+                case Offer():
+                    socket.send_message(await self._answer_offer(bank, request, socket))
+                    session.receive_answer(request, get_loop_time())
+                case Decline():
+                    session.receive_answer(request, get_loop_time())
+                case PrefetchAck():
+                    session.confirm_prefetch()
+
+    def _close_session(self, bank):
+        if bank in self._sessions:
+            session, socket = self._sessions.pop(bank)
+            session.close()
+            socket.close()
+            self.changes.notify()
+
+    def _advance_sessions(self):
+        for session, socket in self._sessions.values():
+            self._advance_session(session, socket)
+
+    def _advance_session(self, session, socket):
+        for action in session.advance(get_loop_time()):
+            socket.send_message(
+                action, self._world.scenario.view_bytes if getattr(action, "blobs", ()) else 0
+            )
+
+    async def _answer_offer(self, bank, offer, socket):
+        self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES, get_loop_time())
+        try:
+            admission = self.core.admit_upload(bank, offer, get_loop_time(), get_serial(bank))
+            if isinstance(admission, Duplicate):
+                self._world.history.coverage["duplicate"] += 1
+                return Receipt(is_duplicate=True)
+            try:
+                await self._receive_payload(admission, socket)
+            finally:
+                self.core.finish_upload(admission)
+        except RefusalError as refusal:
+            self._world.history.coverage[f"refusal:{refusal.reason}"] += 1
+            return Refused(refusal.reason, refusal.detail, is_upload=True)
+        return Receipt(is_duplicate=False)
+
+    async def _receive_payload(self, admission, socket):
+        offer, history = admission.offer, self._world.history
+        if not offer.is_eager:
+            socket.send_message(Continue())
+        payload, byte_count = await socket.receive_message(BODY_TIMEOUT_SECONDS)
+        if (now := get_loop_time()) >= admission.grant.deadline:
+            raise RefusalError(Reason.INVALID_GRANT, "the grant expired before the payload arrived")
+        self.core.meter_bytes(offer.bank, byte_count, now)
+        history.uploads.append(Upload(now, offer.bank, offer.round, offer.digest, offer.grant, byte_count))
+        if byte_count < offer.size:
+            raise RefusalError(Reason.TRUNCATED, "the payload ended early")
+        self.core.accept_upload(admission, now)
+        self._values[offer.digest] = decode_value(payload)
+        history.acceptances.append(Acceptance(now, self._name, self.incarnation, offer.digest))

@@ -1,17 +1,15 @@
 """Each check yields the counterexamples to one property. None uses the decision logic of the cores."""
 
+import math
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import combinations, pairwise
 
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import compute_record_digest
 from tests.simulation.history import decode_value, merge_state
-from tests.simulation.scenario import REPLICAS
 
 
 def check_durability(history, policy):
-    for commit in history.commits:
-        if commit.holder_count <= len(REPLICAS) // 2:
-            yield f"round {commit.record.round} was committed with {commit.holder_count} copies"
     for parent, record in _pair_records(history):
         if (record.round, record.parent) != (parent.round + 1, compute_record_digest(parent)):
             yield f"a record of round {record.round} follows round {parent.round} of another chain"
@@ -25,18 +23,17 @@ def check_at_most_once(history, policy):
         for computation in computations:
             if (computation.round, computation.base) != (record.round, parent.state):
                 yield f"round {record.round} merged a payload for round {computation.round}"
-        if record.state != merge_state(parent.state, sum(entry.value for entry in computations)):
+        if record.state != compute_digest(
+            merge_state(parent.state, sum(entry.value for entry in computations))
+        ):
             yield f"the state of round {record.round} is not the merge of its contributions"
     yield from _check_staleness(history, policy)
+    yield from _check_single_payload(history, policy)
     yield from _check_private_states(history)
 
 
 def check_committed_reads(history, policy):
-    commit_times = {
-        (commit.record.round, state): commit.time
-        for commit in history.commits
-        for state in (commit.record.state, None)
-    }
+    commit_times = {(commit.record.round, commit.record.state): commit.time for commit in history.commits}
     highest_rounds = Counter()
     for read in history.reads:
         if commit_times.get((read.round, read.state), read.time + 1) > read.time:
@@ -63,10 +60,23 @@ def check_budget(history, policy):
             windows[transfer.bank] = window
             if (total := sum(entry.byte_count for entry in window)) > policy.budget_bytes:
                 yield f"{transfer.bank} sent {total} bytes in the window that ends at {transfer.time:.3f}"
-    durable_grants = {(grant.bank, grant.sequence) for entry in history.entries for grant in entry.grants}
+    durable_grants = {
+        (grant.bank, grant.sequence) for entry in history.entries.values() for grant in entry.grants
+    }
     for grant, use_count in Counter((upload.bank, upload.grant) for upload in history.uploads).items():
         if use_count > 1 or grant not in durable_grants:
             yield f"grant {grant} admitted {use_count} uploads; recorded: {grant in durable_grants}"
+
+
+def check_revocation(history, policy):
+    holders = defaultdict(list)
+    for acceptance in history.acceptances:
+        holders[acceptance.digest].append(acceptance.aggregator)
+    for time, record in history.commits:
+        revoked = {name for name, revoked_at in history.revocation_times.items() if revoked_at < time}
+        for entry in record.contributions:
+            if entry.bank in revoked or revoked.issuperset(holders[entry.digest]):
+                yield f"round {record.round} merged {entry.bank} after the revocation of {sorted(revoked)}"
 
 
 def check_single_upload(history, policy):
@@ -78,7 +88,11 @@ def check_single_upload(history, policy):
 
 
 def check_no_abort(history, policy):
-    return (f"an attempt at round {entry.round} was aborted" for entry in history.entries if entry.attempt)
+    return (
+        f"an attempt at round {entry.round} was aborted"
+        for entry in history.entries.values()
+        if entry.attempt
+    )
 
 
 PROMISES = {
@@ -87,6 +101,7 @@ PROMISES = {
     "committed_reads": check_committed_reads,
     "quorum": check_quorum,
     "budget": check_budget,
+    "revocation": check_revocation,
 }
 
 
@@ -96,17 +111,27 @@ def _pair_records(history):
 
 def _check_staleness(history, policy):
     """Take attempts from the durable ledger entries, not from what the commit record claims."""
-    entry_attempts = {entry.sequence: entry.attempt for entry in history.entries}
-    final_attempts = {entry.round: entry.attempt for entry in history.entries}
-    upload_attempts = {}
-    for upload in history.uploads:
-        attempt = entry_attempts.get(upload.grant, 0)
-        upload_attempts[upload.digest] = max(attempt, upload_attempts.get(upload.digest, 0))
+    final_attempts = {entry.round: entry.attempt for _, entry in sorted(history.entries.items())}
     for _, record in _pair_records(history):
         for entry in record.contributions:
-            age = final_attempts.get(record.round, 0) - upload_attempts[entry.digest]
+            age = final_attempts.get(record.round, 0) - history.computations[entry.digest].attempt
             if age > policy.staleness_limit:
-                yield f"round {record.round} merged a contribution that was {age} attempts old"
+                yield f"round {record.round} merged a payload that was {age} attempts old"
+
+
+def _check_single_payload(history, policy):
+    """No two payloads of an honest bank for one round can be merged at the same time."""
+    groups = defaultdict(list)
+    for acceptance in history.acceptances:
+        computation = history.computations[acceptance.digest]
+        groups[computation.bank, computation.round].append((acceptance, computation.attempt))
+    honest_banks = {transmission.bank for transmission in history.transmissions}
+    for (bank, round_number), group in groups.items():
+        for (first, first_attempt), (second, second_attempt) in combinations(group, 2):
+            is_lost = history.crash_times.get(first.incarnation, math.inf) <= second.time
+            is_stale = abs(second_attempt - first_attempt) > policy.staleness_limit
+            if bank in honest_banks and first.digest != second.digest and not is_lost and not is_stale:
+                yield f"two payloads of {bank} were accepted for round {round_number}"
 
 
 def _check_private_states(history):
@@ -117,8 +142,8 @@ def _check_private_states(history):
             history.computations[entry.digest].value
             for commit in history.commits
             for entry in commit.record.contributions
-            if entry.bank == bank
+            if entry.bank == bank and commit.record.is_applied
         ]
         # A schedule that ends early can leave the bank without the outcome of its latest payload.
-        if applied not in (merged, merged[:-1]):
+        if bank not in history.restored_banks and applied not in (merged, merged[:-1]):
             yield f"{bank} advanced its private state {len(applied)} times for {len(merged)} merged payloads"

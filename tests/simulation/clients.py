@@ -1,55 +1,81 @@
 """An honest bank around the real participant functions, and a bank that ignores the rules."""
 
+import asyncio
+from collections import deque
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from fallowmere.concurrency import get_loop_time, open_task_group
 from fallowmere.hashing import compute_digest
+from fallowmere.protocol import bank_session as notices
 from fallowmere.protocol import participant
-from fallowmere.protocol.bank_messages import Assignment, Finished, Offer, Outcome, Poll
-from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.bank_messages import (
+    Continue,
+    Decline,
+    Heartbeat,
+    Join,
+    Offer,
+    PrefetchAck,
+    Receipt,
+    Refused,
+)
 from fallowmere.protocol.window import SlidingWindow
-from tests.simulation.aggregator import CONTROL_REQUEST_BYTES, POLL_SECONDS
+from tests.simulation.aggregator import CONTROL_REQUEST_BYTES
 from tests.simulation.history import Computation, Read, Transmission, decode_value
-from tests.simulation.runtime import Process
-from tests.simulation.scenario import LAYOUT
 
-REQUEST_TIMEOUT_SECONDS = 0.5
+SILENCE_TIMEOUT_SECONDS = 1.5
 
 
 @dataclass
 class ClientDisk:
-    """What survives the crash of an honest client. The meter runs on true time."""
+    """What survives the crash of an honest client. The meter runs on true time.
 
-    progress: participant.Progress
+    Attributes:
+        progresses: Every progress that was stored, oldest first, so that a fault can roll back to one.
+    """
+
     meter: SlidingWindow
     work_seconds: float
+    progresses: list = field(default_factory=lambda: [participant.Progress(job="job")])
 
 
-class _Client(Process):
+class _Channel:
+    """A connection on which notices may arrive before the answer to an offer."""
+
+    def __init__(self, socket):
+        self.socket = socket
+        self._notices = deque()
+
+    async def receive_notice(self):
+        return self._notices.popleft() if self._notices else await self._receive_message()
+
+    async def receive_answer(self):
+        while not isinstance(message := await self._receive_message(), Continue | Receipt | Refused):
+            self._notices.append(message)
+        return message
+
+    async def _receive_message(self):
+        while isinstance(message := await self.socket.receive_message(SILENCE_TIMEOUT_SECONDS), Heartbeat):
+            if not message.is_serving:
+                raise ConnectionAbortedError("the aggregator is not serving")
+        return message
+
+
+class _Client:
+    def __init__(self, world, name):
+        self._world = world
+        self._name = name
+        self._rng = world.rng
+        self._scenario = world.scenario
+
     def _compute_payload(self, assignment):
-        payload = self.world.rng.randbytes(16)
-        self.world.history.computations[compute_digest(payload)] = Computation(
-            self.name, assignment.round, assignment.base, decode_value(payload)
+        payload, base = self._rng.randbytes(16), self._world.get_signed_record(assignment.round).state
+        self._world.history.computations[compute_digest(payload)] = Computation(
+            self._name, assignment.round + 1, assignment.attempt, base, decode_value(payload)
         )
         return payload
-
-    async def _poll(self, aggregator, poll):
-        timeout = POLL_SECONDS + REQUEST_TIMEOUT_SECONDS
-        return await self.call(aggregator, "receive_poll", self.name, poll, timeout_seconds=timeout)
-
-    async def _offer(self, aggregator, offer):
-        """Return whether `aggregator` asks for the body."""
-        receipt = await self.call(
-            aggregator, "receive_offer", self.name, offer, timeout_seconds=REQUEST_TIMEOUT_SECONDS
-        )
-        return receipt is None
-
-    async def _send_body(self, aggregator, offer, payload, byte_count):
-        await self.call(
-            aggregator, "receive_body", offer, payload, byte_count, timeout_seconds=REQUEST_TIMEOUT_SECONDS
-        )
 
 
 class HonestClient(_Client):
@@ -58,104 +84,141 @@ class HonestClient(_Client):
     def __init__(self, world, name):
         super().__init__(world, name)
         self._disk = world.client_disks[name]
-        self.spawn(self._participate())
+        self._progress = self._disk.progresses[-1]
+        self._is_caught_up = False
 
-    async def _participate(self):
-        rng, aggregators = self.world.rng, list(self.world.scenario.parents)
-        aggregator = rng.choice(aggregators)
-        while self.name in self.world.unfinished_banks:
-            try:
-                has_worked = await self._exchange(aggregator)
-                if has_worked and rng.random() < self.world.scenario.roaming_rate:
-                    aggregator = rng.choice(aggregators)
-            except RefusalError:
-                aggregator = aggregators[aggregators.index(aggregator) - 1]
-                await self.sleep(rng.uniform(0.01, 0.2))
+    async def serve(self):
+        aggregators = deque(self._world.rank_aggregators(self._name))
+        while self._name in self._world.unfinished_banks:
+            await self._spend_budget(CONTROL_REQUEST_BYTES)
+            with (
+                suppress(ConnectionError, TimeoutError),
+                self._world.network.connect(aggregators[0], "banks") as socket,
+            ):
+                await self._follow_notices(_Channel(socket))
+            aggregators.rotate(-1)
+            await asyncio.sleep(self._rng.uniform(0.01, 0.2))
 
-    async def _exchange(self, aggregator):
-        await self._spend(CONTROL_REQUEST_BYTES)
-        poll = participant.create_poll(self._disk.progress, self._disk.work_seconds)
-        notices = await self._poll(aggregator, poll)
-        for notice in notices:
-            await self._handle_notice(aggregator, notice)
-        return any(isinstance(notice, Assignment) for notice in notices)
+    async def _follow_notices(self, channel):
+        channel.socket.send_message(participant.create_join(self._progress, -1, self._is_caught_up))
+        while True:
+            match notice := await channel.receive_notice():
+                case notices.SendCatchUp():
+                    if notice.pending_round is not None:
+                        self._accept_outcome(notice.pending_round)
+                    self._progress = participant.accept_catch_up(self._progress, notice.state.head_round)
+                    self._is_caught_up = True
+                case notices.SendOutcome():
+                    self._record_read(notice.round)
+                    self._accept_outcome(notice.round)
+                case notices.SendPrefetch():
+                    self._accept_round(notice.round)
+                    channel.socket.send_message(PrefetchAck())
+                case notices.SendAssignment():
+                    await self._contribute(channel, notice)
+                    if self._rng.random() < self._scenario.roaming_rate:
+                        return
+                case notices.SendModel():
+                    self._accept_round(notice.round)
+                    self._world.unfinished_banks.remove(self._name)
+                    return
 
-    async def _handle_notice(self, aggregator, notice):
-        disk, history = self._disk, self.world.history
-        match notice:
-            case Outcome():
-                history.reads.append(Read(self.world.scheduler.now, self.name, notice.round, None))
-                disk.progress = participant.accept_outcome(disk.progress, notice)
-                history.private_states[self.name] = disk.progress.private_state
-                history.coverage["merged" if notice.is_merged else "missed"] += 1
-            case Assignment():
-                history.reads.append(Read(self.world.scheduler.now, self.name, notice.round - 1, notice.base))
-                disk.progress = participant.accept_work(disk.progress, notice)
-                await self._contribute(aggregator, notice)
-            case Finished():
-                history.reads.append(Read(self.world.scheduler.now, self.name, notice.round, notice.state))
-                disk.progress = participant.accept_work(disk.progress, notice)
-                self.world.unfinished_banks.remove(self.name)
+    def _record_read(self, round_number):
+        state = self._world.get_signed_record(round_number).state
+        self._world.history.reads.append(Read(get_loop_time(), self._name, round_number, state))
+        return state
 
-    async def _contribute(self, aggregator, assignment):
-        disk = self._disk
-        if disk.progress.pending is None:
-            await self.sleep(disk.work_seconds * self.world.rng.uniform(0.7, 1.3))
+    def _accept_round(self, round_number):
+        state = self._record_read(round_number)
+        self._progress = participant.accept_round(self._progress, round_number, state)
+        return state
+
+    def _accept_outcome(self, round_number):
+        history, record = self._world.history, self._world.get_signed_record(round_number)
+        is_merged = record.includes(self._name, self._progress.pending.digest)
+        self._progress = participant.accept_outcome(self._progress, round_number, is_merged)
+        history.private_states[self._name] = self._progress.private_state
+        history.coverage["merged" if is_merged else "missed"] += 1
+
+    async def _contribute(self, channel, assignment):
+        base, attempt = self._accept_round(assignment.round), assignment.attempt
+        if not participant.get_reusable_payload(self._progress, attempt, self._scenario.policy):
+            await self._world.compute_update(self._name)
+            if self._world.faults.draw_event(self._scenario.abstention_rate):
+                self._world.history.coverage["abstention"] += 1
+                channel.socket.send_message(Decline())
+                return
             payload = self._compute_payload(assignment)
-            private_state = (disk.progress.private_state or b"") + payload
-            disk.progress = participant.add_pending(disk.progress, assignment, payload, private_state)
-        if self.world.faults.draw_dropout():
-            return
-        pending = disk.progress.pending
-        offer = replace(participant.create_offer(self.name, pending, assignment), size=LAYOUT.payload_size)
-        await self._wait_for_budget(offer.size + CONTROL_REQUEST_BYTES)
-        await self._spend(CONTROL_REQUEST_BYTES)
-        if await self._offer(aggregator, offer):
-            await self._spend(offer.size)
-            await self._send_body(aggregator, offer, pending.payload, offer.size)
+            private_state = (self._progress.private_state or b"") + payload
+            self._progress = participant.add_pending(self._progress, base, attempt, payload, private_state)
+            self._disk.progresses.append(self._progress)
+        if self._world.faults.draw_event(self._scenario.dropout_rate):
+            # The connection stays open meanwhile, so no server knows.
+            await asyncio.sleep(self._rng.uniform(*self._scenario.dropout_seconds))
+            raise ConnectionAbortedError("the bank has dropped out")
+        pending, size = self._progress.pending, self._scenario.layout.payload_size
+        offer = replace(participant.create_offer(self._name, pending, assignment.grant), size=size)
+        await self._wait_for_budget(size + CONTROL_REQUEST_BYTES)
+        await self._spend_budget(CONTROL_REQUEST_BYTES)
+        channel.socket.send_message(offer)
+        if offer.is_eager or isinstance(await channel.receive_answer(), Continue):
+            await self._spend_budget(size)
+            channel.socket.send_message((pending.payload, size), size)
+            await channel.receive_answer()
 
     async def _wait_for_budget(self, byte_count):
-        allowed_total = self.world.scenario.policy.budget_bytes - byte_count
-        while delay := self._disk.meter.get_delay(allowed_total, self.world.scheduler.now):
-            await self.sleep(delay + 1e-6)
+        allowed_total = self._scenario.policy.budget_bytes - byte_count
+        if delay := self._disk.meter.get_delay(allowed_total, get_loop_time()):
+            await asyncio.sleep(delay + 1e-6)
 
-    async def _spend(self, byte_count):
+    async def _spend_budget(self, byte_count):
         await self._wait_for_budget(byte_count)
-        self._disk.meter.charge(byte_count, self.world.scheduler.now)
-        self.world.history.transmissions.append(Transmission(self.world.scheduler.now, self.name, byte_count))
+        self._disk.meter.charge(byte_count, get_loop_time())
+        self._world.history.transmissions.append(Transmission(get_loop_time(), self._name, byte_count))
 
 
 class GreedyClient(_Client):
-    """Has no meter, polls all aggregators at once, cuts bodies short, and reuses grants and payloads."""
+    """Has no meter, joins all aggregators at once, cuts payloads short, and reuses grants and payloads."""
 
     def __init__(self, world, name):
         super().__init__(world, name)
-        for aggregator in world.scenario.parents:
-            self.spawn(self._exploit(aggregator))
+        self._assignments = []
 
-    async def _exploit(self, aggregator):
-        rng, assignments = self.world.rng, []
+    async def serve(self):
+        async with open_task_group() as group:
+            for aggregator in self._scenario.parents:
+                group.create_task(self._use_aggregator(aggregator))
+
+    async def _use_aggregator(self, aggregator):
         while True:
-            with suppress(RefusalError):
-                for notice in await self._poll(aggregator, Poll(self.world.scenario.policy.job, 0)):
-                    if isinstance(notice, Finished):
-                        return
-                    assignments.append(notice)
-                    await self.sleep(rng.choice((0.0, 0.0, 0.0, 3.0)) * rng.random())
-                    await self._upload(aggregator, notice, notice.grant)
-                    await self._upload(aggregator, notice, notice.grant)
-                    await self._upload(rng.choice(list(self.world.scenario.parents)), notice, notice.grant)
-                    await self._upload(aggregator, rng.choice(assignments), notice.grant)
-            await self.sleep(0.1)
+            with (
+                suppress(ConnectionError, TimeoutError),
+                self._world.network.connect(aggregator, "banks") as socket,
+            ):
+                channel = _Channel(socket)
+                socket.send_message(Join(0, is_caught_up=True))
+                while not isinstance(notice := await channel.receive_notice(), notices.SendModel):
+                    if isinstance(notice, notices.SendAssignment):
+                        await self._reuse_grant(channel, notice)
+                return
+            await asyncio.sleep(0.3)
 
-    async def _upload(self, aggregator, assignment, grant):
-        rng = self.world.rng
-        payload = self._compute_payload(assignment)
-        digest, size = compute_digest(payload), LAYOUT.payload_size
-        offer = Offer(self.name, assignment.round, assignment.base, grant, digest, size)
-        with suppress(RefusalError):
-            if await self._offer(aggregator, offer):
-                await self.sleep(rng.choice((0.0, 0.0, 1.4)) * rng.random())
-                await self._send_body(aggregator, offer, payload, rng.choice((size, size - 1)))
-                if rng.random() < 0.3:
-                    await self._offer(aggregator, offer)
+    async def _reuse_grant(self, channel, assignment):
+        self._assignments.append(assignment)
+        await asyncio.sleep(self._rng.choice((0.0, 0.0, 0.0, 3.0)) * self._rng.random())
+        other = self._rng.choice(self._assignments[-3:])
+        for base, grant in (2 * [(assignment, assignment)]) + [(other, other), (other, assignment)]:
+            await self._upload_payload(channel, base, grant.grant)
+
+    async def _upload_payload(self, channel, assignment, grant):
+        rng, payload, size = self._rng, self._compute_payload(assignment), self._scenario.layout.payload_size
+        base = self._world.get_signed_record(assignment.round).state
+        offer = Offer(
+            self._name, assignment.round + 1, base, grant, compute_digest(payload), size, assignment.attempt
+        )
+        for _ in range(rng.choice((1, 1, 2))):
+            channel.socket.send_message(offer)
+            if offer.is_eager or isinstance(await channel.receive_answer(), Continue):
+                await asyncio.sleep(rng.choice((0.0, 0.0, 1.4)) * rng.random())
+                channel.socket.send_message((payload, rng.choice((size, size - 1))), size)
+                await channel.receive_answer()

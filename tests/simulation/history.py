@@ -1,33 +1,33 @@
 """What an outside observer records during a schedule. Times are true virtual times."""
 
+import zlib
 from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord
 
 
 class Commit(NamedTuple):
     time: float
     record: CommitRecord
-    holder_count: int
 
 
 class Computation(NamedTuple):
     bank: str
     round: int
+    attempt: int
     base: str
     value: int
 
 
 class Read(NamedTuple):
-    """A bank was told that `round` is committed, and its `state` unless the notice was an outcome."""
+    """A bank was told that `round` is committed with `state`."""
 
     time: float
     bank: str
     round: int
-    state: str | None
+    state: str
 
 
 class Upload(NamedTuple):
@@ -41,6 +41,15 @@ class Upload(NamedTuple):
     byte_count: int
 
 
+class Acceptance(NamedTuple):
+    """The process `incarnation` of `aggregator` accepted the payload `digest`."""
+
+    time: float
+    aggregator: str
+    incarnation: str
+    digest: str
+
+
 class Transmission(NamedTuple):
     time: float
     bank: str
@@ -49,10 +58,23 @@ class Transmission(NamedTuple):
 
 @dataclass
 class History:
-    """`coverage` counts faults, refusals and rare paths, to show what the schedules exercise."""
+    """The observations of one schedule.
+
+    Attributes:
+        commits: Each record when a leader first knew it to be committed.
+        entries: The durable ledger entries by sequence number.
+        crash_times: When each aggregator process crashed.
+        revocation_times: When the revocation of each member returned.
+        restored_banks: The banks whose disk was wiped or rolled back.
+        coverage: Counts faults, refusals and rare paths, to show what the schedules exercise.
+    """
 
     commits: list = field(default_factory=list)
-    entries: list = field(default_factory=list)
+    entries: dict = field(default_factory=dict)
+    acceptances: list = field(default_factory=list)
+    crash_times: dict = field(default_factory=dict)
+    revocation_times: dict = field(default_factory=dict)
+    restored_banks: set = field(default_factory=set)
     computations: dict = field(default_factory=dict)
     reads: list = field(default_factory=list)
     uploads: list = field(default_factory=list)
@@ -61,10 +83,16 @@ class History:
     coverage: Counter = field(default_factory=Counter)
 
 
+def get_serial(name):
+    """Return the serial number of the certificate of the member `name`."""
+    return zlib.crc32(name.encode())
+
+
 def decode_value(payload):
     """A simulated payload is one random integer, so a sum identifies the multiset of its terms."""
     return int.from_bytes(payload)
 
 
 def merge_state(base, total):
-    return compute_digest(f"{base}+{total}".encode())
+    """Return the state blob after the one with the digest `base`."""
+    return f"{base}+{total}".encode()

@@ -6,15 +6,18 @@ from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.protocol.settings import Policy
 
 LAYOUT = UploadLayout((Segment("update", 100_000, 32, 1.0),), rotation_seed=0)
-REPLICAS = ("replica-0", "replica-1", "replica-2")
+# Its sums are pulled along the tree, and its payloads wait for `Continue`.
+LARGE_LAYOUT = UploadLayout((Segment("update", 1_000_000, 32, 1.0),), rotation_seed=0)
 FAULT_KINDS = (
     "crash_leader",
     "pause_leader",
-    "elect_rival",
+    "isolate_leader",
     "crash_aggregator",
     "pause_aggregator",
     "crash_client",
     "pause_client",
+    "restore_client",
+    "revoke_member",
     "partition",
     "isolate_aggregator",
 )
@@ -25,9 +28,12 @@ class Scenario:
     """The fixed parameters of one schedule.
 
     Attributes:
-        step_fault_rate: The probability that a leader crashes or pauses after a step of a durable write.
+        step_fault_rate: The probability that a leader crashes or pauses at a failpoint.
         roaming_rate: The probability that a bank changes its aggregator after an assignment.
         dropout_rate: The probability that a bank abandons an assignment before it uploads.
+        dropout_seconds: The range of the time after which such a bank reconnects.
+        sum_bytes: The size of a sum on the network.
+        view_bytes: The size of a view on the network.
     """
 
     policy: Policy
@@ -38,7 +44,12 @@ class Scenario:
     fault_seconds: float
     step_fault_rate: float
     roaming_rate: float
+    layout: UploadLayout = LAYOUT
+    sum_bytes: int = 0
+    view_bytes: int = 0
+    abstention_rate: float = 0.0
     dropout_rate: float = 0.0
+    dropout_seconds: tuple = (0.0, 1.0)
     loss_rate: float = 0.0
     duplicate_rate: float = 0.0
     long_delay_rate: float = 0.0
@@ -49,6 +60,7 @@ def draw_mixed_scenario(rng):
     honest_count = rng.randint(2, 6)
     greedy_count = rng.choice((0, 1, 1, 2))
     quorum = rng.randint(1, honest_count)
+    layout = rng.choice((LAYOUT, LARGE_LAYOUT))
     policy = Policy(
         job="job",
         bank_count=honest_count + greedy_count,
@@ -57,7 +69,7 @@ def draw_mixed_scenario(rng):
         quorum=quorum,
         timeout_seconds=rng.uniform(0.5, 3.0),
         staleness_limit=rng.randint(0, 2),
-        budget_bytes=int(LAYOUT.payload_size * rng.choice((2.3, 3.3, 5.3, 100))),
+        budget_bytes=int(layout.payload_size * rng.choice((2.3, 3.3, 5.3, 100))),
         window_seconds=rng.uniform(3.0, 8.0),
     )
     return Scenario(
@@ -69,6 +81,8 @@ def draw_mixed_scenario(rng):
         fault_seconds=rng.uniform(5.0, 15.0),
         step_fault_rate=rng.choice((0.0, 0.03, 0.1)),
         roaming_rate=rng.choice((0.0, 0.3, 1.0)),
+        layout=layout,
+        abstention_rate=rng.choice((0.0, 0.2)),
         dropout_rate=rng.choice((0.0, 0.3)),
         loss_rate=rng.choice((0.0, 0.02, 0.15)),
         duplicate_rate=rng.choice((0.0, 0.05, 0.2)),
@@ -89,6 +103,7 @@ def draw_aggregator_loss_scenario(rng):
 def _draw_calm_scenario(rng):
     bank_count = rng.randint(3, 8)
     quorum = rng.randint(2, bank_count)
+    layout = rng.choice((LAYOUT, LARGE_LAYOUT))
     policy = Policy(
         job="job",
         bank_count=bank_count,
@@ -97,7 +112,7 @@ def _draw_calm_scenario(rng):
         quorum=quorum,
         timeout_seconds=20.0,
         staleness_limit=2,
-        budget_bytes=100 * LAYOUT.payload_size,
+        budget_bytes=100 * layout.payload_size,
         window_seconds=60.0,
     )
     return Scenario(
@@ -108,6 +123,7 @@ def _draw_calm_scenario(rng):
         fault_kinds=(),
         fault_seconds=10.0,
         step_fault_rate=0.0,
+        layout=layout,
         roaming_rate=rng.choice((0.0, 0.3)),
     )
 

@@ -38,7 +38,7 @@ class Election:
         self._policy = policy
         self._replica = replica
         self._fetch_total = partial(collect_total, session, node.run.aggregator_urls)
-        self._signer = RoundSigner(node.credentials)
+        self._signer = RoundSigner(node.credentials, policy.job)
         self._trainer = ServerTrainer(node.run.training, node.run.schema)
         self._epoch_starts = Signal()
 

@@ -6,10 +6,9 @@ import msgspec
 
 from fallowmere.protocol.ledger import LedgerEntry
 from fallowmere.replication.leadership import Leadership
-from fallowmere.replication.replica import Replica
+from fallowmere.replication.writes import REVOKED_PREFIX
 
 _LEDGER_PREFIX = "ledger/"
-_REVOKED_PREFIX = "revoked/"
 
 
 def _format_ledger_key(sequence: int) -> str:
@@ -28,11 +27,11 @@ def encode_ledger_write(entry: LedgerEntry, obsolete: Sequence[int]) -> tuple[di
     return puts, [_format_ledger_key(sequence) for sequence in obsolete]
 
 
-async def read_revoked_serials(source: Leadership | Replica) -> set[int]:
+async def read_revoked_serials(leadership: Leadership) -> set[int]:
     """Return the serial numbers of all revoked certificates."""
-    return {int(key.removeprefix(_REVOKED_PREFIX)) for key in await source.read_prefix(_REVOKED_PREFIX)}
+    return {int(key.removeprefix(REVOKED_PREFIX)) for key in await leadership.read_prefix(REVOKED_PREFIX)}
 
 
 async def write_revoked_serials(leadership: Leadership, serials: Iterable[int]) -> None:
     """Durably revoke the certificates with the serial numbers `serials`, in one write."""
-    await leadership.write({f"{_REVOKED_PREFIX}{serial}": b"" for serial in sorted(serials)}, ())
+    await leadership.write({f"{REVOKED_PREFIX}{serial}": b"" for serial in sorted(serials)}, ())

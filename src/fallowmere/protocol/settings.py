@@ -67,7 +67,7 @@ class BudgetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     limit_bytes: Annotated[int, Meta(ge=50_000)] | None = None
     window_seconds: PositiveSeconds = 3600.0
 
-    def get_limit(self, parameter_count: int = 0) -> int:
+    def get_limit(self) -> int:
         """Return the bytes allowed in one window."""
         return self.limit_bytes or FULL_BUDGET_BYTES
 
@@ -139,9 +139,7 @@ def resolve_cohort(rounds: RoundSettings, bank_count: int) -> tuple[int, int]:
     return cohort_size, quorum
 
 
-def resolve_policy(
-    rounds: RoundSettings, budget: BudgetSettings, *, job: str, bank_count: int, parameter_count: int = 0
-) -> Policy:
+def resolve_policy(rounds: RoundSettings, budget: BudgetSettings, *, job: str, bank_count: int) -> Policy:
     """Fill in the defaults that depend on `bank_count`."""
     cohort_size, quorum = resolve_cohort(rounds, bank_count)
     return Policy(
@@ -152,6 +150,6 @@ def resolve_policy(
         quorum=quorum,
         timeout_seconds=rounds.timeout_seconds,
         staleness_limit=rounds.staleness_limit,
-        budget_bytes=budget.get_limit(parameter_count),
+        budget_bytes=budget.get_limit(),
         window_seconds=budget.window_seconds,
     )
