@@ -13,7 +13,7 @@ class RoundPhase(StrEnum):
     SEAL = "seal"  # The contributors are chosen; their sums are about to be fetched.
     MERGE = "merge"  # The sums have arrived.
     STORE = "store"  # The new state exists in memory only.
-    COMMIT = "commit"  # A majority has the state; the commit record is about to be written.
+    COMMIT = "commit"  # The state was sent to a follower; the commit record is about to be written.
     PUBLISH = "publish"  # The round is committed, and no aggregator knows yet.
 
 

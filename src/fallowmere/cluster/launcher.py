@@ -25,6 +25,7 @@ from fallowmere.config import RunConfig
 from fallowmere.plurals import format_count
 from fallowmere.provisioning.authority import list_members
 from fallowmere.provisioning.provision import provision
+from fallowmere.replication.witness import get_witness_path
 from fallowmere.transport.identity import Role
 
 POLL_INTERVAL_SECONDS = 0.05
@@ -113,6 +114,9 @@ class Launcher:
             for name, role in self._roles.items()
         }
         async with AsyncExitStack() as stack:
+            for coordinator in run.coordinators:
+                witness_path = get_witness_path(nodes[coordinator.name].state_directory)
+                stack.callback(witness_path.unlink, missing_ok=True)
             harness = None
             if self._schedule is not None:
                 harness = await stack.enter_async_context(

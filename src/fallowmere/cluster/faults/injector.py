@@ -25,6 +25,7 @@ from fallowmere.cluster.faults.schedule import (
     Kill,
     Partition,
     Pause,
+    Reboot,
     Restart,
     RollBack,
     Slow,
@@ -37,6 +38,7 @@ from fallowmere.cluster.replicas import list_phases, wait_until_serving
 from fallowmere.cluster.supervisor import NodeSupervisor
 from fallowmere.concurrency import wait_for_event
 from fallowmere.replication.reports import Phase
+from fallowmere.replication.witness import get_witness_path
 
 FAULTS_FILE_NAME = "faults.jsonl"
 # A fault that has only `duration_rounds` may prevent all commits, so it also ends when none has come for
@@ -237,6 +239,8 @@ class FaultInjector:
             return
         signal_number = signal.SIGTERM if isinstance(fault, Restart) else signal.SIGKILL
         await stack.enter_async_context(node.keep_stopped(signal_number))
+        if isinstance(fault, Reboot):
+            get_witness_path(node.state_directory).unlink(missing_ok=True)
         if isinstance(fault, Wipe | RollBack):
             async with self._disk_locks[name]:
                 self._history.forget_log(name)

@@ -65,6 +65,10 @@ class Restart(Kill, frozen=True, kw_only=True, tag="restart"):
     """As `Kill`, with SIGTERM."""
 
 
+class Reboot(Kill, frozen=True, kw_only=True, tag="reboot"):
+    """As `Kill`, and a coordinator loses its witness, which does not outlast a reboot of its machine."""
+
+
 class Dropout(Kill, frozen=True, kw_only=True, tag="dropout"):
     """As `Kill`, with defaults for banks that fail during an upload and return with it still pending."""
 
@@ -126,7 +130,9 @@ class Duplicate(Fault, frozen=True, kw_only=True, tag="duplicate"):
     phase: Literal["uploaded"] = "uploaded"
 
 
-AnyFault = Kill | Restart | Dropout | Wipe | RollBack | Pause | Partition | Slow | Throttle | Duplicate
+AnyFault = (
+    Kill | Restart | Reboot | Dropout | Wipe | RollBack | Pause | Partition | Slow | Throttle | Duplicate
+)
 
 
 class FaultSchedule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
