@@ -5,6 +5,7 @@ It has no threads and no sockets, so a seed replays exactly. Use it through `run
 
 import asyncio
 import contextvars
+import functools
 import heapq
 import itertools
 import random
@@ -100,7 +101,7 @@ class VirtualLoop(asyncio.BaseEventLoop):
         end_time = start_time + process.draw_thread_seconds(executor)
         if executor is not None and executor._max_workers == 1:
             process.executor_times[executor] = end_time
-        process.thread_calls[future] = lambda: function(*arguments)
+        process.thread_calls[future] = functools.partial(function, *arguments)
         self.call_at(end_time, self._finish_thread_call, process, future)
         return future
 

@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
@@ -53,19 +54,19 @@ class Disk:
         self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
     ) -> _Result:
         """Call `function` on the one thread that owns the mirror."""
-        return await self._run(self._ordered_executor, lambda: function(*arguments))
+        return await self._run(self._ordered_executor, partial(function, *arguments))
 
     async def run_on_log(
         self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
     ) -> _Result:
         """Call `function` on the one thread that owns the commit log, where a commit waits for no fsync."""
-        return await self._run(self._log_executor, lambda: function(*arguments))
+        return await self._run(self._log_executor, partial(function, *arguments))
 
     async def run_parallel(
         self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
     ) -> _Result:
         """Call `function` on one of the threads for blobs."""
-        return await self._run(self._parallel_executor, lambda: function(*arguments))
+        return await self._run(self._parallel_executor, partial(function, *arguments))
 
     async def raise_on_failure(self) -> None:
         """Raise `StorageError` as soon as any operation has failed."""
@@ -79,26 +80,25 @@ class Disk:
             await asyncio.to_thread(executor.shutdown)
 
     async def _run(self, executor: ThreadPoolExecutor, function: Callable[[], _Result]) -> _Result:
-        loop = asyncio.get_running_loop()
-
-        # The failure is recorded on the worker thread, because the caller may have been cancelled.
-        def call_function() -> _Result:
-            self._check_health()
-            self._start_times[threading.get_ident()] = time.monotonic()
-            try:
-                return function()
-            except (OSError, sqlite3.Error) as error:
-                self._failure_message = self._failure_message or (
-                    f"storage failure in {self.directory}: {error}. This replica has stopped; free or "
-                    "replace the disk and start it again, and it catches up from the other replicas"
-                )
-                loop.call_soon_threadsafe(self._failed.set)
-                raise StorageError(self._failure_message) from error
-            finally:
-                del self._start_times[threading.get_ident()]
-
         self._check_health()
-        return await loop.run_in_executor(executor, call_function)
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(executor, self._call_function, function, loop)
+
+    def _call_function(self, function: Callable[[], _Result], loop: asyncio.AbstractEventLoop) -> _Result:
+        self._check_health()
+        self._start_times[threading.get_ident()] = time.monotonic()
+        try:
+            return function()
+        except (OSError, sqlite3.Error) as error:
+            # The failure is recorded on the worker thread, because the caller may have been cancelled.
+            self._failure_message = self._failure_message or (
+                f"storage failure in {self.directory}: {error}. This replica has stopped; free or "
+                "replace the disk and start it again, and it catches up from the other replicas"
+            )
+            loop.call_soon_threadsafe(self._failed.set)
+            raise StorageError(self._failure_message) from error
+        finally:
+            del self._start_times[threading.get_ident()]
 
     def _check_health(self) -> None:
         if self._failure_message is not None:

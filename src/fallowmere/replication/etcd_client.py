@@ -21,7 +21,7 @@ from fallowmere.transport.identity import Credentials
 from fallowmere.transport.tls import load_context
 
 REQUEST_TIMEOUT_SECONDS = 2.0
-BULK_TIMEOUT_SECONDS = 30.0
+READ_TIMEOUT_SECONDS = 30.0
 PAGE_KEY_COUNT = 1000
 _ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 
@@ -113,9 +113,9 @@ class EtcdClient:
         status = await self._call("maintenance/status", {}, _Status)
         return MemberStatus(status.header.member_id, status.leader)
 
-    async def write_changes(self, changes: Changes) -> None:
+    async def write_changes(self, changes: Changes, timeout_seconds: float) -> None:
         """Apply `changes` in one unconditional transaction."""
-        await self._call("kv/txn", {"success": _encode_changes(changes)}, _Transaction, BULK_TIMEOUT_SECONDS)
+        await self._call("kv/txn", {"success": _encode_changes(changes)}, _Transaction, timeout_seconds)
 
     async def compare_and_swap(
         self, key: str, expected: bytes, changes: Changes, token_key: str, timeout_seconds: float
@@ -197,7 +197,7 @@ class EtcdClient:
         """Read one range. etcd limits only its keys, so `body["limit"]` is lowered until the bytes fit."""
         while True:
             try:
-                return await self._call("kv/range", body, _Range, BULK_TIMEOUT_SECONDS)
+                return await self._call("kv/range", body, _Range, READ_TIMEOUT_SECONDS)
             except ResponseTooLargeError:
                 if body["limit"] == 1:
                     raise

@@ -17,6 +17,8 @@ from fallowmere.replication.ports import EtcdApi
 from fallowmere.replication.reports import Watermark
 from fallowmere.replication.writes import BARRIER_KEY, EPOCH_KEY, GENERATION_KEY, HEAD_KEY, Changes, Head
 
+BARRIER_TIMEOUT_SECONDS = 2.0
+
 
 class Follower:
     """Follows the member of `client`, which belongs to `generation`. `on_delay` gets each reason to wait.
@@ -44,7 +46,7 @@ class Follower:
         """Load every write that this replica may have acknowledged before its start."""
         # A write that an earlier process staged may still be on its way to etcd. Behind the barrier it gets
         # another revision than it was staged for, and the leader then does not count that acknowledgement.
-        await self._client.write_changes({BARRIER_KEY: b""})
+        await self._client.write_changes({BARRIER_KEY: b""}, BARRIER_TIMEOUT_SECONDS)
         await self._load_entries(is_first_load=True)
 
     async def follow_changes(self) -> None:

@@ -29,6 +29,7 @@ from fallowmere.replication.writes import (
 )
 
 EXPORT_BATCH_BYTES = 1 << 20
+EXPORT_TIMEOUT_SECONDS = 30.0
 RECORD_PAGE_COUNT = 128
 
 
@@ -106,10 +107,10 @@ class History:
             batch[key] = value
             batch_bytes += len(key) + len(value or b"")
             if batch_bytes >= EXPORT_BATCH_BYTES:
-                await client.write_changes(batch)
+                await client.write_changes(batch, EXPORT_TIMEOUT_SECONDS)
                 batch, batch_bytes = {}, 0
         # Written last: it marks the copy as complete.
-        await client.write_changes({**batch, GENERATION_KEY: b"%d" % generation})
+        await client.write_changes({**batch, GENERATION_KEY: b"%d" % generation}, EXPORT_TIMEOUT_SECONDS)
 
     async def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
         """Fsync `write` if it directly follows the mirror, and return whether it does."""

@@ -169,7 +169,7 @@ class EtcdApi(Protocol):
     async def get_status(self) -> MemberStatus:
         """Return the member's local view of the leadership."""
 
-    async def write_changes(self, changes: Changes) -> None:
+    async def write_changes(self, changes: Changes, timeout_seconds: float) -> None:
         """Apply `changes` in one unconditional transaction."""
 
     async def compare_and_swap(

@@ -1,0 +1,271 @@
+"""One schedule of the replication layer: the real `Committer` on real replicas, under random faults.
+
+The state is a byte string to which each round appends, so the expected state of every round is known.
+"""
+
+import asyncio
+import os
+import random
+import traceback
+from collections import Counter
+from contextlib import suppress
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+from unittest import mock
+
+from fallowmere.codec.layout import UploadLayout
+from fallowmere.concurrency import Signal, get_loop_time
+from fallowmere.coordinator import committer as committer_module
+from fallowmere.coordinator.committer import Committer
+from fallowmere.protocol.records import compute_record_digest
+from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.replication import leadership as leadership_module
+from fallowmere.replication import snapshots
+from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
+from fallowmere.replication.errors import DataUnavailableError
+from fallowmere.replication.leadership import LeadershipLostError
+from fallowmere.replication.mirror import STAGED_FILE_NAME
+from fallowmere.replication.reports import Phase
+from fallowmere.replication.writes import decode_write
+from fallowmere.training.state import RoundResult
+from tests.simulation.consensus_faults import FaultScript
+from tests.simulation.replicas import run_replica_set
+from tests.simulation.virtual_loop import current_process, run_virtually
+
+KEY_WINDOW = 5
+RECOVERY_TIMEOUT_SECONDS = 60.0
+_SEAL = SimpleNamespace(round=0, attempt=0, contributions=())
+_POLICY = SimpleNamespace(job="job", quorum=1, is_final_round=lambda *_: False)
+
+
+@dataclass
+class ByteState:
+    content: bytes
+
+    def apply_result(self, result):
+        self.content = result.state if result.is_snapshot else self.content + result.state
+
+
+class ByteTrainer:
+    """The part of `ServerTrainer` that `Committer` calls. Every twentieth round or so is a snapshot."""
+
+    def __init__(self, rng):
+        self._rng = rng
+
+    def check_job(self, job):
+        assert job == _POLICY.job
+
+    def create_initial_round(self):
+        return self._create_result(self._rng.randbytes(8), is_snapshot=True)
+
+    def load_state(self, chain, view, parts):
+        return ByteState(b"".join(chain))
+
+    def merge_round(self, state, total, contributor_count):
+        is_snapshot = self._rng.random() < 0.05
+        return self._create_result(state.content * is_snapshot + self._rng.randbytes(8), is_snapshot)
+
+    def _create_result(self, state, is_snapshot):
+        view, layout = self._rng.randbytes(8), UploadLayout((), 0)
+        return RoundResult(state, is_snapshot, view, (), {}, layout, {})
+
+
+@dataclass
+class Outcome:
+    """`violations` maps each property that failed to its first counterexample."""
+
+    violations: dict = field(default_factory=dict)
+    coverage: Counter = field(default_factory=Counter)
+    commit_times: list = field(default_factory=list)
+
+
+class Workload:
+    """Writes keys and commits rounds wherever it leads, and checks all that any replica returns.
+
+    Attributes:
+        acknowledgements: Notified at the instant at which a write or commit returns.
+        damaged_names: The replicas that have lost data and have not caught up since.
+    """
+
+    def __init__(self, rng, pause_seconds):
+        self.outcome = Outcome()
+        self.acknowledgements = Signal()
+        self.damaged_names = set()
+        self.replicas = None
+        self.last_round = -1
+        self._rng = rng
+        self._pause_seconds = pause_seconds
+        self._digests = {}
+        self._states = {}
+        self._chains = {}
+        self._values = {}
+        self._leaders = {}
+        self._marks_by_epoch = {}
+        self._served_rounds = {}
+
+    def check_property(self, name, holds, description):
+        if not holds:
+            self.outcome.violations.setdefault(name, f"at {get_loop_time():.3f} s: {description}")
+
+    async def run_coordinator(self, replica):
+        while True:
+            leadership = await replica.wait_for_leadership()
+            try:
+                await self._run_epoch(replica, leadership)
+            except (LeadershipLostError, RefusalError):
+                await asyncio.sleep(0.1)
+
+    async def observe_replicas(self):
+        """Check that replicas serve only committed rounds, in order."""
+        while True:
+            for machine in self.replicas.machines.values():
+                if machine.is_running and (head := machine.replica.head) is not None:
+                    previous = self._served_rounds.get(machine.process, -1)
+                    self._served_rounds[machine.process] = head.round
+                    self.check_property(
+                        "committed_reads", head.round >= previous, f"{machine.name} went back"
+                    )
+                    if head.round != previous:
+                        self._check_record(head)
+            await asyncio.sleep(0.05)
+
+    def _check_record(self, record):
+        digest = compute_record_digest(record)
+        is_same = self._digests.setdefault(record.round, digest) == digest
+        self.check_property("durability", is_same, f"round {record.round} has two records")
+
+    async def _run_epoch(self, replica, leadership):
+        process = current_process.get()
+        is_only_leader = self._leaders.setdefault(leadership.epoch, process) is process
+        self.check_property("single_leader", is_only_leader, f"epoch {leadership.epoch} has two leaders")
+        committer = Committer(_POLICY, ByteTrainer(self._rng), replica, leadership)
+        head = await committer.load_head()
+        index = self._check_takeover(leadership.epoch, head, committer, await leadership.read_prefix("key/"))
+        while True:
+            index += 1
+            puts = {f"key/{index:06d}": self._rng.randbytes(4)}
+            deletes = [f"key/{index - KEY_WINDOW:06d}"]
+            if self._rng.random() < 0.25:
+                await leadership.write(puts, deletes)
+            else:
+                merged = await committer.merge_round(head, _SEAL, None)
+                self._expect_state(head, merged)
+                head = await committer.commit_merged(merged, puts, deletes)
+                self._check_commit(head)
+            self._check_values(puts)
+            self._values.update(puts)
+            self._marks_by_epoch[leadership.epoch] = (head.round, index)
+            self.acknowledgements.notify()
+            await asyncio.sleep(self._rng.choice((0.0, 1.0, 2.0)) * self._pause_seconds)
+
+    def _expect_state(self, parent, merged):
+        state, record = ByteState(self._states[parent.state]), merged.record
+        state.apply_result(merged.result)
+        self._states[record.state] = state.content
+        self._chains[record.state] = {
+            record.state,
+            *(() if record.is_snapshot else self._chains[parent.state]),
+        }
+
+    def _check_takeover(self, epoch, head, committer, entries):
+        """Check what a new leader has loaded, and return the index of its latest key."""
+        self.outcome.coverage["takeover"] += 1
+        self._check_record(head)
+        self._check_values(entries)
+        indexes = [int(key.removeprefix("key/")) for key in entries]
+        index = max(indexes, default=-1)
+        acknowledged = max(
+            (mark for earlier, mark in self._marks_by_epoch.items() if earlier <= epoch), default=(0, -1)
+        )
+        self.check_property(
+            "durability", (head.round, index) >= acknowledged, f"epoch {epoch} lacks {acknowledged}"
+        )
+        self.check_property(
+            "durability", indexes == list(range(index + 1))[-KEY_WINDOW:], f"the keys are {indexes}"
+        )
+        if head.round == 0:
+            self._states[head.state], self._chains[head.state] = committer._state.content, {head.state}
+        is_exact = committer._state.content == self._states[head.state]
+        self.check_property("exact_state", is_exact, f"round {head.round} was loaded with another state")
+        self._marks_by_epoch[epoch] = (head.round, index)
+        return index
+
+    def _check_values(self, entries):
+        for key, value in entries.items():
+            self.check_property("durability", self._values.get(key, value) == value, f"{key} was rewritten")
+
+    def _check_commit(self, record):
+        self._check_record(record)
+        self.last_round = max(self.last_round, record.round)
+        self.outcome.coverage["commit"] += 1
+        self.outcome.commit_times.append(get_loop_time())
+        machines = self.replicas.machines.values()
+        holders = [
+            machine.name for machine in machines if self._may_count(machine, self._chains[record.state])
+        ]
+        self.check_property(
+            "majority", 2 * len(holders) > len(machines), f"only {holders} have round {record.round}"
+        )
+
+    def _may_count(self, machine, chain):
+        """Return whether the disk of `machine` has all of `chain`, or may have lost it in a fault."""
+        if machine.is_running and machine.replica.get_status().report.is_trusted:
+            self.damaged_names.discard(machine.name)
+        if machine.name in self.damaged_names:
+            return True
+        missing = chain
+        with suppress(FileNotFoundError, DataUnavailableError):
+            missing = missing.difference(os.listdir(machine.state_directory / BLOB_DIRECTORY_NAME))  # noqa: PTH208
+            missing = missing.difference(
+                decode_write((machine.state_directory / STAGED_FILE_NAME).read_bytes()).blobs
+            )
+        return not missing
+
+    async def wait_for_recovery(self):
+        """Wait until every replica serves a round that was committed after this call."""
+        target_round, deadline = self.last_round + 1, get_loop_time() + RECOVERY_TIMEOUT_SECONDS
+        while get_loop_time() < deadline and not (self.outcome.violations or self.replicas.failures):
+            statuses = [machine.replica.get_status() for machine in self.replicas.machines.values()]
+            if all(
+                item.report.phase is Phase.SERVING and item.report.head_round >= target_round
+                for item in statuses
+            ):
+                return
+            await asyncio.sleep(0.1)
+        if get_loop_time() >= deadline:
+            self.check_property(
+                "liveness", False, [(item.report.phase.value, item.wait_reason) for item in statuses]
+            )
+
+
+async def _run_faults(rng):
+    workload = Workload(rng, rng.choice((0.1, 0.3)))
+    names = [f"replica-{index}" for index in range(rng.choice((3, 3, 3, 3, 3, 3, 3, 5)))]
+    loop, retention = asyncio.get_running_loop(), RetentionSettings(recent_rounds=2)
+    async with run_replica_set(names, rng, workload.run_coordinator, b"".join, retention) as replicas:
+        loop.set_exception_handler(
+            lambda _, context: replicas.failures.append(context.get("exception", context))
+        )
+        workload.replicas = replicas
+        observer = asyncio.create_task(workload.observe_replicas())
+        await FaultScript(replicas, workload, rng).inject_faults()
+        await workload.wait_for_recovery()
+        observer.cancel()
+    for failure in replicas.failures:
+        text = "".join(traceback.format_exception(failure)) if isinstance(failure, BaseException) else failure
+        workload.check_property("no_crash", False, text)
+    workload.outcome.coverage.update(
+        replicas.coverage, generation=len({id(item.cluster) for item in replicas.etcd.members.values()})
+    )
+    return workload.outcome
+
+
+def run_consensus_schedule(seed):
+    """Return the outcome of the schedule `seed`. Limits are scaled down so that small states reach them."""
+    with (
+        mock.patch.object(committer_module, "time", SimpleNamespace(time=get_loop_time)),
+        mock.patch.object(leadership_module, "MAX_STAGED_BLOB_BYTES", 64),
+        mock.patch.multiple(snapshots, MIN_SNAPSHOT_INTERVAL_ROUNDS=3, MAX_SNAPSHOT_INTERVAL_ROUNDS=6),
+    ):
+        return run_virtually(_run_faults(random.Random(seed)), seed)

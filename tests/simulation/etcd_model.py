@@ -1,0 +1,312 @@
+"""A model of etcd: a linearizable store that answers only while a majority of its voters is connected.
+
+It has etcd's membership rules, election delays, lagging watches, and proposals that are lost, or applied
+after their caller has given up. It stores nothing durably, like the product's members.
+"""
+
+import asyncio
+import itertools
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+
+from fallowmere.concurrency import Signal, get_loop_time, open_task_group
+from fallowmere.replication.errors import EtcdError, MemberExitedError
+from fallowmere.replication.etcd_client import REQUEST_TIMEOUT_SECONDS
+from fallowmere.replication.ports import Member, MemberStatus
+from tests.simulation.virtual_loop import current_process
+
+ELECTION_TIMEOUT_SECONDS = 0.5
+_HEARTBEAT_SECONDS = 0.05
+
+
+@dataclass(eq=False)
+class _Member:
+    id: int
+    name: str
+    cluster: "_Cluster"
+    is_learner: bool
+    is_running: bool = False
+    paused_until: float = 0.0
+    exited: asyncio.Event = field(default_factory=asyncio.Event)
+
+    @property
+    def is_responsive(self):
+        return self.is_running and self.paused_until <= get_loop_time()
+
+
+class _Cluster:
+    """One generation. `transactions[index]` has the changes of revision `index + 2`."""
+
+    def __init__(self, links, rng):
+        self.members = []
+        self.entries = {}
+        self.transactions = []
+        self.changes = Signal()
+        self.leader = None
+        self._is_electing = False
+        self._links = links
+        self._rng = rng
+
+    @property
+    def revision(self):
+        return len(self.transactions) + 1
+
+    def list_followers(self, leader):
+        return [
+            member
+            for member in self.members
+            if member is not leader and not member.is_learner and member.is_responsive
+            if self._links.is_connected(leader.name, member.name)
+        ]
+
+    def count_required_followers(self):
+        return sum(not member.is_learner for member in self.members) // 2
+
+    def find_leader(self, member):
+        """Return the Raft leader if `member` reaches one. A lost leader is replaced after a timeout."""
+        if self.leader is not None and self._can_lead(self.leader):
+            is_reachable = member in self.members and self._links.is_connected(member.name, self.leader.name)
+            return self.leader if is_reachable else None
+        if not self._is_electing:
+            self._is_electing = True
+            timeout_count = (self.leader is not None) + self._rng.random()
+            self._links.schedule_call(timeout_count * ELECTION_TIMEOUT_SECONDS, self._elect_leader)
+        return None
+
+    def apply_changes(self, changes):
+        changes = {key: value for key, value in changes.items() if value is not None or key in self.entries}
+        self.transactions.append(changes)
+        for key, value in changes.items():
+            if value is None:
+                del self.entries[key]
+            else:
+                self.entries[key] = (value, self.revision)
+        self.changes.notify()
+        return self.revision
+
+    def list_members(self):
+        return [Member(member.id, member.name, member.is_learner, member.name) for member in self.members]
+
+    def get_member(self, member_id):
+        for member in self.members:
+            if member.id == member_id:
+                return member
+        raise EtcdError("member not found")
+
+    def _elect_leader(self):
+        self._is_electing = False
+        candidates = list(filter(self._can_lead, self.members))
+        if candidates and self.leader not in candidates:
+            self.leader = self._rng.choice(candidates)
+
+    def _can_lead(self, member):
+        is_voter = member in self.members and member.is_responsive and not member.is_learner
+        return is_voter and len(self.list_followers(member)) >= self.count_required_followers()
+
+
+class EtcdModel:
+    """All generations of one run.
+
+    Attributes:
+        running: The running member of each replica.
+        swaps_lost_until: Until then, every compare-and-swap is lost.
+        watches_held_until: Until then, no watch delivers anything.
+        watch_gap_rate: The share of revisions that a watch skips, as etcd does in known defects.
+    """
+
+    def __init__(self, links, rng):
+        self.links = links
+        self.rng = rng
+        self.running = {}
+        self.members = {}
+        self.swaps_lost_until = self.watches_held_until = self.watch_gap_rate = 0.0
+        self._ids = itertools.count(1)
+
+    def add_member(self, name, cluster, is_learner):
+        member = _Member(next(self._ids), name, cluster, is_learner)
+        cluster.members.append(member)
+        self.members[member.id] = member
+        return member
+
+    def kill_member(self, name):
+        if member := self.running.pop(name, None):
+            member.is_running = False
+            member.exited.set()
+
+    def pause_member(self, name, seconds):
+        if name in self.running:
+            self.running[name].paused_until = get_loop_time() + seconds
+
+
+class ModelLauncher:
+    """The `EtcdLauncher` of the replica `name`."""
+
+    def __init__(self, model, name):
+        self._model = model
+        self._name = name
+
+    def get_client(self, name):
+        return _ModelClient(self._model, self._name, name)
+
+    @asynccontextmanager
+    async def run_member(self, generation, others):
+        model = self._model
+        await asyncio.sleep(model.rng.uniform(0.05, 0.15))
+        if others:
+            members = model.members[others[0].id].cluster.members
+            member = next((item for item in members if item.name == self._name and item.is_learner), None)
+            if member is None:
+                raise MemberExitedError("the member has been removed")
+        else:
+            member = model.add_member(self._name, _Cluster(model.links, model.rng), is_learner=False)
+        assert not member.exited.is_set(), "a member starts twice, and has forgotten its votes"
+
+        async def raise_on_exit():
+            await member.exited.wait()
+            raise MemberExitedError("etcd exited")
+
+        member.is_running, model.running[self._name] = True, member
+        try:
+            async with open_task_group() as tasks:
+                tasks.create_task(raise_on_exit())
+                yield
+        finally:
+            if member.is_running:
+                model.kill_member(self._name)
+
+
+class _ModelClient:
+    """The `EtcdApi` of the member of `target`, as `source` calls it."""
+
+    def __init__(self, model, source, target):
+        self._model = model
+        self._links = model.links
+        self._source = source
+        self._target = target
+
+    async def get_status(self):
+        def get_status(member):
+            leader = member.cluster.find_leader(member)
+            return MemberStatus(member.id, leader.id if leader else 0)
+
+        return await self._call(get_status, needs_quorum=False, allows_learner=True)
+
+    async def list_members(self):
+        return await self._call(lambda member: member.cluster.list_members(), needs_quorum=False)
+
+    async def write_changes(self, changes, timeout_seconds):
+        await self._call(lambda member: member.cluster.apply_changes(changes), timeout_seconds)
+
+    async def compare_and_swap(self, key, expected, changes, token_key, timeout_seconds):
+        def swap(member):
+            entries = member.cluster.entries
+            if get_loop_time() < self._model.swaps_lost_until:
+                raise EtcdError("the proposal was dropped")
+            if key in entries and entries[key][0] == expected:
+                return member.cluster.apply_changes(changes)
+            token, revision = entries.get(token_key, (None, None))
+            return revision if token == changes[token_key] else None
+
+        return await self._call(swap, timeout_seconds)
+
+    async def read_all(self):
+        def read_entries(member):
+            return member.cluster.revision, {key: value for key, (value, _) in member.cluster.entries.items()}
+
+        return await self._call(read_entries)
+
+    async def watch_all(self, revision):
+        if (member := self._model.running.get(self._target)) is None:
+            raise EtcdError("connection refused")
+        cluster, model = member.cluster, self._model
+        while True:
+            while cluster.revision <= revision:
+                await cluster.changes.next_change.wait()
+            while not (leader := cluster.find_leader(member)):  # noqa: ASYNC110
+                await asyncio.sleep(_HEARTBEAT_SECONDS)
+            batch = list(enumerate(cluster.transactions[revision - 1 :], revision + 1))
+            await asyncio.sleep(self._links.draw_delay(leader.name, member.name))
+            await asyncio.sleep(model.watches_held_until - get_loop_time())
+            revision += len(batch)
+            yield [item for item in batch[:-1] if model.rng.random() >= model.watch_gap_rate] + batch[-1:]
+
+    async def add_learner(self, name):
+        def add_learner(member):
+            if any(item.is_learner or item.name == name for item in member.cluster.members):
+                raise EtcdError("too many learners, or the peer URL exists")
+            self._model.add_member(name, member.cluster, is_learner=True)
+            return member.cluster.list_members()
+
+        return await self._call(add_learner)
+
+    async def promote_learner(self, member_id):
+        def promote_learner(member):
+            self._get_current_member(member.cluster, member_id).is_learner = False
+
+        await self._call(promote_learner)
+
+    async def remove_member(self, member_id):
+        def remove_member(member):
+            member.cluster.members.remove(removed := member.cluster.get_member(member_id))
+            if removed.is_running:
+                self._model.kill_member(removed.name)
+
+        await self._call(remove_member)
+
+    async def transfer_leadership(self, member_id):
+        def transfer_leadership(member):
+            if member.cluster.leader is not member:
+                raise EtcdError("not leader")
+            member.cluster.leader = self._get_current_member(member.cluster, member_id)
+
+        await self._call(transfer_leadership)
+
+    def _get_current_member(self, cluster, member_id):
+        if not ((member := cluster.get_member(member_id)).is_responsive and cluster.find_leader(member)):
+            raise EtcdError("the member is not in sync with the leader")
+        return member
+
+    async def _call(
+        self, operation, timeout_seconds=REQUEST_TIMEOUT_SECONDS, needs_quorum=True, allows_learner=False
+    ):
+        deadline = get_loop_time() + timeout_seconds
+
+        def run_operation(member, reply):
+            try:
+                reply(operation(member))
+            except EtcdError as error:
+                reply(error)
+
+        def propose(member, reply):
+            cluster, delay = member.cluster, self._links.draw_delay
+            if leader := cluster.find_leader(member):
+                round_trips = sorted(
+                    2 * delay(leader.name, item.name) for item in cluster.list_followers(leader)
+                )
+                seconds = max(round_trips[: cluster.count_required_followers()], default=0.0)
+                self._links.schedule_call(
+                    seconds + 2 * delay(member.name, leader.name),
+                    lambda: cluster.find_leader(leader) and run_operation(member, reply),
+                )
+            elif cluster.leader is None and get_loop_time() < deadline:
+                # Before its first election a member holds proposals. Later it sends them to a dead leader.
+                self._links.schedule_call(_HEARTBEAT_SECONDS, lambda: propose(member, reply))
+
+        def handle_request(reply):
+            member = self._model.running.get(self._target)
+            if member is None or (member.is_learner and not allows_learner):
+                reply(EtcdError("connection refused, or not supported for a learner"))
+            elif not member.is_responsive:
+                self._links.schedule_call(
+                    member.paused_until - get_loop_time() + 1e-6,
+                    lambda: member.is_running and handle_request(reply),
+                )
+            else:
+                (propose if needs_quorum else run_operation)(member, reply)
+
+        assert current_process.get().is_alive
+        try:
+            async with asyncio.timeout_at(deadline):
+                return await self._links.send_request(self._source, self._target, handle_request)
+        except TimeoutError:
+            raise EtcdError("the request timed out") from None
