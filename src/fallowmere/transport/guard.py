@@ -10,10 +10,10 @@ from aiohttp import hdrs, web
 
 from fallowmere.events import log_event
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, Reason, RefusalError
-from fallowmere.transport.identity import Identity
+from fallowmere.transport.identity import Identity, Role
 from fallowmere.transport.listener import Connection, Listener
 from fallowmere.transport.revocations import Revocations
-from fallowmere.transport.routes import HELLO_PATH
+from fallowmere.transport.routes import HELLO_PATH, METRICS_PATH, STATUS_PATH
 from fallowmere.transport.wire import (
     REFUSAL_CONTENT_TYPE,
     VERSION_HEADER,
@@ -21,6 +21,8 @@ from fallowmere.transport.wire import (
 )
 
 CERTIFICATE_CHECK_SECONDS = 1.0
+# A request waits this long for a server that has just started to learn the current revocations.
+REVOCATION_WAIT_SECONDS = 5.0
 # Closing a socket with unread bytes resets it, and the sender may never see the refusal. An unread body
 # is therefore discarded first, but only within these limits.
 MAX_DISCARDED_BYTES = 1 << 20
@@ -44,6 +46,7 @@ class Guard:
         self._handler = handler
         self._listener = listener
         self._revocation_sets = revocations if isinstance(revocations, tuple) else (revocations,)
+        self._revocations = self._revocation_sets[0]
         self._on_refusal = on_refusal
         self._serving_connections: set[Connection] = set()
 
@@ -56,6 +59,9 @@ class Guard:
         try:
             self._check_certificate(peer)
             _check_version(request)
+            if not self._revocations.is_current and not _is_startup_request(peer, request.path):
+                await self._wait_for_revocations()
+                self._check_certificate(peer)
             self._serving_connections.add(connection)
             response = await self._handler(request)
         except RefusalError as error:
@@ -87,6 +93,13 @@ class Guard:
                 except RefusalError:
                     connection.abort()
 
+    async def _wait_for_revocations(self) -> None:
+        if not await self._revocations.wait_until_current(REVOCATION_WAIT_SECONDS):
+            raise RefusalError(
+                Reason.UNAVAILABLE,
+                "this server serves nobody until a majority of the coordinators has told it the revocations",
+            )
+
     def _check_certificate(self, peer: Identity) -> None:
         if any(peer.serial in serials for serials in self._revocation_sets):
             raise RefusalError(
@@ -117,6 +130,12 @@ class Guard:
             # Only a new handshake can present a renewed certificate.
             response.force_close()
         return response
+
+
+def _is_startup_request(peer: Identity, path: str) -> bool:
+    """Return whether the request is needed to learn the revocations, or to see why a server has not yet."""
+    is_diagnosis = peer.role is Role.OPERATOR and path in (HELLO_PATH, STATUS_PATH, METRICS_PATH)
+    return is_diagnosis or peer.role is Role.COORDINATOR
 
 
 def _check_version(request: web.BaseRequest) -> None:

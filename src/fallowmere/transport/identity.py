@@ -72,11 +72,6 @@ class CredentialLoader(Generic[_Loaded]):
         return self._credentials.certificate_path.read_bytes() + self._credentials.key_path.read_bytes()
 
 
-def load_revoked_serials(credentials: Credentials) -> Revocations:
-    """Return `credentials.revocations`."""
-    return credentials.revocations
-
-
 def parse_identity(certificate: dict[str, Any]) -> Identity:
     """Return the identity in the result of `SSLObject.getpeercert`.
 
