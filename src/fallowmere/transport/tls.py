@@ -1,6 +1,7 @@
 """TLS 1.3 contexts that require a certificate from the peer and pick up a renewed one of their own."""
 
 import ssl
+from collections.abc import Callable
 from typing import Any, Self
 
 from fallowmere.errors import InputError
@@ -45,28 +46,15 @@ def load_context(credentials: Credentials, *, server_side: bool) -> ssl.SSLConte
 class _ReloadingContext(ssl.SSLContext):
     """Opens each connection with the credentials that are on disk at that moment."""
 
-    def __new__(cls, credentials: Credentials, server_role: Role | None) -> Self:
+    def __new__(cls, credentials: Credentials, load: Callable[[], ssl.SSLContext]) -> Self:
         return super().__new__(cls, ssl.PROTOCOL_TLS_CLIENT)
 
-    def __init__(self, credentials: Credentials, server_role: Role | None) -> None:
-        self._credentials = credentials
-        self._server_role = server_role
-        self._loader = CredentialLoader(credentials, self._load_context)
+    def __init__(self, credentials: Credentials, load: Callable[[], ssl.SSLContext]) -> None:
+        self._loader = CredentialLoader(credentials, load)
 
     def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
         """Create the TLS state of one connection; asyncio calls this."""
         return self._loader.get_current().wrap_bio(*args, **kwargs)
-
-    def _load_context(self) -> ssl.SSLContext:
-        context = load_context(self._credentials, server_side=self._server_role is None)
-        if self._server_role is None:
-            context.num_tickets = 0
-            # A failed handshake reaches the client as a bare connection reset. The server checks the
-            # validity period on every request instead, and answers with a typed refusal.
-            context.verify_flags |= _VERIFY_NO_CHECK_TIME
-        else:
-            context.sslobject_class = _create_server_checker(self._server_role, self._credentials.revocations)
-        return context
 
 
 def _create_server_checker(server_role: Role, revocations: Revocations) -> type[ssl.SSLObject]:
@@ -100,9 +88,38 @@ def _create_server_checker(server_role: Role, revocations: Revocations) -> type[
 
 def create_server_context(credentials: Credentials) -> ssl.SSLContext:
     """Return a context for asyncio servers. The caller must check the peer's validity period."""
-    return _ReloadingContext(credentials, None)
+
+    def load_server_context() -> ssl.SSLContext:
+        context = load_context(credentials, server_side=True)
+        context.num_tickets = 0
+        # A failed handshake reaches the client as a bare connection reset. The server checks the
+        # validity period on every request instead, and answers with a typed refusal.
+        context.verify_flags |= _VERIFY_NO_CHECK_TIME
+        return context
+
+    return _ReloadingContext(credentials, load_server_context)
 
 
 def create_client_context(credentials: Credentials, server_role: Role) -> ssl.SSLContext:
     """Return a context for asyncio clients that talk only to unrevoked servers with `server_role`."""
-    return _ReloadingContext(credentials, server_role)
+    return _ReloadingContext(credentials, lambda: _load_client_context(credentials, server_role))
+
+
+def create_etcd_context(credentials: Credentials) -> ssl.SSLContext:
+    """Like `create_client_context`, for the etcd members of the coordinators."""
+
+    def load_etcd_context() -> ssl.SSLContext:
+        context = _load_client_context(credentials, Role.COORDINATOR)
+        # etcd 3.4 does not offer TLS 1.3.
+        context.minimum_version = ssl.TLSVersion.TLSv1_2
+        # The authority signs only coordinators, and a replica reaches its own member on the listen address.
+        context.check_hostname = False
+        return context
+
+    return _ReloadingContext(credentials, load_etcd_context)
+
+
+def _load_client_context(credentials: Credentials, server_role: Role) -> ssl.SSLContext:
+    context = load_context(credentials, server_side=False)
+    context.sslobject_class = _create_server_checker(server_role, credentials.revocations)
+    return context
