@@ -84,7 +84,7 @@ def test_round_with_a_missing_part_can_be_applied_again(sparse_simulator):
     state = sparse_simulator.state
     result = sparse_simulator.server.merge_round(state, create_sum(sparse_simulator), 2)
     with pytest.raises(ContainerError, match="missing"):
-        state.apply_round(result.state, result.view, {})
+        state.apply_chain([result.state], result.view, {})
     assert state.round == sparse_simulator.round
     state.apply_result(result)
     assert state.round == sparse_simulator.round + 1

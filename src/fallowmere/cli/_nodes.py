@@ -12,6 +12,7 @@ from fallowmere.concurrency import run_until_terminated
 from fallowmere.config import NodeConfig, load_node
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE, InputError
 from fallowmere.events import EVENT_FILE_NAME
+from fallowmere.training.warmup import load_codec_kernels
 from fallowmere.transport.identity import Role
 
 bundle_argument = click.argument("bundle_directory", metavar="BUNDLE_DIR", type=EXISTING_DIRECTORY)
@@ -47,6 +48,7 @@ def run_node(
                 f"{bundle_directory} is the bundle of {node.role} {node.name!r}, expected role {role}"
             )
         _announce_node(node)
+        load_codec_kernels(node.run.training)
         with echo_events():
             run_until_terminated(run_process(node))
     except (InputError, PermissionError) as error:

@@ -10,13 +10,13 @@ from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.storage import (
     CACHE_DIRECTORY_NAME,
     read_progress,
-    read_verified_blob,
 )
 from fallowmere.config import RunConfig
 from fallowmere.data.bank import BankData
 from fallowmere.errors import InputError
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import read_commits
+from fallowmere.replication.state_chain import read_state_chain
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.server import ServerTrainer
@@ -71,11 +71,11 @@ def read_committed_model(
         round_number = len(records) - 1
     if not 0 <= round_number < len(records):
         raise InputError(f"round {round_number} is not committed; the latest round is {len(records) - 1}")
+    trainer = ServerTrainer(run.training, run.schema)
+    for directory in state_directories:
+        if chain := read_state_chain(directory, records, round_number):
+            return read_model_blob(trainer.export_model(trainer.load_state(chain)))
     blob_directories = [directory / BLOB_DIRECTORY_NAME for directory in state_directories]
-    digest = records[round_number].state
-    for directory in blob_directories:
-        if (state := read_verified_blob(directory / digest, digest)) is not None:
-            return read_model_blob(ServerTrainer(run.training, run.schema).get_model_blob(state))
     stored_rounds = [
         record.round
         for record in records

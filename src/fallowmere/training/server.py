@@ -33,7 +33,6 @@ from fallowmere.training.state import RoundResult, ServerState
 from fallowmere.training.state_deltas import (
     StateDelta,
     StateHeader,
-    compact_chain,
     decode_delta,
     encode_delta,
 )
@@ -42,7 +41,6 @@ from fallowmere.training.views import View, ViewHeader
 from fallowmere.training.warm_start import load_warm_start, read_warm_start_dimensions
 
 _Metrics = dict[str, float]
-Snapshot = RoundResult
 
 
 class ServerTrainer:
@@ -54,20 +52,6 @@ class ServerTrainer:
         self._schema = schema
         self._job = JobDigests(settings, schema)
         self._learner = learner or create_learner(settings, schema)
-
-    def initialize(self) -> RoundResult:
-        """Transitional."""
-        return self.create_initial_round()
-
-    def merge(self, state_blob: Buffer, total: IntegerSum, contributor_count: int) -> RoundResult:
-        """Transitional."""
-        result = self.merge_round(self.load_state([state_blob]), total, contributor_count)
-        blob = result.state if result.is_snapshot else compact_chain([state_blob, result.state])
-        return dataclasses.replace(result, state=blob, is_snapshot=True)
-
-    def get_model_blob(self, state_blob: Buffer) -> Buffer:
-        """Transitional."""
-        return self.export_model(self.load_state([state_blob]))
 
     def check_job(self, job: str) -> None:
         """Raise `InputError` unless the digest `job` describes this trainer's settings and schema."""

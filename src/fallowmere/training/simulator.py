@@ -29,7 +29,7 @@ from fallowmere.training.job import Learner, create_learner, create_rng
 from fallowmere.training.quality import Quality, compute_bank_quality, has_both_classes, summarize_quality
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.state import RoundResult, ServerState
+from fallowmere.training.state import ServerState
 from fallowmere.training.views import View
 
 
@@ -129,11 +129,6 @@ class Simulator:
         self.state.apply_result(self.result)
         self.round += 1
         return self.result.metrics
-
-    @property
-    def snapshot(self) -> RoundResult:
-        """Transitional."""
-        return self.result
 
     def get_model(self) -> SharedModel:
         """Return the shared model of the last round, with its vocabulary decrypted."""

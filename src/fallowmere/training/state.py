@@ -62,7 +62,7 @@ class ServerState:
 
     @property
     def part_digests(self) -> frozenset[str]:
-        """The view parts that `apply_round` does not need to be given."""
+        """The view parts that `apply_chain` does not need to be given."""
         return self.publisher.part_digests
 
     def get_arrays(self) -> Arrays:
@@ -71,11 +71,7 @@ class ServerState:
 
     def apply_result(self, result: RoundResult) -> None:
         """Advance to the round of `result`, once it is committed."""
-        self.apply_round(result.state, result.view, result.new_parts)
-
-    def apply_round(self, state_blob: Buffer, view_blob: Buffer, parts: Mapping[str, Buffer]) -> None:
-        """Advance to the next committed round, or with a snapshot to any later round."""
-        self.apply_chain([state_blob], view_blob, parts)
+        self.apply_chain([result.state], result.view, result.new_parts)
 
     def apply_chain(
         self, chain: Iterable[Buffer], view_blob: Buffer | None, parts: Mapping[str, Buffer]

@@ -1,17 +1,24 @@
-"""Prepares a parent process so that the clients that it forks compile nothing."""
+"""Loads what a run needs before its first round, so that no round waits for the compiler."""
 
 import importlib
 
+from fallowmere.codec.quantizer import MIN_COMPILED_SIZE, load_kernels
 from fallowmere.data.schema import Schema
-from fallowmere.training.job import create_learner
 from fallowmere.training.settings import TrainingSettings
 
 
-def compile_kernels(settings: TrainingSettings, schema: Schema) -> None:
-    """Load the model, the algorithm and every compiled kernel, and fill the on-disk cache. Starts no thread.
+def load_codec_kernels(settings: TrainingSettings) -> None:
+    """Compile the codec's kernels, or load them from numba's cache, if the run has large dense arrays."""
+    if settings.model != "small" and (settings.model, settings.algorithm) != ("full", "default"):
+        load_kernels(MIN_COMPILED_SIZE)
 
-    Kernels have explicit signatures, so importing their modules compiles them.
-    """
+
+def compile_kernels(settings: TrainingSettings, schema: Schema) -> None:
+    """Load the model, the algorithm and their kernels before this process forks. Starts no thread."""
+    # Imported here because an aggregator needs no model.
+    from fallowmere.training.job import create_learner
+
     create_learner(settings, schema)
-    # The first call of a kernel imports this, which would take each forked bank half as long as its update.
+    load_codec_kernels(settings)
+    # NumPy and numba import this on first use, which every forked bank would repeat.
     importlib.import_module("numpy.ma")
