@@ -40,8 +40,8 @@ def start_first_round(scaling: Arrays, job: str) -> Arrays:
 
 
 def is_first_round(scaling: Arrays) -> bool:
-    """Return whether the next round is round 1, or repeats it."""
-    return _FIRST_ROUND in scaling
+    """Return whether round 1 is next or is repeated. In format version 1, `scaling` is empty."""
+    return _FIRST_ROUND in scaling or not scaling
 
 
 def create_first_round_segments(schema: Schema, scaling: Arrays) -> tuple[Segment, ...]:

@@ -37,7 +37,9 @@ class Quality(msgspec.Struct, frozen=True):
     calibration_ratio: float | None = None
 
 
-def compute_bank_quality(labels: NDArray[np.bool_], scores: Vector) -> BankQuality:
+def compute_bank_quality(
+    labels: NDArray[np.bool_], scores: Vector, false_positive_rate: float = MAX_FALSE_POSITIVE_RATE
+) -> BankQuality:
     """Return the quality of `scores` for `labels`, which contain both classes.
 
     Average precision is the sum over distinct thresholds of precision times the increase in recall, so
@@ -50,7 +52,7 @@ def compute_bank_quality(labels: NDArray[np.bool_], scores: Vector) -> BankQuali
     false_positives = threshold_ends + 1 - true_positives
     recall = true_positives / true_positives[-1]
     precision = true_positives / (threshold_ends + 1)
-    is_allowed = false_positives <= MAX_FALSE_POSITIVE_RATE * false_positives[-1]
+    is_allowed = false_positives <= false_positive_rate * false_positives[-1]
     return BankQuality(
         average_precision=float(np.sum(precision * np.diff(recall, prepend=0))),
         recall=float(recall[is_allowed].max(initial=0)),
