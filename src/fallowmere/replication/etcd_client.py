@@ -3,7 +3,6 @@
 The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fields with default values.
 """
 
-import ssl
 from collections.abc import AsyncGenerator, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import groupby
@@ -18,7 +17,7 @@ from fallowmere.replication.ports import Member, MemberStatus
 from fallowmere.replication.writes import Changes
 from fallowmere.transport.client import CONNECTION_ERRORS
 from fallowmere.transport.identity import Credentials
-from fallowmere.transport.tls import load_context
+from fallowmere.transport.tls import create_etcd_context
 
 REQUEST_TIMEOUT_SECONDS = 2.0
 READ_TIMEOUT_SECONDS = 30.0
@@ -92,11 +91,7 @@ class _Status(Struct, frozen=True):
 
 def create_etcd_session(credentials: Credentials) -> aiohttp.ClientSession:
     """Return a mutual-TLS session for the members of one run."""
-    context = load_context(credentials, server_side=False)
-    # etcd 3.4 does not offer TLS 1.3.
-    context.minimum_version = ssl.TLSVersion.TLSv1_2
-    # The authority signs only coordinators, and a replica reaches its own member on the listen address.
-    context.check_hostname = False
+    context = create_etcd_context(credentials)
     return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context), auto_decompress=False)
 
 
