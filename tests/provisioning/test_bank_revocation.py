@@ -1,0 +1,64 @@
+"""Once `revoke` returns, no commit counts the bank. No copied bundle lists the revocation."""
+
+import asyncio
+import shutil
+import signal
+
+from fallowmere.protocol.refusals import Reason
+from fallowmere.transport.client import CONNECTION_ERRORS
+
+
+async def test_upload_of_a_revoked_bank_at_an_unreachable_aggregator_is_not_merged(cluster):
+    revoked, _, *absent = cluster.banks
+    await cluster.kill_members(*absent[1:])
+    await cluster.wait_for_rounds(3)
+
+    def is_upload_held():
+        events = cluster.list_events("leaf", "upload_accepted")
+        return (revoked, len(cluster.list_commits())) in {(event["bank"], event["round"]) for event in events}
+
+    # While one of the three running banks is paused, the open round lacks its quorum.
+    paused = cluster.processes[absent[0]]
+    while True:
+        paused.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(1)
+        open_round = len(cluster.list_commits())
+        await asyncio.sleep(1)
+        if is_upload_held() and open_round == len(cluster.list_commits()):
+            break
+        paused.send_signal(signal.SIGCONT)
+        await cluster.wait_for_rounds(1)
+    cluster.processes["leaf"].send_signal(signal.SIGSTOP)
+    first_round = await cluster.revoke_member(revoked)
+    await cluster.kill_members(cluster.list_coordinators_by_term()[0])
+    for process in (cluster.processes["leaf"], paused):
+        process.send_signal(signal.SIGCONT)
+    cluster.start_members(*absent[1:])
+    await cluster.wait_for_rounds(5)
+    assert {entry.bank for entry in cluster.list_contributions(first_round)} == set(cluster.banks[1:])
+
+
+async def test_restarted_servers_serve_nobody_until_they_know_the_revocations(cluster):
+    revoked, valid, *_ = cluster.banks
+    first_round = await cluster.revoke_member(revoked)
+    await cluster.kill_members(*cluster.server_roles)
+    wiped_names = "leaf", "root", cluster.coordinator_names[0]
+    for name in wiped_names:
+        await asyncio.to_thread(shutil.rmtree, cluster.get_state_directory(name))
+    cluster.start_members(*wiped_names)
+
+    async def wait_for_refusal(name, server_name):
+        while True:
+            try:
+                return await cluster.get_refusal(name, server_name)
+            except CONNECTION_ERRORS:
+                await asyncio.sleep(0.2)
+
+    requests = [wait_for_refusal(name, server) for name in (revoked, valid) for server in wiped_names]
+    assert set(await asyncio.gather(*requests)) == {Reason.UNAVAILABLE}
+    cluster.start_members(*cluster.coordinator_names[1:])
+    await cluster.wait_for_rounds(5)
+    await cluster.wait_until(cluster.are_replicas_serving)
+    for name in cluster.server_roles:
+        assert await cluster.get_refusal(revoked, name) is Reason.CERTIFICATE_REVOKED
+    assert revoked not in {entry.bank for entry in cluster.list_contributions(first_round)}
