@@ -1,96 +1,103 @@
-"""Start-up time, round time and peak memory of one client, at 2M and at 80M training rows.
+"""What indexing and sampling cost a bank, at 2M and at 80M training rows.
 
     fallowmere generate DATA_DIR --banks 2 --min-rows 2000000
-    python -m benchmarks.bank_size DATA_DIR [--model full]
+    taskset --cpu-list 0,1 python -m benchmarks.bank_size DATA_DIR
 
-Each measurement is a new process. The banks alternate, and the first start of each builds its cache.
+Each measurement is a new process. The second table is of ten banks that start at once.
 """
 
 import multiprocessing
 import os
-import statistics
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
+from itertools import cycle, islice
 from pathlib import Path
 
 import click
+import numpy as np
 
 from benchmarks.performance.usage import read_peak_bytes
 from fallowmere.cli._tables import format_table
 from fallowmere.data.bank import BankData
+from fallowmere.data.index import BankIndex, open_first_index, open_index
+from fallowmere.data.indexer import BankIndexer
 from fallowmere.data.layout import list_banks
 from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
-from fallowmere.training.client import ClientTrainer
-from fallowmere.training.settings import TrainingSettings
 
-ROUND_COUNT = 20
-RESTART_COUNT = 3
-
-
-def create_view(settings: TrainingSettings, data_directory: Path, cache_directory: Path) -> bytes:
-    """Return the view that a client trains on after a few rounds."""
-    from fallowmere.training.simulator import Simulator
-
-    simulator = Simulator(settings, data_directory, cache_directory)
-    for _ in range(3):
-        simulator.run_round(simulator.bank_ids[:1])
-    return bytes(simulator.snapshot.view)
+REPEAT_COUNT = 3
+SHARING_BANK_COUNT = 10
+CLASS_COUNTS = (3000, 27_000)
 
 
-def measure_client(
-    settings: TrainingSettings, bank_directory: Path, cache_directory: Path, view: bytes
-) -> tuple[int, float, float, float, float]:
-    """Return the row count, start-up seconds, median and worst round milliseconds, and peak megabytes."""
-    schema = load_schema(bank_directory.parent / SCHEMA_FILE_NAME)
-    started_at = time.perf_counter()
-    train = BankData(bank_directory, schema, create_identity_scaling(schema), cache_directory).train
-    start_up_seconds = time.perf_counter() - started_at
-    durations = []
-    # The bank id seeds the batches, so each round reads other rows. The first round loads compiled code.
-    for index in range(ROUND_COUNT + 1):
-        evict_pages(cache_directory)
-        trainer = ClientTrainer(settings, schema, f"bank-{index}", bank_directory, cache_directory)
-        started_at = time.perf_counter()
-        trainer.compute_update(view, None)
-        durations.append(1000 * (time.perf_counter() - started_at))
-    row_count = train.positive_count + train.negative_count
-    return (
-        row_count,
-        start_up_seconds,
-        statistics.median(durations[1:]),
-        max(durations[1:]),
-        read_peak_bytes(os.getpid()) / 1e6,
+def time_draws(index: BankIndex, draw_count: int) -> float:
+    """Return the mean milliseconds of reading and scaling CLASS_COUNTS rows."""
+    train, rng = (
+        BankData.from_index(index, create_identity_scaling(index.schema)).train,
+        np.random.default_rng(0),
     )
+    started_at = time.perf_counter()
+    for _ in range(draw_count):
+        train.sample(rng, *CLASS_COUNTS)
+    return 1000 * (time.perf_counter() - started_at) / draw_count
+
+
+def measure_alone(bank_directory: Path) -> tuple[float, ...]:
+    """Return one row of the first table. The first index includes the import of Arrow."""
+    schema = load_schema(bank_directory.parent / SCHEMA_FILE_NAME)
+    with tempfile.TemporaryDirectory(dir=bank_directory.parents[1]) as cache_directory:
+        times = [time.process_time()]
+        first = open_first_index(bank_directory, schema, Path(cache_directory)).train
+        times.append(time.process_time())
+        index = open_index(bank_directory, schema, Path(cache_directory))
+        times.append(time.process_time())
+        return (
+            index.train.count_rows(0) + index.train.count_rows(1),
+            *np.diff(times).tolist(),
+            first.count_rows(1) / index.train.count_rows(1),
+            time_draws(index, 50),
+            read_peak_bytes(os.getpid()) / 1e6,
+        )
+
+
+def measure_sharing(bank_directory: Path, launch_time: float) -> tuple[str | float, ...]:
+    """Return one row of the second table. The bank computes for about 0.1 s every 3 s, as in a run."""
+    schema = load_schema(bank_directory.parent / SCHEMA_FILE_NAME)
+    with (
+        tempfile.TemporaryDirectory(dir=bank_directory.parents[1]) as cache_directory,
+        BankIndexer(bank_directory, schema, Path(cache_directory)) as indexer,
+    ):
+        index = indexer.get_index()
+        first_seconds, durations = time.time() - launch_time, []
+        while not (durations and index.train.is_complete):
+            time.sleep(np.random.default_rng().uniform(1, 5))
+            durations.append(time_draws(index := indexer.get_index(), 25))
+    return bank_directory.name, first_seconds, time.time() - launch_time, float(np.median(durations))
 
 
 def evict_pages(directory: Path) -> None:
-    """Drop the files of `directory` from the page cache, so that a round reads its rows from disk."""
+    """Drop the files of `directory` from the page cache."""
     for path in directory.iterdir():
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 @click.command(help=__doc__)
-@click.argument("data_directory", type=click.Path(exists=True, path_type=Path))
-@click.option("--model", type=click.Choice(["small", "full"]), default="full")
-def main(data_directory: Path, model: str) -> None:
-    settings = TrainingSettings(model=model)
-    results = []
-    with (
-        tempfile.TemporaryDirectory(dir=data_directory.parent) as scratch,
-        ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as executor,
-    ):
-        view = executor.submit(create_view, settings, data_directory, Path(scratch, "view")).result()
-        for start in ["first", *["restart"] * RESTART_COUNT]:
-            for bank_id in list_banks(data_directory):
-                task = executor.submit(
-                    measure_client, settings, data_directory / bank_id, Path(scratch, bank_id), view
-                )
-                results.append((start, *task.result()))
-    header = ("start", "rows", "start-up s", "median round ms", "worst round ms", "peak MB")
-    click.echo(format_table(header, results))
+@click.argument("data_directory", type=click.Path(exists=True, resolve_path=True, path_type=Path))
+def main(data_directory: Path) -> None:
+    directories = [data_directory / bank_id for bank_id in list_banks(data_directory)]
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(1, context, max_tasks_per_child=1) as executor:
+        header = ("rows", "first CPU s", "complete CPU s", "estimated/true frauds", "draw ms", "peak MB")
+        click.echo(format_table(header, list(executor.map(measure_alone, directories * REPEAT_COUNT))))
+    for directory in directories:
+        evict_pages(directory)
+    with ProcessPoolExecutor(SHARING_BANK_COUNT, context) as executor:
+        rows = executor.map(
+            measure_sharing, islice(cycle(directories), SHARING_BANK_COUNT), cycle([time.time()])
+        )
+        click.echo(format_table(("table", "first index s", "complete s", "median draw ms"), list(rows)))
 
 
 if __name__ == "__main__":

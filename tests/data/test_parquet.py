@@ -45,7 +45,11 @@ def test_values_and_nulls(tmp_path):
         ("merchant", pa.float64()),
         ("merchant", pa.decimal128(22, 2)),
         ("card type", pa.large_string()),
-        ("card type", pa.string_view()),
+        pytest.param(
+            "card type",
+            pa.string_view(),
+            marks=pytest.mark.skipif(pa.cpp_version_info.major < 21, reason="pyarrow cannot write it"),
+        ),
         ("card type", pa.binary()),
         ("card type", pa.dictionary(pa.int8(), pa.string())),
         ("origin", pa.dictionary(pa.int32(), pa.string())),

@@ -89,8 +89,17 @@ def load_export(path: Path) -> SharedModel:
 
 def is_calibrated(path: Path) -> bool:
     """Return whether the export at `path` has a bank's head, whose scores are probabilities."""
+    return bool(_read_metadata(path).get("bank"))
+
+
+def read_export_version(path: Path) -> str:
+    """Return the format version of the export at `path`, which `load_export` has accepted."""
+    return _read_metadata(path)["format_version"]
+
+
+def _read_metadata(path: Path) -> dict[str, str]:
     with safe_open(_find_file(path), "numpy") as file:
-        return bool(file.metadata().get("bank"))
+        return dict(file.metadata())
 
 
 def _find_file(path: Path) -> Path:

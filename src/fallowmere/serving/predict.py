@@ -37,7 +37,7 @@ def predict_table(
         raise InputError(
             f"the key columns {list(key_names)} must differ from each other and from {SCORE_COLUMN!r}"
         )
-    schema, architecture = model.header.schema, _restore_architecture(model)
+    schema, architecture = model.header.schema, restore_architecture(model)
     column_names = list(dict.fromkeys([*schema.feature_columns, *key_names]))
     first_batch = next(read_batches(table_path, column_names), None) if key_names else None
     key_fields = [
@@ -64,7 +64,8 @@ def predict_table(
     return PredictionReport(row_count, find_disagreements(reservoir.records, schema, model.scaling))
 
 
-def _restore_architecture(model: SharedModel) -> Model:
+def restore_architecture(model: SharedModel) -> Model:
+    """Return the model that the parameters of `model` belong to."""
     header = model.header
     architecture = restore_model(header.settings, header.schema, header.dimensions)
     for name in SCORED_BLOCKS:
