@@ -1,15 +1,18 @@
 import asyncio
 
+import pyarrow.compute as pc
 import pytest
 
 from fallowmere.client.process import run_client
 from fallowmere.config import load_node
 from fallowmere.errors import InputError
+from fallowmere.protocol.settings import RoundSettings
 from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.serving.export import load_export
 from fallowmere.training.settings import TrainingSettings
 from tests.support.bundles import create_run
-from tests.support.deployment import Deployment
-from tests.support.tables import SCHEMA, create_table, write_bank
+from tests.support.deployment import Deployment, run_command
+from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
 
 
 async def test_bad_data_stops_the_client_before_it_connects(tmp_path):
@@ -31,9 +34,10 @@ async def test_bank_fails_over_from_an_aggregator_with_another_job(tmp_path):
         await deployment.provision(training=TrainingSettings(seed=2), **settings)
         deployment.copy_bundle("bank-a")
         deployment.start_process("client", "bank-a", "--data", tmp_path / "data")
+        # No leader accepts that aggregator, so it serves nobody.
         await deployment.wait_until(
             lambda: any(
-                event["reason"] == "model_mismatch"
+                event["reason"] == "unavailable"
                 for event in deployment.list_events("bank-a", "request_failed")
             )
         )
@@ -41,3 +45,30 @@ async def test_bank_fails_over_from_an_aggregator_with_another_job(tmp_path):
             deployment.copy_bundle(name)
             deployment.start_process(deployment.server_roles[name], name)
         await deployment.wait_until(lambda: any(record.contributions for record in deployment.list_commits()))
+
+
+async def test_bank_exports_during_a_run_and_is_told_of_a_column_that_disagrees(tmp_path):
+    banks, table = ("bank-a", "bank-b", "bank-c"), create_table(2000, 100)
+    with Deployment(tmp_path, coordinator_count=1) as deployment:
+        await deployment.provision(schema=SCHEMA, banks=banks, rounds=RoundSettings(count=10**6, quorum=3))
+        deployment.start_servers()
+        for bank, factor in zip(banks, (1e6, 1, 1), strict=True):
+            scaled = replace_column(table, "amount", pc.multiply(table["amount"], factor).combine_chunks())
+            deployment.copy_bundle(bank)
+            deployment.start_process("client", bank, "--data", write_bank(tmp_path / bank, scaled, scaled))
+        await deployment.wait_until(lambda: deployment.list_events("bank-a", "column_disagrees"))
+        await deployment.stop_process("bank-a")
+        assert "column 'amount'" in (deployment.get_bundle("bank-a") / "output.log").read_text()
+        assert not deployment.list_events("bank-b", "column_disagrees")
+
+        committed_round = deployment.list_commits()[-1].round
+        exit_code, output = await run_command(
+            "export",
+            deployment.get_bundle("bank-b"),
+            "--data",
+            tmp_path / "bank-b",
+            "--output",
+            tmp_path / "model",
+        )
+        assert exit_code == 0, output
+        assert load_export(tmp_path / "model").header.round >= committed_round > 1

@@ -15,7 +15,9 @@ from fallowmere.config import load_run
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import Assignment, Join, Offer, Receipt, Refused, Response
 from fallowmere.protocol.refusals import RefusalError
+from fallowmere.row_values import RowValues
 from fallowmere.training.server import ServerTrainer
+from fallowmere.training.state import ServerState
 from fallowmere.transport.client import create_session
 from fallowmere.transport.frames import receive_frame, send_frame, split_chunks
 from fallowmere.transport.identity import Role
@@ -43,12 +45,11 @@ class Consortium:
         self.run = load_run(deployment.directory / "run.toml")
         self.policy = self.run.get_policy()
         self.trainer = ServerTrainer(self.run.training, self.run.schema)
+        self.expected_state = ServerState()
+        self.expected_state.apply_result(self.trainer.create_initial_round())
 
     def get_head(self):
         return self.deployment.list_commits()[-1]
-
-    def read_blob(self, digest):
-        return (self.deployment.get_state_directory(COORDINATOR) / "blobs" / digest).read_bytes()
 
     async def wait_for_round(self, round_number):
         await self.deployment.wait_until(lambda: len(self.deployment.list_commits()) > round_number)
@@ -132,12 +133,13 @@ class Bank(AsyncExitStack):
 def create_payload(layout, seed):
     """Return a valid payload of random values, with norms steady enough that no merge is skipped."""
     rng = np.random.default_rng(seed)
-    upload = {
-        segment.name: rng.uniform(0.009, 0.01, segment.size).astype(np.float32) for segment in layout.segments
-    }
+    upload = {}
     for segment in layout.segments:
+        values = rng.uniform(0.009, 0.01, segment.value_count).astype(np.float32)
         if segment.row_capacity is not None:
-            upload[segment.name][segment.row_capacity :] = 0
+            rows = values.reshape(-1, segment.row_width)[: segment.row_count]
+            values = RowValues(np.arange(len(rows)), rows)
+        upload[segment.name] = values
     return encode_payload(layout, upload, seed)
 
 
@@ -175,11 +177,12 @@ class OpenRound:
         total = IntegerSum(self.parent.layout)
         for payload in payloads.values():
             total.add_payload(payload)
-        expected = self.consortium.trainer.merge(self.consortium.read_blob(self.parent.state), total, 2)
+        expected = self.consortium.trainer.merge_round(self.consortium.expected_state, total, 2)
+        self.consortium.expected_state.apply_result(expected)
         await asyncio.gather(self.bank.disconnect(), self.witness.disconnect())
         assert {entry.bank: entry.digest for entry in record.contributions} == {
             name: compute_digest(payload) for name, payload in payloads.items()
         }
         assert record.state == compute_digest(expected.state)
         # A skipped merge would give the same state whatever had been summed.
-        assert record.metrics["skipped"] == 0
+        assert record.is_applied

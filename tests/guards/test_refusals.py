@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from fallowmere.codec.layout import PAYLOAD_HEADER_SIZE
+from fallowmere.codec.payload import encode_abstention
 from fallowmere.protocol.bank_messages import Chunk, Receipt
 from fallowmere.protocol.messages import Revocation, SumRequest
 from fallowmere.protocol.refusals import Reason, RefusalError
@@ -22,7 +23,7 @@ from tests.guards.consortium import COORDINATOR, Bank, Consortium, OpenRound, cr
 from tests.support.deployment import Deployment, run_command
 
 BANKS = tuple(f"bank-{index}" for index in range(80))
-BUDGET_BYTES = 200_000
+BUDGET_BYTES = 600_000
 
 
 @pytest.fixture(scope="module")
@@ -85,6 +86,7 @@ INVALID_PAYLOADS = {
     "infinite": (lambda payload, layout: fill_payload(payload, layout, np.inf), Reason.NON_FINITE),
     "huge": (lambda payload, layout: fill_payload(payload, layout, 1e12), Reason.NORM_EXCEEDED),
     "largest_float": (lambda payload, layout: fill_payload(payload, layout, 3e38), Reason.NORM_EXCEEDED),
+    "abstention": (lambda _, layout: encode_abstention(layout), Reason.NON_FINITE),
     "too_long": (lambda payload, _: payload + b"\0", Reason.OVERSIZED),
     "too_short": (lambda payload, _: payload[:-1], Reason.TRUNCATED),
     "wrong_magic": (lambda payload, _: b"JUNK" + payload[4:], Reason.MALFORMED),
@@ -253,7 +255,7 @@ async def test_bank_that_ignores_its_budget(open_round, unused_banks):
             server = {"leaf": "root", "root": "leaf"}[server]
             await asyncio.wait_for(bank.wait_for_assignment(server), 5)
     assert BUDGET_BYTES / 2 < admitted_bytes <= BUDGET_BYTES
-    for _ in range(2000):
+    for _ in range(10_000):
         await bank.send_offer(open_round.payload)
         if (reason := await get_reason(bank.receive_message(Receipt))) is not Reason.INVALID_GRANT:
             break

@@ -10,6 +10,7 @@ from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.provision import provision
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
+from fallowmere.transport.revocations import Revocations
 from fallowmere.transport.server import add_hello_route, get_peer, read_body, send_blob, serve
 from tests.support.bundles import HOST, create_run, get_member_credentials
 
@@ -24,7 +25,7 @@ class Server:
     port: int = 0
     blob: bytes = bytes(range(256)) * 8000
     byte_limit: float = float("inf")
-    revoked_serials: set = field(default_factory=set)
+    revocations: Revocations | None = None
     bytes_by_name: Counter = field(default_factory=Counter)
     refusals: list = field(default_factory=list)
 
@@ -78,12 +79,14 @@ def create_app(server):
 async def server(tmp_path):
     provision(create_run(banks=("bank-a", "bank-b", "Crédit Zürich S.A. 銀行")), tmp_path)
     server = Server(tmp_path)
+    credentials = server.get_credentials("aggregator-0")
+    server.revocations = credentials.revocations
+    server.revocations.mark_current()
     async with serve(
         create_app(server),
-        server.get_credentials("aggregator-0"),
+        credentials,
         HOST,
         0,
-        revoked_serials=server.revoked_serials,
         on_bytes_received=server.count_bytes,
         on_refusal=lambda peer, error: server.refusals.append(error.reason),
     ) as server.port:

@@ -110,7 +110,7 @@ async def test_revocation_ends_open_streams_and_refuses_requests(server):
     async with server.create_session() as session, server.create_session("bank-b") as other_session:
         websocket = await session.ws_connect(server.get_url("/websocket"))
         assert await websocket.receive_str() == "open"
-        server.revoked_serials.update(revoke_members(server.directory, ["bank-a"]))
+        server.revocations.add(revoke_members(server.directory, ["bank-a"]))
         assert (await websocket.receive()).type in (aiohttp.WSMsgType.CLOSED, aiohttp.WSMsgType.ERROR)
         assert await get_refusal(session, server.get_url("/upload")) is Reason.CERTIFICATE_REVOKED
         assert await request_json(other_session, "POST", server.get_url("/upload"), data=b"x") == 1

@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fallowmere.client.column_check import ColumnCheck
+from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.meter import Meter
 from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.router import open_router
@@ -57,7 +58,7 @@ async def run_client(node: NodeConfig) -> None:
             checks = group.create_task(worker.column_check.check_periodically())
             model_blob = await worker.run_rounds(router)
             checks.cancel()
-        await _finish_run(worker, node.data_directory, model_blob)
+        await _finish_run(worker, indexer, node.data_directory, model_blob)
 
 
 def _load_progress(node: NodeConfig) -> Progress:
@@ -71,7 +72,7 @@ def _load_progress(node: NodeConfig) -> Progress:
     return replace(progress, job=jobs.current)
 
 
-async def _finish_run(worker: Worker, data_directory: Path, model_blob: Buffer) -> None:
+async def _finish_run(worker: Worker, indexer: BankIndexer, data_directory: Path, model_blob: Buffer) -> None:
     directory, trainer = worker.node.state_directory, worker.trainer
     worker.progress_file.flush()
     write_atomically(directory / MODEL_FILE_NAME, model_blob)
@@ -85,6 +86,7 @@ async def _finish_run(worker: Worker, data_directory: Path, model_blob: Buffer) 
     log_event("model_ready", round=round_number)
     worker.column_check.scaling_arrays = model.scaling.to_arrays()
     await asyncio.to_thread(worker.column_check.check_columns)
+    write_held_out_quality(directory, indexer.get_index(), model, parameters)
     output_path = worker.node.predictions_path or directory / PREDICTIONS_FILE_NAME
     await asyncio.to_thread(trainer.write_predictions, model, parameters, output_path)
     log_event("run_finished", round=round_number)

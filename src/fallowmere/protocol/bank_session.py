@@ -106,7 +106,10 @@ class BankSession:
             return None
         self.is_caught_up = True
         self._highest_round = max(self._highest_round, state.head_round)
-        return SendCatchUp(state, pending.round if pending and pending.round <= state.head_round else None)
+        if pending is None or pending.round > state.head_round:
+            return SendCatchUp(state, None)
+        self._pending = None
+        return SendCatchUp(state, pending.round)
 
     def receive_answer(self, answer: Offer | Decline, now: float) -> None:
         """Note that the bank has declined its assignment, or that its upload was accepted or refused."""

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Container
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from importlib.metadata import version
 
@@ -37,7 +37,6 @@ async def serve(
     host: str,
     port: int,
     *,
-    revoked_serials: Container[int] = frozenset(),
     on_bytes_received: ByteObserver | None = None,
     on_refusal: Callable[[Identity, RefusalError], None] | None = None,
 ) -> AsyncIterator[int]:
@@ -71,9 +70,7 @@ async def serve(
         stack.push_async_callback(runner.cleanup)
         assert runner.server is not None
         # A middleware would run only after the expect handler, which must be guarded too.
-        guard = Guard(
-            runner.server.request_handler, listener, (credentials.revocations, revoked_serials), on_refusal
-        )
+        guard = Guard(runner.server.request_handler, listener, credentials.revocations, on_refusal)
         runner.server.request_handler = guard.handle_request
         for coroutine in (listener.accept_connections(runner.server), guard.abort_invalid_streams()):
             stack.push_async_callback(_cancel_task, asyncio.create_task(coroutine))

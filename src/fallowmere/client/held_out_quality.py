@@ -1,0 +1,45 @@
+"""The quality of a bank's final model on its held-out trusted rows. It never leaves the bank."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from fallowmere.bilevel.problem import Arrays
+from fallowmere.data.bank import BankData
+from fallowmere.data.index import BankIndex
+from fallowmere.files import write_atomically
+from fallowmere.training.blobs import SharedModel
+from fallowmere.training.job import restore_model
+from fallowmere.training.quality import (
+    BankQuality,
+    Quality,
+    compute_bank_quality,
+    has_both_classes,
+    summarize_quality,
+)
+
+QUALITY_FILE_NAME = "held-out-quality.json"
+MAX_ROW_COUNT = 10_000
+
+
+def write_held_out_quality(
+    state_directory: Path, index: BankIndex, model: SharedModel, parameters: Arrays
+) -> None:
+    """Store the quality of the bank's own `parameters`, or null if its held-out rows lack a class."""
+    rows, header = BankData.from_index(index, model.scaling).held_out.read(MAX_ROW_COUNT), model.header
+    quality = None
+    if has_both_classes(labels := rows.label > 0):
+        scores = restore_model(header.settings, header.schema, header.dimensions).score(parameters, rows)
+        quality = compute_bank_quality(labels, scores)
+    write_atomically(state_directory / QUALITY_FILE_NAME, msgspec.json.encode(quality))
+
+
+def read_held_out_quality(state_directories: Mapping[str, Path]) -> Quality:
+    """Return the quality over the banks in `state_directories` whose held-out rows have both classes."""
+    banks = {}
+    for bank, directory in state_directories.items():
+        path = directory / QUALITY_FILE_NAME
+        if path.exists() and (quality := msgspec.json.decode(path.read_bytes(), type=BankQuality | None)):
+            banks[bank] = quality
+    return summarize_quality(banks)

@@ -1,0 +1,124 @@
+"""A bank's choice among aggregators that only send heartbeats, over real connections."""
+
+import asyncio
+from contextlib import AsyncExitStack, closing, suppress
+
+import pytest
+from aiohttp import web
+
+from fallowmere.client import router as router_module
+from fallowmere.client.endpoint import ChannelReplacedError
+from fallowmere.client.meter import Meter
+from fallowmere.client.router import open_router
+from fallowmere.cluster.addresses import PortReservations
+from fallowmere.config import AggregatorConfig, load_node
+from fallowmere.protocol.bank_messages import Heartbeat, Offer
+from fallowmere.protocol.routing import SilenceEstimator, rank_aggregators
+from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.transport.frames import send_frame
+from fallowmere.transport.routes import SESSION_PATH
+from fallowmere.transport.server import serve
+from tests.support.bundles import HOST, create_run, get_member_credentials
+
+NAMES = rank_aggregators("bank-a", {"east": None, "west": None}, ["east", "west"])
+HEARTBEAT_SECONDS = 0.05
+
+
+class ScriptedAggregator:
+    def __init__(self, name):
+        self.name = name
+        self.is_serving = True
+        self.is_running = asyncio.Event()
+        self.is_running.set()
+        self.connection_count = 0
+
+    async def handle_connection(self, request):
+        await self.is_running.wait()
+        self.connection_count += 1
+        socket = web.WebSocketResponse()
+        await socket.prepare(request)
+        with suppress(ConnectionError):
+            while await self.is_running.wait():
+                await send_frame(socket, Heartbeat(HEARTBEAT_SECONDS, self.is_serving))
+                await asyncio.sleep(HEARTBEAT_SECONDS)
+        return socket
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch):
+    """The router of a bank that is connected to its first choice, and both aggregators."""
+    monkeypatch.setattr(router_module, "MIN_FAILBACK_SECONDS", 0.2)
+    aggregators = [ScriptedAggregator(name) for name in NAMES]
+    async with AsyncExitStack() as stack:
+        ports = stack.enter_context(PortReservations())
+        configs = tuple(AggregatorConfig(name=name, host=HOST, port=ports.reserve_port()) for name in NAMES)
+        provision(create_run(aggregators=configs), tmp_path)
+        for aggregator, config in zip(aggregators, configs, strict=True):
+            app, credentials = web.Application(), get_member_credentials(tmp_path, config.name)
+            app.router.add_get(SESSION_PATH, aggregator.handle_connection)
+            credentials.revocations.mark_current()
+            await stack.enter_async_context(serve(app, credentials, HOST, config.port))
+        node = load_node(get_bundle_directory(tmp_path, "bank-a"))
+        meter = stack.enter_context(closing(Meter(tmp_path, node.run.get_policy())))
+        router = await stack.enter_async_context(open_router(node, "job", meter))
+        await wait_for_aggregator(router, aggregators[0])
+        yield router, *aggregators
+
+
+async def wait_for_aggregator(router, aggregator):
+    async with asyncio.timeout(60):
+        while (channel := await router.wait_for_channel()).aggregator != aggregator.name:  # noqa: ASYNC110
+            await asyncio.sleep(0.02)
+    return channel
+
+
+async def test_upload_to_a_silent_aggregator_ends_and_the_bank_returns_later(cluster):
+    router, first, second = cluster
+    channel = await router.wait_for_channel()
+    first.is_running.clear()
+    with pytest.raises(TimeoutError):
+        await channel.upload_payload(Offer("bank-a", 1, "base", 1, "digest", 900_000), bytes(900_000))
+    channel = await wait_for_aggregator(router, second)
+    first.is_running.set()
+    # The bank moves only while it waits for work.
+    with pytest.raises(ChannelReplacedError):
+        await channel.receive_notice()
+    await wait_for_aggregator(router, first)
+
+
+async def test_bank_leaves_an_aggregator_that_does_not_serve(cluster):
+    router, first, second = cluster
+    first.is_serving = False
+    channel = await wait_for_aggregator(router, second)
+    await asyncio.sleep(2)
+    assert await router.wait_for_channel() is channel
+
+
+async def test_outage_of_the_leader_costs_one_handshake_with_each_aggregator(cluster):
+    router, first, second = cluster
+    channel, counts = await router.wait_for_channel(), (first.connection_count, second.connection_count)
+    first.is_serving = second.is_serving = False
+    await asyncio.sleep(3)
+    first.is_serving = second.is_serving = True
+    await asyncio.sleep(1)
+    assert await router.wait_for_channel() is channel
+    assert (first.connection_count, second.connection_count) == (counts[0], counts[1] + 1)
+
+
+def test_near_aggregators_share_the_banks_and_precede_far_ones():
+    round_trips = {"root": 0.040, "east": 0.041, "west": 0.048, "overseas": 0.150, "far": 0.090}
+    leaves = round_trips.keys() - {"root"}
+    orders = [rank_aggregators(f"bank-{index}", round_trips, leaves) for index in range(200)]
+    assert {tuple(order[2:]) for order in orders} == {("root", "far", "overseas")}
+    assert 80 < sum(order[0] == "east" for order in orders) < 120
+    assert rank_aggregators("bank", round_trips | {"root": 0.01}, leaves)[0] == "root"
+
+
+def test_timeout_follows_late_bytes_and_recovers():
+    silences = SilenceEstimator()
+    initial_timeout = silences.get_timeout(0.4)
+    silences.observe_silence(3.0, 0.4)
+    assert silences.get_timeout(0.4) > 2 * 3.0
+    for _ in range(100):
+        silences.observe_heartbeat()
+    assert silences.get_timeout(0.4) == pytest.approx(initial_timeout, abs=0.01)
