@@ -12,8 +12,8 @@ from tests.support.mutation import Mutation
 PLANTED_BUGS = {
     "commit_without_peers": [
         Mutation(
-            "fallowmere.replication.leadership:Leadership.__init__",
-            "get_majority(len(peers.urls) + 1) - 1",
+            "fallowmere.replication.peers:Peers.__init__",
+            "get_majority(len(self.names) + 1) - 1",
             "0",
         ),
     ],
@@ -27,24 +27,27 @@ PLANTED_BUGS = {
     ],
     "publish_before_commit": [
         Mutation(
-            "fallowmere.coordinator.term:Term._merge_round",
-            "self.leader.confirm_commit(record)",
+            "fallowmere.coordinator.epoch:EpochRunner._commit_round",
+            "self.leader.confirm_commit(record, get_loop_time())",
             "pass",
         ),
         Mutation(
-            "fallowmere.coordinator.term:Term.__init__",
+            "fallowmere.coordinator.epoch:EpochRunner.__init__",
             "self._committer = committer",
             "self._committer = committer; committer.publish = leader.confirm_commit",
         ),
         Mutation(
-            "fallowmere.coordinator.committer:Committer._commit",
-            "await self._leadership.commit(record)",
-            "parent and self.publish(record); await asyncio.sleep(1); await self._leadership.commit(record)",
+            "fallowmere.coordinator.committer:Committer._commit_record",
+            "await evaluate_failpoint(RoundPhase.STORE, record.round)",
+            "record.round and self.publish(record, time.monotonic()); await asyncio.sleep(1)",
         ),
     ],
     "seal_one_short_of_quorum": [
-        Mutation("fallowmere.protocol.leader:Leader._collect", ">= self._policy.quorum", ">= 2"),
-        Mutation("fallowmere.protocol.leader:Leader._create_grants", "self._selection_count", "2"),
+        Mutation(
+            "fallowmere.protocol.leader:Leader._seal_round",
+            "state = self._open",
+            "state = self._open; groups = {name: group[:2] for name, group in groups.items()}",
+        ),
     ],
     "meters_forget_charges": [
         Mutation("fallowmere.protocol.window:SlidingWindow._expire", "+ self._window_seconds", "- 3600"),

@@ -63,9 +63,9 @@ def test_budget_exceeded(audit_with_bug):
     # A schedule, even an empty one, routes the banks through the counting proxy.
     violations = audit_with_bug(
         "meters_forget_charges",
-        round_count=20,
+        round_count=30,
         faults=api.FaultSchedule(faults=()),
-        budget=api.BudgetSettings(limit_bytes=70_000),
+        budget=api.BudgetSettings(limit_bytes=250_000),
     )
     assert violations.keys() == {"budget"}
     assert "bank-0000 logged" in violations["budget"]
