@@ -301,14 +301,14 @@ def test_aborted_attempt_merged(run):
     assert_audit(run, 1, "although attempt 0 was aborted")
 
 
-@pytest.mark.parametrize(("stored_round", "expected_status"), [(3, 1), (0, 0)])
-def test_earlier_round_after_a_restart_is_excused_only_by_a_lost_disk(run, stored_round, expected_status):
+@pytest.mark.parametrize("stored_round", [3, 0])
+def test_earlier_round_after_a_restart_is_not_excused_by_a_lost_disk(run, stored_round):
     events = load_events(run / BANK)
     index = find_index(events, "progress_loaded", highest_round=3)
     events[index]["highest_round"] = stored_round
     events.insert(index + 1, events[find_index(events, "work_received", round=2)])
     store_events(run / BANK / "events.jsonl", events)
-    assert_audit(run, expected_status, "round 1 after round 3" if expected_status else "from an older disk")
+    assert_audit(run, 1, "round 1 after round 3")
 
 
 def test_uncommitted_blob(run):

@@ -67,9 +67,8 @@ class Aggregator(AggregatorState):
     """It reports to every coordinator that leads, so that it hears deposed leaders too."""
 
     def __init__(self, world, name):
-        super().__init__(world.scenario.policy, SimpleNamespace(publish=lambda head, blobs: None), None)
-        self.incarnation = f"{name}/{world.rng.getrandbits(64):x}"
-        self.core = AggregatorCore(world.scenario.policy, self.incarnation)
+        super().__init__(world.scenario.policy, SimpleNamespace(publish=self._publish_head), None)
+        self.core = AggregatorCore(world.scenario.policy, f"{name}/{world.rng.getrandbits(64):x}")
         self.directive_listeners.append(self._advance_sessions)
         self._world = world
         self._name = name
@@ -84,6 +83,9 @@ class Aggregator(AggregatorState):
             group.create_task(self._send_heartbeats())
             for coordinator in self._world.coordinator_names:
                 group.create_task(self._follow_coordinator(coordinator))
+
+    def _publish_head(self, head, blobs):
+        self._world.published_records[head.round] = head
 
     def _create_accumulator(self, head):
         return _Accumulator(self._values, self._world.scenario.sum_bytes)
@@ -201,4 +203,4 @@ class Aggregator(AggregatorState):
             raise RefusalError(Reason.TRUNCATED, "the payload ended early")
         self.core.accept_upload(admission, now)
         self._values[offer.digest] = decode_value(payload)
-        history.acceptances.append(Acceptance(now, self._name, self.incarnation, offer.digest))
+        history.acceptances.append(Acceptance(now, self._name, offer.digest))

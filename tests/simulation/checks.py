@@ -1,6 +1,5 @@
 """Each check yields the counterexamples to one property. None uses the decision logic of the cores."""
 
-import math
 from collections import Counter, defaultdict
 from itertools import combinations, pairwise
 
@@ -128,7 +127,9 @@ def _check_single_payload(history, policy):
     honest_banks = {transmission.bank for transmission in history.transmissions}
     for (bank, round_number), group in groups.items():
         for (first, first_attempt), (second, second_attempt) in combinations(group, 2):
-            is_lost = history.crash_times.get(first.incarnation, math.inf) <= second.time
+            is_lost = any(
+                first.time <= time <= second.time for time in history.crash_times.get(first.aggregator, ())
+            )
             is_stale = abs(second_attempt - first_attempt) > policy.staleness_limit
             if bank in honest_banks and first.digest != second.digest and not is_lost and not is_stale:
                 yield f"two payloads of {bank} were accepted for round {round_number}"
@@ -142,7 +143,7 @@ def _check_private_states(history):
             history.computations[entry.digest].value
             for commit in history.commits
             for entry in commit.record.contributions
-            if entry.bank == bank and commit.record.is_applied
+            if entry.bank == bank and not commit.record.metrics["skipped"]
         ]
         # A schedule that ends early can leave the bank without the outcome of its latest payload.
         if bank not in history.restored_banks and applied not in (merged, merged[:-1]):

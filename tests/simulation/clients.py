@@ -71,7 +71,7 @@ class _Client:
         self._scenario = world.scenario
 
     def _compute_payload(self, assignment):
-        payload, base = self._rng.randbytes(16), self._world.get_signed_record(assignment.round).state
+        payload, base = self._rng.randbytes(16), self._world.published_records[assignment.round].state
         self._world.history.computations[compute_digest(payload)] = Computation(
             self._name, assignment.round + 1, assignment.attempt, base, decode_value(payload)
         )
@@ -124,7 +124,7 @@ class HonestClient(_Client):
                     return
 
     def _record_read(self, round_number):
-        state = self._world.get_signed_record(round_number).state
+        state = self._world.published_records[round_number].state
         self._world.history.reads.append(Read(get_loop_time(), self._name, round_number, state))
         return state
 
@@ -134,7 +134,7 @@ class HonestClient(_Client):
         return state
 
     def _accept_outcome(self, round_number):
-        history, record = self._world.history, self._world.get_signed_record(round_number)
+        history, record = self._world.history, self._world.published_records[round_number]
         is_merged = record.includes(self._name, self._progress.pending.digest)
         self._progress = participant.accept_outcome(self._progress, round_number, is_merged)
         history.private_states[self._name] = self._progress.private_state
@@ -212,7 +212,7 @@ class GreedyClient(_Client):
 
     async def _upload_payload(self, channel, assignment, grant):
         rng, payload, size = self._rng, self._compute_payload(assignment), self._scenario.layout.payload_size
-        base = self._world.get_signed_record(assignment.round).state
+        base = self._world.published_records[assignment.round].state
         offer = Offer(
             self._name, assignment.round + 1, base, grant, compute_digest(payload), size, assignment.attempt
         )

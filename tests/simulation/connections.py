@@ -1,12 +1,12 @@
 """Connections between the processes of a simulated consortium."""
 
 import asyncio
-import contextvars
+from collections import deque
+from functools import partial
 from types import SimpleNamespace
 
 import aiohttp
 
-from fallowmere.concurrency import get_loop_time
 from tests.simulation.virtual_loop import current_process
 
 _END = object()
@@ -21,7 +21,7 @@ class Socket:
         self._network = network
         self._is_lossy = is_lossy
         self._is_closed = False
-        self._arrival_time = 0.0
+        self._packets = deque()
         self._messages = asyncio.Queue()
 
     def __enter__(self):
@@ -38,10 +38,11 @@ class Socket:
         if not self._is_lossy:
             self._deliver_in_order(message, byte_count)
             return
+        deliver = partial(self.peer._messages.put_nowait, message)
         if network.rng.random() >= network.loss_rate:
-            self._deliver(message, self._draw_arrival_time(byte_count))
+            self._transmit(deliver, byte_count)
         if network.rng.random() < network.duplicate_rate:
-            self._deliver(message, self._draw_arrival_time(0) + network.rng.random())
+            network.links.schedule_call(network.rng.random(), partial(self._transmit, deliver, 0))
 
     async def receive_message(self, timeout_seconds=None):
         async with asyncio.timeout(timeout_seconds):
@@ -63,30 +64,32 @@ class Socket:
     async def receive(self, timeout_seconds):
         return await self.receive_message(timeout_seconds)
 
-    def _draw_arrival_time(self, byte_count):
-        return self._network.draw_arrival_time(self.process.name, self.peer.process.name, byte_count)
+    def _transmit(self, deliver, byte_count):
+        self._network.links.send_message(self.process.name, self.peer.process.name, deliver, byte_count)
 
     def _deliver_in_order(self, message, byte_count):
-        self._arrival_time = max(self._arrival_time, self._draw_arrival_time(byte_count))
-        self._deliver(message, self._arrival_time)
+        packet = SimpleNamespace(message=message, has_arrived=False)
+        self._packets.append(packet)
 
-    def _deliver(self, message, time):
-        # In an empty context, a pause of the sender does not hold the message.
-        loop = asyncio.get_running_loop()
-        loop.call_at(time, self.peer._messages.put_nowait, message, context=contextvars.Context())
+        def deliver():
+            packet.has_arrived = True
+            while self._packets and self._packets[0].has_arrived:
+                self.peer._messages.put_nowait(self._packets.popleft().message)
+
+        self._transmit(deliver, byte_count)
 
 
 class Network:
-    """Delays messages, and holds those on a blocked path as TCP does."""
+    """Listening services on top of the `links` that the replicas use too."""
 
-    def __init__(self, rng, scenario):
+    def __init__(self, links, rng, scenario):
+        self.links = links
         self.rng = rng
         self.loss_rate = scenario.loss_rate
         self.duplicate_rate = scenario.duplicate_rate
         self.powerless_processes = set()
-        self._long_delay_rate = scenario.long_delay_rate
-        self._blocked_until = {}
         self._handlers = {}
+        links.long_delay_rate = scenario.long_delay_rate
 
     def listen(self, service, handler):
         """Run `await handler(socket)` in the calling process for each connection to its `service`."""
@@ -102,21 +105,8 @@ class Network:
         process.spawn(handler(peer)).add_done_callback(lambda task: _finish_handler(task, peer))
         return socket
 
-    def block_path(self, source, destination, seconds):
-        """Hold what `source` sends to `destination`; the opposite direction is unaffected."""
-        self._blocked_until[source, destination] = get_loop_time() + seconds
-
     def end_faults(self):
-        self.loss_rate = self.duplicate_rate = self._long_delay_rate = 0.0
-
-    def draw_arrival_time(self, source, destination, byte_count):
-        sent_at = max(get_loop_time(), self._blocked_until.get((source, destination), 0.0))
-        return sent_at + self.draw_delay(source, destination, byte_count)
-
-    def draw_delay(self, source, destination, byte_count):
-        if self.rng.random() < self._long_delay_rate:
-            return 5.0 * self.rng.random() ** 2
-        return 0.001 + 0.01 * self.rng.random()
+        self.loss_rate = self.duplicate_rate = self.links.long_delay_rate = 0.0
 
 
 def _finish_handler(task, socket):

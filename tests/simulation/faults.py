@@ -1,7 +1,11 @@
 """Injects the faults of a scenario until its `fault_seconds` have passed."""
 
-from tests.simulation.aggregator import Aggregator
-from tests.simulation.clients import HonestClient
+import asyncio
+from contextlib import suppress
+
+from fallowmere.concurrency import get_loop_time
+from fallowmere.replication.leadership import LeadershipLostError
+from tests.simulation.history import get_serial
 
 MEAN_GAP_SECONDS = 1.0
 MAX_OUTAGE_SECONDS = 4.0
@@ -11,106 +15,126 @@ class FaultInjector:
     """Each kind of fault is a method with the name of that kind."""
 
     def __init__(self, world):
+        self.is_stopped = False
         self._world = world
         self._rng = world.rng
         self._scenario = world.scenario
-        self._has_destroyed_aggregator = False
-        world.scheduler.schedule(self._scenario.fault_seconds, world.network.heal)
-        if self._scenario.fault_kinds:
-            self._schedule_fault()
+        self._has_removed_aggregator = False
 
-    def inject_at_step(self, coordinator, step):
-        """Possibly crash or pause `coordinator`, which has just completed `step`."""
-        if self._is_active() and self._rng.random() < self._scenario.step_fault_rate:
-            if self._rng.random() < 0.5:
-                self._world.history.coverage[f"crash_after:{step}"] += 1
-                coordinator.crash()
-            else:
-                self._world.history.coverage[f"pause_after:{step}"] += 1
-                coordinator.pause(self._draw_outage())
-            self.elect_rival()
+    async def inject_faults(self):
+        while self._is_active():
+            await asyncio.sleep(self._rng.expovariate(1 / MEAN_GAP_SECONDS))
+            if self._scenario.fault_kinds and self._is_active():
+                kind = self._rng.choice(self._scenario.fault_kinds)
+                self._world.history.coverage[f"fault:{kind}"] += 1
+                getattr(self, kind)()
+        self._world.network.end_faults()
 
-    def inject_after_assignment(self, aggregator):
-        """Possibly isolate `aggregator` while it holds an unused grant."""
-        is_enabled = self._is_active() and "isolate_aggregator" in self._scenario.fault_kinds
-        if is_enabled and self._rng.random() < self._scenario.step_fault_rate:
-            self._isolate(aggregator)
+    async def inject_at_failpoint(self, coordinator, phase, round_number):
+        """Possibly crash or pause `coordinator`, which is about to enter `phase`."""
+        if self.draw_event(self._scenario.step_fault_rate):
+            kind, inject = self._rng.choice((("crash", self.crash_leader), ("pause", self.pause_leader)))
+            self._world.history.coverage[f"{kind}_at:{phase}"] += 1
+            self._schedule_call(0, inject, coordinator)
+            await asyncio.sleep(0.001)
+        return False
 
-    def draw_dropout(self):
-        return self._is_active() and self._rng.random() < self._scenario.dropout_rate
+    def draw_event(self, rate):
+        return rate > 0 and self._is_active() and self._rng.random() < rate
 
-    def crash_leader(self):
-        self._world.coordinators[-1].crash()
-        self.elect_rival()
+    def crash_leader(self, name=None):
+        name, replicas = name or self._find_leader(), self._world.replicas
+        self._draw_power_loss(replicas.machines[name].process)
+        replicas.kill_replica(name)
+        self._schedule_call(self._draw_outage(), replicas.start_replica, name)
 
-    def pause_leader(self):
-        self._world.coordinators[-1].pause(self._draw_outage())
-        self.elect_rival()
+    def pause_leader(self, name=None):
+        self._world.replicas.pause_replica(name or self._find_leader(), self._draw_outage())
 
-    def elect_rival(self):
-        self._world.scheduler.schedule(self._rng.uniform(0.0, 1.0), self._world.start_coordinator)
+    def isolate_leader(self):
+        """Let the aggregators keep hearing a leader that the other replicas replace."""
+        self._block_links([self._find_leader()], self._world.coordinator_names, (1, -1), MAX_OUTAGE_SECONDS)
 
     def crash_aggregator(self):
-        aggregator = self._choose(self._scenario.parents)
-        if aggregator.is_alive:
-            self._stop_aggregator(aggregator)
-            self._world.scheduler.schedule(self._draw_outage(), Aggregator, self._world, aggregator.name)
+        name = self._rng.choice(list(self._scenario.parents))
+        self._stop_process(name)
+        self._schedule_call(self._draw_outage(), self._world.start_process, name)
 
     def destroy_aggregator(self):
-        if not self._has_destroyed_aggregator:
-            self._has_destroyed_aggregator = True
-            self._stop_aggregator(self._choose(self._scenario.parents))
+        if not self._has_removed_aggregator and self._world.history.acceptances:
+            self._has_removed_aggregator = True
+            self._stop_process(self._rng.choice(list(self._scenario.parents)))
 
     def pause_aggregator(self):
-        self._choose(self._scenario.parents).pause(self._draw_outage())
+        self._world.processes[self._rng.choice(list(self._scenario.parents))].pause(self._draw_outage())
+
+    def isolate_aggregator(self):
+        """Leave an aggregator serving its banks from the last directive that it received."""
+        name, directions = self._rng.choice(list(self._scenario.parents)), self._rng.choice(((-1,), (1, -1)))
+        self._block_links([name], self._world.coordinator_names, directions, MAX_OUTAGE_SECONDS)
 
     def crash_client(self):
-        client = self._choose(self._scenario.honest_banks)
-        if client.is_alive:
-            client.crash()
-            self._world.scheduler.schedule(self._draw_outage(), HonestClient, self._world, client.name)
+        name = self._rng.choice(self._scenario.honest_banks)
+        self._stop_process(name)
+        self._schedule_call(self._draw_outage(), self._world.start_process, name)
+        return name
+
+    def restore_client(self):
+        """Restart a bank with an old or an empty disk."""
+        name = self.crash_client()
+        progresses = self._world.client_disks[name].progresses
+        del progresses[self._rng.randint(1, len(progresses)) :]
+        self._world.history.restored_banks.add(name)
 
     def pause_client(self):
-        self._choose(self._scenario.honest_banks).pause(self._draw_outage())
+        self._world.processes[self._rng.choice(self._scenario.honest_banks)].pause(self._draw_outage())
 
     def partition(self):
         """Split the processes in two, in one direction or in both."""
-        names = list(self._world.processes)
+        names = [*self._world.processes, *self._world.coordinator_names]
         side = self._rng.sample(names, self._rng.randint(1, len(names) // 2))
-        directions = self._rng.choice(((1,), (-1,), (1, -1)))
-        seconds = self._draw_outage()
+        self._block_links(side, names, self._rng.choice(((1,), (-1,), (1, -1))), self._draw_outage())
+
+    def revoke_member(self):
+        """Revoke a greedy bank or one of several aggregators, at any coordinator that believes it leads."""
+        names = list(self._scenario.greedy_banks)
+        if len(self._scenario.parents) > 1 and not self._has_removed_aggregator:
+            names.append(self._rng.choice(list(self._scenario.parents)))
+        if names and self._world.runners:
+            name, (coordinator, runner) = (
+                self._rng.choice(names),
+                self._rng.choice([*self._world.runners.items()]),
+            )
+            self._has_removed_aggregator |= name in self._scenario.parents
+            self._world.replicas.machines[coordinator].process.spawn(self._revoke_member(runner, name))
+
+    async def _revoke_member(self, runner, name):
+        with suppress(LeadershipLostError):
+            await runner.revoke_certificates([get_serial(name)])
+            self._world.history.revocation_times.setdefault(name, get_loop_time())
+
+    def _block_links(self, side, names, directions, seconds):
         for link in ((inside, outside) for inside in side for outside in names if outside not in side):
             for direction in directions:
-                self._world.network.block(*link[::direction], seconds)
+                self._world.replicas.links.block_link(*link[::direction], seconds)
 
-    def isolate_aggregator(self):
-        self._isolate(self._choose(self._scenario.parents))
+    def _find_leader(self):
+        return self._world.replicas.find_leader() or self._rng.choice(self._world.coordinator_names)
 
-    def _isolate(self, aggregator):
-        """Leave `aggregator` serving its banks from the last directive that it received."""
-        self._world.network.block(self._world.coordinators[-1].name, aggregator.name, MAX_OUTAGE_SECONDS)
+    def _stop_process(self, name):
+        self._draw_power_loss(self._world.processes[name])
+        self._world.stop_process(name)
 
-    def _stop_aggregator(self, aggregator):
-        aggregator.crash()
-        # A killed process closes its connections; a machine that loses power does not.
+    def _draw_power_loss(self, process):
         if self._rng.random() < 0.5:
-            aggregator.send(self._world.coordinators[-1].name, "lose_link", aggregator.name)
+            self._world.network.powerless_processes.add(process)
 
     def _is_active(self):
-        return self._world.scheduler.now < self._scenario.fault_seconds
-
-    def _choose(self, names):
-        return self._world.processes[self._rng.choice(list(names))]
+        return get_loop_time() < self._scenario.fault_seconds
 
     def _draw_outage(self):
-        return MAX_OUTAGE_SECONDS * self._rng.random() ** 2
+        return 0.001 + MAX_OUTAGE_SECONDS * self._rng.random() ** 2
 
-    def _schedule_fault(self):
-        self._world.scheduler.schedule(self._rng.expovariate(1 / MEAN_GAP_SECONDS), self._inject_fault)
-
-    def _inject_fault(self):
-        if self._is_active():
-            kind = self._rng.choice(self._scenario.fault_kinds)
-            self._world.history.coverage[f"fault:{kind}"] += 1
-            getattr(self, kind)()
-            self._schedule_fault()
+    def _schedule_call(self, seconds, callback, *arguments):
+        """Call `callback` outside any process, unless the schedule has ended by then."""
+        self._world.replicas.links.schedule_call(seconds, lambda: self.is_stopped or callback(*arguments))

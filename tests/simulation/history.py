@@ -5,6 +5,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from fallowmere.concurrency import get_loop_time
 from fallowmere.protocol.records import CommitRecord
 
 
@@ -42,11 +43,10 @@ class Upload(NamedTuple):
 
 
 class Acceptance(NamedTuple):
-    """The process `incarnation` of `aggregator` accepted the payload `digest`."""
+    """`aggregator` accepted the payload `digest`."""
 
     time: float
     aggregator: str
-    incarnation: str
     digest: str
 
 
@@ -63,7 +63,7 @@ class History:
     Attributes:
         commits: Each record when a leader first knew it to be committed.
         entries: The durable ledger entries by sequence number.
-        crash_times: When each aggregator process crashed.
+        crash_times: When the processes of each aggregator and bank crashed.
         revocation_times: When the revocation of each member returned.
         restored_banks: The banks whose disk was wiped or rolled back.
         coverage: Counts faults, refusals and rare paths, to show what the schedules exercise.
@@ -81,6 +81,11 @@ class History:
     transmissions: list = field(default_factory=list)
     private_states: dict = field(default_factory=dict)
     coverage: Counter = field(default_factory=Counter)
+
+    def add_commit(self, record):
+        """A second record of a round is appended too, which breaks the chain."""
+        if record.round >= len(self.commits) or self.commits[record.round].record != record:
+            self.commits.append(Commit(get_loop_time(), record))
 
 
 def get_serial(name):

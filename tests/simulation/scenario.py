@@ -45,6 +45,7 @@ class Scenario:
     step_fault_rate: float
     roaming_rate: float
     layout: UploadLayout = LAYOUT
+    replica_count: int = 3
     sum_bytes: int = 0
     view_bytes: int = 0
     abstention_rate: float = 0.0
@@ -78,10 +79,11 @@ def draw_mixed_scenario(rng):
         honest_banks=tuple(f"bank-{index}" for index in range(honest_count)),
         greedy_banks=tuple(f"greedy-{index}" for index in range(greedy_count)),
         fault_kinds=tuple(kind for kind in FAULT_KINDS if rng.random() < 0.6),
-        fault_seconds=rng.uniform(5.0, 15.0),
+        fault_seconds=rng.uniform(6.0, 16.0),
         step_fault_rate=rng.choice((0.0, 0.03, 0.1)),
         roaming_rate=rng.choice((0.0, 0.3, 1.0)),
         layout=layout,
+        replica_count=rng.choice((1, 3)),
         abstention_rate=rng.choice((0.0, 0.2)),
         dropout_rate=rng.choice((0.0, 0.3)),
         loss_rate=rng.choice((0.0, 0.02, 0.15)),
@@ -97,7 +99,7 @@ def draw_failover_scenario(rng):
 
 def draw_aggregator_loss_scenario(rng):
     """One aggregator is lost for good, which should abort no round."""
-    return replace(_draw_calm_scenario(rng), fault_kinds=("destroy_aggregator",))
+    return replace(_draw_calm_scenario(rng), fault_kinds=("destroy_aggregator",), replica_count=1)
 
 
 def _draw_calm_scenario(rng):
