@@ -53,7 +53,7 @@ class FaultInjector:
 
     def isolate_leader(self):
         """Let the aggregators keep hearing a leader that the other replicas replace."""
-        self._block_links([self._find_leader()], self._world.coordinator_names, (1, -1), MAX_OUTAGE_SECONDS)
+        self.block_links([self._find_leader()], self._world.coordinator_names, (1, -1), MAX_OUTAGE_SECONDS)
 
     def crash_aggregator(self):
         name = self._rng.choice(list(self._scenario.parents))
@@ -71,7 +71,7 @@ class FaultInjector:
     def isolate_aggregator(self):
         """Leave an aggregator serving its banks from the last directive that it received."""
         name, directions = self._rng.choice(list(self._scenario.parents)), self._rng.choice(((-1,), (1, -1)))
-        self._block_links([name], self._world.coordinator_names, directions, MAX_OUTAGE_SECONDS)
+        self.block_links([name], self._world.coordinator_names, directions, MAX_OUTAGE_SECONDS)
 
     def crash_client(self):
         name = self._rng.choice(self._scenario.honest_banks)
@@ -93,7 +93,7 @@ class FaultInjector:
         """Split the processes in two, in one direction or in both."""
         names = [*self._world.processes, *self._world.coordinator_names]
         side = self._rng.sample(names, self._rng.randint(1, len(names) // 2))
-        self._block_links(side, names, self._rng.choice(((1,), (-1,), (1, -1))), self._draw_outage())
+        self.block_links(side, names, self._rng.choice(((1,), (-1,), (1, -1))), self._draw_outage())
 
     def revoke_member(self):
         """Revoke a greedy bank or one of several aggregators, at any coordinator that believes it leads."""
@@ -113,7 +113,7 @@ class FaultInjector:
             await runner.revoke_certificates([get_serial(name)])
             self._world.history.revocation_times.setdefault(name, get_loop_time())
 
-    def _block_links(self, side, names, directions, seconds):
+    def block_links(self, side, names, directions, seconds):
         for link in ((inside, outside) for inside in side for outside in names if outside not in side):
             for direction in directions:
                 self._world.replicas.links.block_link(*link[::direction], seconds)

@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from fallowmere.concurrency import get_loop_time
+from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.protocol.records import CommitRecord
 
 
@@ -80,12 +80,14 @@ class History:
     uploads: list = field(default_factory=list)
     transmissions: list = field(default_factory=list)
     private_states: dict = field(default_factory=dict)
+    commit_changes: Signal = field(default_factory=Signal, compare=False)
     coverage: Counter = field(default_factory=Counter)
 
     def add_commit(self, record):
         """A second record of a round is appended too, which breaks the chain."""
         if record.round >= len(self.commits) or self.commits[record.round].record != record:
             self.commits.append(Commit(get_loop_time(), record))
+            self.commit_changes.notify()
 
 
 def get_serial(name):

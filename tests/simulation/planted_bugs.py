@@ -6,7 +6,9 @@ from tests.simulation.world import run_schedule
 from tests.support.mutation import Mutation
 
 _LEADER = "fallowmere.protocol.leader:Leader"
-_LEAF = "fallowmere.protocol.leaf:Leaf"
+_AGGREGATOR = "fallowmere.protocol.aggregator:AggregatorCore"
+_RUNNER = "fallowmere.coordinator.epoch:EpochRunner"
+_TALLY = "fallowmere.protocol.tally:Tally.__init__"
 _LEDGER = "fallowmere.protocol.ledger:Ledger"
 
 
@@ -22,23 +24,27 @@ class PlantedBug(NamedTuple):
 PLANTED_BUGS = {
     "seal_one_short_of_quorum": PlantedBug(
         "quorum",
-        Mutation(f"{_LEADER}._collect", ">= self._policy.quorum", ">= max(self._policy.quorum - 1, 1)"),
+        Mutation(f"{_LEADER}._collect_contributions", ">= quorum", ">= max(quorum - 1, 1)"),
     ),
     "staleness_limit_off_by_one": PlantedBug(
         "at_most_once",
-        Mutation("fallowmere.protocol.settings:Policy.is_stale", "limit\n", "limit + 1\n"),
+        Mutation("fallowmere.protocol.settings:Policy.get_oldest_attempt", "limit\n", "limit - 1\n"),
     ),
-    "leaf_keeps_contributions_after_commit": PlantedBug(
-        "at_most_once", Mutation(f"{_LEAF}.receive_directive", "self._contributions.clear()", "pass")
+    "aggregator_keeps_contributions_after_commit": PlantedBug(
+        "at_most_once",
+        Mutation(f"{_AGGREGATOR}._open_round", "self._contributions, self._serials = {}, {}", "pass"),
     ),
-    "leaf_accepts_body_after_commit": PlantedBug(
-        "at_most_once", Mutation(f"{_LEAF}.accept_upload", "self._check_base(offer)", "pass")
+    "aggregator_accepts_body_after_commit": PlantedBug(
+        "at_most_once",
+        Mutation(
+            f"{_AGGREGATOR}.accept_upload", "self._payload_attempts[offer.bank, offer.digest] = offer.attempt"
+        ),
     ),
     "leader_trusts_lagging_report": PlantedBug(
         "at_most_once",
         Mutation(
-            "fallowmere.protocol.tally:RoundTracker._find_holdings",
-            "report.head_round == self._round - 1",
+            _TALLY,
+            "member.report.head_round == round_number - 1",
             "True",
         ),
     ),
@@ -46,19 +52,19 @@ PLANTED_BUGS = {
         "at_most_once",
         Mutation(
             "fallowmere.protocol.tree:build_sum_requests",
-            "holdings) == root",
-            "holdings) == root or root is None",
+            "relays) == root",
+            "relays) == root or root is None",
         ),
     ),
     "private_state_advances_without_merge": PlantedBug(
         "at_most_once",
-        Mutation("fallowmere.protocol.participant:accept_outcome", "if outcome.is_merged:", "if True:"),
+        Mutation("fallowmere.protocol.participant:accept_outcome", "if is_merged else", "if True else"),
     ),
     "grant_is_reusable": PlantedBug(
-        "budget", Mutation(f"{_LEAF}.admit_upload", "del self._grants[bank]", "pass")
+        "budget", Mutation(f"{_AGGREGATOR}.admit_upload", "self._grants.pop(bank)", "self._grants[bank]")
     ),
     "repeated_directive_renews_grant": PlantedBug(
-        "budget", Mutation(f"{_LEAF}.receive_directive", "grant.sequence > previous.sequence", "True")
+        "budget", Mutation(f"{_AGGREGATOR}.receive_directive", "grant.sequence > previous.sequence", "True")
     ),
     "open_grants_are_not_charged": PlantedBug(
         "budget", Mutation(f"{_LEDGER}.get_usage", " + self._reserved[bank]", "")
@@ -86,28 +92,35 @@ PLANTED_BUGS = {
     ),
     "new_leader_does_not_wait_for_reports": PlantedBug(
         "single_upload",
-        Mutation(f"{_LEADER}._create_grants", " or self._awaits_takeover_reports(tally.live, now)", ""),
+        Mutation(f"{_LEADER}._select_banks", " or self._awaits_takeover_reports(now)", ""),
         profile="failover",
     ),
     "publish_before_commit": PlantedBug(
         "committed_reads",
         Mutation(
-            "tests.simulation.coordinator:Coordinator._commit",
-            "if not await self.call_store(store.commit, record):",
-            "if self.spawn(self.call_store(store.commit, record)):",
+            f"{_RUNNER}._commit_round",
+            "record = await",
+            "self.leader.confirm_commit(merged.record, get_loop_time()); self.changes.notify(); "
+            "record = await",
         ),
     ),
-    "commit_with_one_copy": PlantedBug(
-        "durability",
-        Mutation("tests.simulation.coordinator:Coordinator._commit", "replicas[1]", "replicas[0]"),
+    "skipped_round_counts_as_merged": PlantedBug(
+        "at_most_once",
+        Mutation("fallowmere.protocol.records:CommitRecord.includes", "not self.is_skipped", "True"),
     ),
-    "commit_without_compare_and_swap": PlantedBug(
-        "durability",
-        Mutation(
-            "tests.simulation.store:Store.commit",
-            "record.epoch != self._epoch or record.round != len(self._records)",
-            "False",
-        ),
+    "catch_up_without_a_fenced_write": PlantedBug(
+        "committed_reads",
+        Mutation(f"{_LEADER}.receive_report", " + self.is_writing + 1", ""),
+    ),
+    "catch_up_ignores_a_held_payload": PlantedBug(
+        "at_most_once", Mutation(f"{_LEADER}._get_bank_state", "if grant.bank == bank", "if False")
+    ),
+    "revoked_contribution_is_merged": PlantedBug(
+        "revocation", Mutation(_TALLY, "not in revoked_serials", "")
+    ),
+    "revocation_returns_during_a_merge": PlantedBug(
+        "revocation",
+        Mutation(f"{_RUNNER}.revoke_certificates", "self.leader.phase is Phase.MERGING", "False"),
     ),
 }
 

@@ -2,10 +2,7 @@
 
 from collections import Counter
 
-import pytest
-
-from tests.simulation.coordinator import STEPS
-from tests.simulation.planted_bugs import PLANTED_BUGS, find_revealing_seed
+from fallowmere.failpoints import RoundPhase
 from tests.simulation.scenario import FAULT_KINDS
 from tests.simulation.world import run_schedule
 
@@ -23,9 +20,10 @@ def test_promises_and_liveness_hold_under_mixed_faults():
     coverage = run_schedules("mixed", 200)
     expected_paths = {
         *(f"fault:{kind}" for kind in FAULT_KINDS),
-        *(f"{fault}_after:{step}" for fault in ("crash", "pause") for step in STEPS),
+        *(f"{fault}_at:{phase}" for fault in ("crash", "pause") for phase in RoundPhase),
         *(f"refusal:{reason}" for reason in ("budget_exceeded", "conflict", "invalid_grant", "wrong_base")),
-        *("abort", "duplicate", "failed_sum", "fenced_write", "missed", "pruned_entry", "unseal"),
+        *("attempt_aborted", "aggregator_suspended", "certificates_revoked", "round_unsealed"),
+        *("abstention", "duplicate", "lost_leadership", "missed", "pulled_sum", "refusal:stale"),
     }
     assert expected_paths <= coverage.keys()
 
@@ -35,14 +33,9 @@ def test_leader_failover_makes_no_bank_upload_twice():
 
 
 def test_losing_one_aggregator_aborts_no_round():
-    assert run_schedules("aggregator_loss", 40)["unseal"] > 0
+    assert run_schedules("aggregator_loss", 40)["round_unsealed"] > 0
 
 
 def test_seed_determines_history():
     assert run_schedule(7) == run_schedule(7)
     assert run_schedule(7).history != run_schedule(8).history
-
-
-@pytest.mark.parametrize("name", [name for name, bug in PLANTED_BUGS.items() if not bug.is_rare])
-def test_planted_bug_is_caught(name):
-    assert find_revealing_seed(PLANTED_BUGS[name], range(300)) is not None

@@ -59,7 +59,7 @@ class World:
         self.history = History()
         self.coordinator_names = [f"coordinator-{index}" for index in range(scenario.replica_count)]
         self.replicas = self.network = None
-        self.processes, self.runners, self.published_records = {}, {}, {}
+        self.processes, self.programs, self.runners, self.published_records = {}, {}, {}, {}
         self.epoch_starts = Signal()
         self.unfinished_banks = set(scenario.honest_banks)
         self.client_disks = {
@@ -117,7 +117,8 @@ class World:
 
     async def _run_program(self, name):
         try:
-            await self._program_types[name](self, name).serve()
+            self.programs[name] = self._program_types[name](self, name)
+            await self.programs[name].serve()
         except Exception as error:
             self.replicas.failures.append(error)
 

@@ -453,7 +453,7 @@ class Leader:
         is_timed_out = False
         if timer := state.timer:
             timer.observe_count(len(tally.held), quorum, now)
-            is_timed_out = self._has_passed(timer.started_at + self._policy.timeout_seconds, now)
+            is_timed_out = self._has_passed(timer.started_at + self._policy.get_timeout(self.attempt), now)
             if len(tally.held) >= quorum:
                 self._close_round(tally, timer, is_timed_out, now)
                 return
@@ -493,7 +493,7 @@ class Leader:
         if not _has_available_banks(tally, is_available, max(quorum - engaged_count, 1)):
             # No bank spends its budget on a round that cannot reach the quorum yet. This paces the rounds.
             return []
-        if selected_banks := [grant.bank for grant in self._list_round_grants()]:
+        if selected_banks := [grant.bank for grant in self._ledger.round_grants if grant.round == self.round]:
             return self._planner.select_more_banks(
                 count, quorum - expected_count, selected_banks, is_available
             )

@@ -21,6 +21,7 @@ FULL_BUDGET_BYTES = 40_000_000
 DEFAULT_COHORT_SIZE = 60
 # Leaves room for 30% dropout plus its sampling variation.
 DEFAULT_QUORUM_FRACTION = 0.6
+MAX_TIMEOUT_DOUBLINGS = 4
 # An algorithm that detects convergence reports this metric in every round, as 0 or 1.
 CONVERGED_METRIC = "converged"
 # Without `rounds.count`: the length of a run without that metric, and the longest run with it.
@@ -117,6 +118,16 @@ class Policy(Struct, frozen=True, kw_only=True):
     def is_final_round(self, round_number: int, metrics: Mapping[str, float]) -> bool:
         """Return whether the run ends with round `round_number`, whose merge reported `metrics`."""
         return is_final_round(self.round_count, round_number, metrics)
+
+    def get_timeout(self, attempt: int) -> float:
+        """Return the seconds after which `attempt` is aborted.
+
+        The timeout doubles each time a round's payloads go stale. Otherwise a quorum that needs longer than
+        `grant_lifetime` to compute could never deliver.
+        """
+        return math.ldexp(
+            self.timeout_seconds, min(attempt // (self.staleness_limit + 1), MAX_TIMEOUT_DOUBLINGS)
+        )
 
     def get_oldest_attempt(self, open_attempt: int) -> int:
         """Return the earliest attempt whose payloads may be merged in `open_attempt`."""

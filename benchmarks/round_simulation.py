@@ -1,0 +1,66 @@
+"""The duration of rounds on the reference network in virtual time, under churn and faults of a leaf.
+
+python -m benchmarks.round_simulation [--banks 600] [--rounds 100] [--trials 3] [--case healthy]
+"""
+
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from typing import Any
+
+import click
+import numpy as np
+
+from benchmarks.learning.reporting import print_table
+from fallowmere.concurrency import count_cores
+from tests.simulation.reference import FAULT_ROUND, FIRST_TIMED_ROUND, SERVER_FAULTS, ReferenceWorld, Workload
+
+CASES: dict[str, dict[str, Any]] = {
+    "healthy": {},
+    "dropout": {"dropout_rate": 0.3},
+    "slow_banks": {"slow_share": 0.1},
+    "half_as_slow_banks": {"slow_share": 0.1, "slowdown": 5.0},
+    **{fault: {"fault": fault} for fault in SERVER_FAULTS},
+}
+HEADER = ["case", "p50", "p99", "worst", "fault's cost", "banks a round", "never merged", "suspensions"]
+
+
+def measure_trial(workload: Workload, seed: int) -> list[float]:
+    """Return the figures of `HEADER`. With a fault, they are of the rounds from `FAULT_ROUND` on."""
+    world = ReferenceWorld(workload, seed)
+    if violations := world.run_checks(seed, {}).violations:
+        raise click.ClickException(f"{workload}, seed {seed}: {violations}")
+    first_round = FAULT_ROUND if workload.fault else FIRST_TIMED_ROUND
+    seconds = np.array(world.list_round_seconds()[first_round:])
+    cohorts = [{entry.bank for entry in record.contributions} for _, record in world.history.commits]
+    return [
+        *np.quantile(seconds, [0.5, 0.99, 1]),
+        (seconds - np.median(seconds)).sum() if workload.fault else 0,
+        -np.mean([len(cohort) for cohort in cohorts[first_round:]]),
+        workload.bank_count - len(set().union(*cohorts)),
+        world.history.coverage["aggregator_suspended"],
+    ]
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--banks", "bank_count", type=click.IntRange(min=2), default=600)
+@click.option("--rounds", "round_count", type=click.IntRange(min=FAULT_ROUND + 10), default=100)
+@click.option("--trials", "trial_count", type=click.IntRange(min=1), default=3)
+@click.option("--case", "cases", type=click.Choice(CASES), multiple=True, default=list(CASES))
+def main(bank_count: int, round_count: int, trial_count: int, cases: tuple[str, ...]) -> None:
+    """Print the worst trial's figures for each case."""
+    rows = []
+    with ProcessPoolExecutor(count_cores()) as executor:
+        trials = {
+            case: executor.map(
+                partial(measure_trial, Workload(bank_count, round_count, **CASES[case])), range(trial_count)
+            )
+            for case in cases
+        }
+        for case, figures in trials.items():
+            # The bank count is negated, so that its maximum is the worst too.
+            rows.append((case, *(f"{abs(value):.3g}" for value in np.max(list(figures), axis=0))))
+    print_table(f"Virtual seconds of a round with {bank_count} banks", HEADER, rows)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,125 @@
+"""A simulated consortium of real size on the reference network, for the timing of rounds.
+
+Links have the reference round trips and rates, and ten banks share two cores. The servers' own CPU time is
+not modelled, apart from a fixed time for the merge.
+"""
+
+import asyncio
+import random
+from collections import Counter
+from dataclasses import dataclass
+from itertools import combinations, pairwise
+
+from fallowmere.codec.layout import Segment, UploadLayout
+from fallowmere.failpoints import RoundPhase
+from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
+from tests.simulation.scenario import Scenario
+from tests.simulation.world import World
+
+PARENTS = {"leaf-0": "root", "root": None, "leaf-2": "root"}
+# East, central and west are 30 ms apart.
+REGIONS = {"leaf-0": 0, "root": 1, "leaf-2": 2} | {f"coordinator-{index}": index for index in range(3)}
+# The round trip and the bytes a second of each bank of a machine.
+BANK_LINKS = 3 * [(0.015, 62.5e6)] + 4 * [(0.04, 25e6)] + 3 * [(0.08, 12.5e6)]
+UPLOAD_LAYOUT = UploadLayout((Segment("update", 15_000, 32, 1.0),), rotation_seed=0)
+MERGE_SECONDS = 0.03
+TIME_SLICE_SECONDS = 0.05
+FIRST_TIMED_ROUND = 10
+FAULT_ROUND = 40
+FAULT_SECONDS = 1e4
+SERVER_FAULTS = ("kill", "pause", "cut", "inbound", "outbound", "cut_from_servers", "link", "disk", "region")
+
+
+@dataclass(frozen=True)
+class Workload:
+    """`fault`, one of `SERVER_FAULTS`, strikes a leaf during round `FAULT_ROUND` and lasts."""
+
+    bank_count: int = 600
+    round_count: int = 100
+    dropout_rate: float = 0.0
+    slow_share: float = 0.0
+    slowdown: float = 10.0
+    fault: str | None = None
+
+
+class ReferenceWorld(World):
+    def __init__(self, workload, seed):
+        rounds, rng = RoundSettings(count=workload.round_count), random.Random(seed)
+        banks = tuple(f"bank-{index}" for index in range(workload.bank_count))
+        scenario = Scenario(
+            resolve_policy(rounds, BudgetSettings(), job="job", bank_count=len(banks)),
+            PARENTS,
+            honest_banks=banks,
+            greedy_banks=(),
+            fault_kinds=(),
+            fault_seconds=3.0 * workload.round_count,
+            step_fault_rate=0.0,
+            roaming_rate=0.0,
+            layout=UPLOAD_LAYOUT,
+            sum_bytes=500_000,
+            view_bytes=100_000,
+            dropout_rate=workload.dropout_rate,
+            dropout_seconds=(0.5, 2.0),
+        )
+        super().__init__(scenario, rng)
+        self.slow_banks = set(rng.sample(banks, round(workload.slow_share * len(banks))))
+        self.faults.inject_at_failpoint = self._delay_merge
+        self._workload = workload
+        self._indexes = {bank: index for index, bank in enumerate(banks)}
+        self._machine_loads = Counter()
+
+    def rank_aggregators(self, bank):
+        return [*self.rng.sample(["leaf-0", "leaf-2"], 2), "root"]
+
+    async def compute_update(self, bank):
+        machine, remaining_seconds = self._indexes[bank] // len(BANK_LINKS), self.rng.uniform(0.1, 0.2)
+        slowdown = self._workload.slowdown if bank in self.slow_banks else 1
+        self._machine_loads[machine] += 1 / slowdown
+        while remaining_seconds > 0:
+            slice_seconds = min(remaining_seconds, TIME_SLICE_SECONDS)
+            await asyncio.sleep(slice_seconds * slowdown * max(self._machine_loads[machine] / 2, 1))
+            remaining_seconds -= slice_seconds
+        self._machine_loads[machine] -= 1 / slowdown
+
+    async def inject_faults(self):
+        links = self.replicas.links
+        for first, second in combinations(REGIONS, 2):
+            links.round_trips[frozenset((first, second))] = (
+                0.03 * abs(REGIONS[first] - REGIONS[second]) + 5e-4
+            )
+        for bank, index in self._indexes.items():
+            round_trip_seconds, links.rates[bank] = BANK_LINKS[index % len(BANK_LINKS)]
+            links.round_trips.update({frozenset((bank, name)): round_trip_seconds for name in PARENTS})
+        if self._workload.fault:
+            await self.history.commit_changes.wait_until(lambda: len(self.history.commits) >= FAULT_ROUND)
+            await asyncio.sleep(0.4 * self.rng.random())
+            self._inject_fault(self._workload.fault, self.rng.choice(["leaf-0", "leaf-2"]))
+
+    def list_round_seconds(self):
+        """Return the duration of each round, at the index of its number."""
+        return [0.0, *(later.time - earlier.time for earlier, later in pairwise(self.history.commits))]
+
+    def _inject_fault(self, fault, leaf):
+        names = [*self.processes, *self.coordinator_names]
+        match fault:
+            case "kill":
+                self.stop_process(leaf)
+            case "pause":
+                self.processes[leaf].pause(FAULT_SECONDS)
+            case "link":
+                self.replicas.links.rates[leaf] /= 10
+            case "disk":
+                self.programs[leaf].report_failure("no space left on device")
+            case "region":
+                side = [name for name, region in REGIONS.items() if region == REGIONS[leaf]]
+                self.faults.block_links(side, names, (1, -1), FAULT_SECONDS)
+            case "cut_from_servers":
+                self.faults.block_links([leaf], REGIONS, (1, -1), FAULT_SECONDS)
+            case _:
+                directions = {"cut": (1, -1), "inbound": (-1,), "outbound": (1,)}[fault]
+                self.faults.block_links([leaf], names, directions, FAULT_SECONDS)
+
+    async def _delay_merge(self, coordinator, phase, round_number):
+        if phase is RoundPhase.MERGE:
+            await asyncio.sleep(MERGE_SECONDS)
+        return False
