@@ -87,12 +87,14 @@ class FaultScript:
 
     async def _inject_data_loss_during_proposal(self):
         """A follower stages a write, loses it and rejoins, all before etcd accepts the write."""
-        self._replicas.etcd.swaps_lost_until = get_loop_time() + self._rng.uniform(2.0, 4.0)
         name = self._draw_damageable_name()
-        await self._wait_for_acknowledgement(0.1)
-        for other in self._draw_lagging_names(name):
-            self._replicas.etcd.kill_member(other)
-        await asyncio.sleep(self._rng.uniform(0.5, 1.5))
+        slow_machines = [self._replicas.machines[other] for other in self._draw_lagging_names(name)]
+        self._replicas.etcd.swaps_lost_until = get_loop_time() + self._rng.uniform(2.0, 4.0)
+        for machine in slow_machines:
+            machine.disk_seconds = 4.0
+        await asyncio.sleep(self._rng.uniform(0.5, 1.0))
+        for machine in slow_machines:
+            machine.disk_seconds = 0.003
         await self._restore_disk(name, self._rng.choice(self._backups[name]))
         self._replicas.start_replica(name)
 
@@ -100,18 +102,18 @@ class FaultScript:
         """A bare majority acknowledges writes. Then the leader stops, and a follower returns without them."""
         name = self._draw_damageable_name()
         backup = self._rng.choice(({}, self._back_up_disk(name)))
-        if self._rng.random() < 0.3:
+        if self._rng.random() < 0.5:
             # The replica moves to another machine, and the first one returns later without a reboot.
             await self._replicas.kill_replica(name)
             backup = self._replicas.machines[name].read_files(with_witness=True)
             self._replicas.machines[name].witness_path.unlink(missing_ok=True)
             self._replicas.start_replica(name)
-            await asyncio.sleep(2.0)
+            await asyncio.sleep(3.0)
         lagging_names = self._draw_lagging_names(name)
         for other in lagging_names:
             self._replicas.kill_replica(other)
         for _ in range(2):
-            await self._wait_for_acknowledgement()
+            await self._wait_for_acknowledgement(2.0)
         stopped_names = [other for other in self._names if other != name and other not in lagging_names]
         for other in stopped_names:
             self._replicas.kill_replica(other)

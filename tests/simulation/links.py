@@ -51,7 +51,7 @@ class Links:
     def schedule_call(self, seconds, callback):
         self._loop.call_later(seconds, callback, context=self._context)
 
-    async def send_request(self, source, destination, handle_request, size=0):
+    async def send_request(self, source, destination, handle_request):
         """Call `handle_request(reply)` at `destination`. Return or raise what it passes to `reply`."""
         future = self._loop.create_future()
 
@@ -61,7 +61,7 @@ class Links:
                 destination, source, lambda: future.done() or future.set_result(value), reply_size
             )
 
-        self.send_message(source, destination, lambda: handle_request(reply), size)
+        self.send_message(source, destination, lambda: handle_request(reply))
         if isinstance(value := await future, Exception):
             raise value
         return value

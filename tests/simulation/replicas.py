@@ -201,10 +201,9 @@ class _ModelPeer:
         await consume(split_chunks(await self._call("read_blob", digest)))
 
     async def _call(self, method, *arguments):
-        caller, target, body = current_process.get(), self._target, b""
+        target = self._target
         if method in ("stage_write", "store_blob", "receive_probe"):
-            body = b"".join([chunk async for chunk in arguments[-1]])
-            arguments = (*arguments[:-1], split_chunks(body))
+            arguments = (*arguments[:-1], self._send_body(b"".join([chunk async for chunk in arguments[-1]])))
 
         async def answer_request(replica):
             try:
@@ -216,13 +215,26 @@ class _ModelPeer:
         def handle_request(reply):
             if not target.is_running:
                 reply(PeerError("connection refused"))
-            elif caller.is_alive or self._rng.random() < 0.5:
+            else:
                 task = target.process.spawn(answer_request(target.replica))
                 task.add_done_callback(
                     lambda _: reply(PeerError("connection reset") if task.cancelled() else task.result())
                 )
 
-        return await self._links.send_request(self._source, target.name, handle_request, len(body))
+        return await self._links.send_request(self._source, target.name, handle_request)
+
+    def _send_body(self, body):
+        """Return the chunks as the target reads them, some time after the request's header."""
+        caller, has_arrived = current_process.get(), asyncio.Event()
+        self._links.send_message(self._source, self._target.name, has_arrived.set, len(body))
+
+        async def receive_body():
+            await has_arrived.wait()
+            if not caller.is_alive and self._rng.random() < 0.5:
+                raise RefusalError(Reason.TRUNCATED, "the sender died")
+            yield body
+
+        return receive_body()
 
 
 @asynccontextmanager

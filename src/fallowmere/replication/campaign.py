@@ -135,13 +135,10 @@ class Campaign:
         while True:
             await asyncio.sleep(TICK_SECONDS)
             own, peers = self._get_reports()
-            if get_loop_time() < next_probe_time:
-                is_due = is_probe_due(own.health.timings, accepted)
-            else:
-                is_due = is_probe_due(own.health.timings, Timings()) or bool(
-                    list_central_candidates(own, peers)
-                )
-            if is_due and peers:
+            has_expired = get_loop_time() >= next_probe_time
+            if has_expired:
+                accepted = Timings()
+            if is_probe_due(own, peers, accepted) or (has_expired and list_central_candidates(own, peers)):
                 if choice := await self._compare_replicas(own.head_round):
                     return choice
                 # The smaller values: a fault that began during the probe has not been judged yet.

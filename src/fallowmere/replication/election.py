@@ -54,8 +54,14 @@ def list_slower_parts(timings: Timings, other: Timings) -> list[str]:
     return [name for name, own, others, threshold, ratio in parts if own > max(threshold, ratio * others)]
 
 
-def is_probe_due(timings: Timings, accepted: Timings) -> bool:
-    """Return whether one of a leader's `timings` is slow, and twice what the last probe `accepted`."""
+def is_probe_due(own: ReplicaReport, peers: Sequence[ReplicaReport], accepted: Timings) -> bool:
+    """Return whether a timing of the leader `own` is slow, and twice what the last probe `accepted`."""
+    if not peers:
+        return False
+    timings = own.health.timings
+    # Round trips are the same work at every replica, so only an unusual one needs a probe.
+    if all(timings.round_trip <= SLOW_RATIOS.round_trip * peer.health.timings.round_trip for peer in peers):
+        timings = timings._replace(round_trip=0.0)
     parts = zip(timings, accepted, SLOW_THRESHOLDS, strict=True)
     return any(seconds > max(threshold, 2 * previous) for seconds, previous, threshold in parts)
 

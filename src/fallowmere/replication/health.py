@@ -28,6 +28,8 @@ STALL_TOLERANCE_SECONDS = 1.0
 PROBE_TRIAL_COUNT = 3
 PROBE_WORK_SECONDS = 0.015
 MAX_LINK_PROBE_BYTES = 512 << 10
+# A shorter time is within the noise of a round trip, which scaling to a large round would multiply.
+MIN_LINK_PROBE_SECONDS = 0.005
 MAX_DISK_PROBE_BYTES = 4 << 20
 LEADER_TRIAL_TIMEOUT_SECONDS = 0.25
 FOLLOWER_TRIAL_TIMEOUT_SECONDS = 1.0
@@ -153,7 +155,10 @@ class HealthMonitor:
             round_trip = self._peers.get_current_round_trip(name)
             limit_seconds = timeout_seconds + _CONNECTION_ROUND_TRIP_COUNT * round_trip
             with suppress(PeerError):
-                return max(await _time_trials(lambda: send_probe(name), limit_seconds) - round_trip, 0.0)
+                return max(
+                    await _time_trials(lambda: send_probe(name), limit_seconds) - round_trip,
+                    MIN_LINK_PROBE_SECONDS,
+                )
             return FOLLOWER_TRIAL_TIMEOUT_SECONDS
 
         # The leader's link is the suspect, so a follower uses it only if a majority needs it.

@@ -1,0 +1,137 @@
+"""Who leads on the reference network, and what a fault costs. Times are virtual, so they are exact."""
+
+import asyncio
+import itertools
+import random
+from contextlib import asynccontextmanager, suppress
+
+import pytest
+
+from fallowmere.concurrency import get_loop_time
+from fallowmere.hashing import compute_digest
+from fallowmere.replication.leadership import LeadershipLostError
+from tests.simulation.replicas import run_replica_set
+from tests.simulation.virtual_loop import current_process, run_virtually
+from tests.support.records import create_record
+
+# The central replica is last by name, so that only its round trips can make it lead.
+EAST, WEST, CENTRAL = NAMES = ("a-east", "b-west", "c-central")
+ROUND_TRIPS = {(EAST, CENTRAL): 0.03, (WEST, CENTRAL): 0.03, (EAST, WEST): 0.06}
+# A quarter of 2 MB and of 1 Gbit/s, which takes the same time and less memory.
+STATE_BYTES, BYTES_PER_SECOND = 500_000, 125e6 / 4
+DISK_SECONDS = 0.01
+TRAINING_SECONDS = 0.3
+
+
+class Run:
+    """`commits` has the time, the leader and the epoch of each round."""
+
+    def __init__(self):
+        self.commits = []
+        self.replicas = None
+
+    async def commit_rounds(self, replica):
+        while True:
+            leadership = await replica.wait_for_leadership()
+            with suppress(LeadershipLostError):
+                while True:
+                    await asyncio.sleep(TRAINING_SECONDS)
+                    state = random.randbytes(8).ljust(STATE_BYTES)
+                    record = create_record(
+                        await leadership.read_head(), leadership.epoch, compute_digest(state)
+                    )
+                    await leadership.commit_round(record, {record.state: state}, {}, ())
+                    self.commits.append((get_loop_time(), current_process.get().name, leadership.epoch))
+
+    async def measure_rounds(self, seconds):
+        """Return the number of rounds in the next `seconds`."""
+        count = len(self.commits)
+        await asyncio.sleep(seconds)
+        return len(self.commits) - count
+
+    def list_leaders(self):
+        return [name for (name, _), _ in itertools.groupby(commit[1:] for commit in self.commits)]
+
+    def inject_fault(self, fault, name):
+        machine, links = self.replicas.machines[name], self.replicas.links
+        match fault:
+            case "kill":
+                self.replicas.kill_replica(name)
+            case "pause":
+                self.replicas.pause_replica(name, 100)
+            case "cpu":
+                machine.cpu_slowdown = 10
+            case "disk":
+                machine.disk_seconds *= 10
+            case "link":
+                links.rates[name] /= 10
+            case "inbound" | "outbound":
+                for other in sorted(set(NAMES) - {name}):
+                    links.block_link(*((other, name) if fault == "inbound" else (name, other)), 100)
+
+
+@asynccontextmanager
+async def start_run():
+    run = Run()
+    async with run_replica_set(NAMES, random, run.commit_rounds, b"".join) as run.replicas:
+        run.replicas.links.round_trips.update({frozenset(pair): time for pair, time in ROUND_TRIPS.items()})
+        for name, machine in run.replicas.machines.items():
+            run.replicas.links.rates[name], machine.disk_seconds = BYTES_PER_SECOND, DISK_SECONDS
+        await asyncio.sleep(4 + random.random())
+        yield run
+    assert not run.replicas.failures
+
+
+@pytest.mark.parametrize("name", [CENTRAL, EAST])
+@pytest.mark.parametrize("fault", ["kill", "pause", "inbound", "outbound", "cpu", "disk", "link"])
+def test_faulty_replica_costs_under_four_seconds_and_does_not_lead(fault, name):
+    async def run_fault():
+        async with start_run() as run:
+            round_seconds = (run.commits[-1][0] - run.commits[-4][0]) / 3
+            run.inject_fault(fault, name)
+            assert 6 - await run.measure_rounds(6) * round_seconds < 4
+            assert run.commits[-1][0] - run.commits[-4][0] < 3 * 1.5 * round_seconds
+            first, *others = run.list_leaders()
+            assert (first, len(others)) == (CENTRAL, name == CENTRAL)
+            assert name not in others
+
+    for seed in range(3):
+        run_virtually(run_fault(), seed)
+
+
+@pytest.mark.parametrize("leader_fault", ["kill", "cpu", "link"])
+@pytest.mark.parametrize("fault", ["cpu", "disk", "link"])
+def test_slow_follower_neither_wins_nor_receives_the_leadership(fault, leader_fault):
+    async def run_faults():
+        async with start_run() as run:
+            run.inject_fault(fault, EAST)
+            await asyncio.sleep(3)
+            run.inject_fault(leader_fault, CENTRAL)
+            assert await run.measure_rounds(6) > 0
+            assert EAST not in run.list_leaders()
+
+    for seed in range(3):
+        run_virtually(run_faults(), seed)
+
+
+@pytest.mark.parametrize("fault", [None, "cpu", "disk", "link"])
+def test_leader_stays_when_all_replicas_are_equally_slow(fault):
+    async def run_fault():
+        async with start_run() as run:
+            for name in NAMES:
+                run.inject_fault(fault, name)
+            assert await run.measure_rounds(40) > 10
+            assert run.list_leaders() == [CENTRAL]
+
+    run_virtually(run_fault(), 0)
+
+
+def test_central_replica_leads_again_after_a_delay_that_grows_with_each_failure():
+    async def run_faults():
+        async with start_run() as run:
+            for _ in range(2):
+                run.replicas.pause_replica(CENTRAL, 3)
+                await asyncio.sleep(30)
+            assert [name == CENTRAL for name in run.list_leaders()] == [True, False, True, False]
+
+    run_virtually(run_faults(), 0)
