@@ -13,6 +13,8 @@ from benchmarks.learning.reporting import limit_threads, print_table
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.codec.payload import encode_payload, parse_payload
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.warmup import load_codec_kernels
 
 SIZE = 5_400_000
 REPEAT_COUNT = 21
@@ -59,6 +61,7 @@ def measure_upload(values: np.ndarray, bits: int) -> list[object]:
 def main() -> None:
     """Print the two tables. Times are the median and, in parentheses, the worst."""
     limit_threads()
+    load_codec_kernels(TrainingSettings(algorithm="noop", model="full"))
     values = np.random.default_rng(0).laplace(size=SIZE).astype(np.float32)
     print_table(
         "One pass over 21.6 MB, ms", ["read", "update", "allocate", "copy"], [measure_roofline(values)]

@@ -24,7 +24,7 @@ from fallowmere.codec.payload import (
     is_abstention,
     parse_payload,
 )
-from fallowmere.codec.quantizer import load_kernels
+from fallowmere.codec.quantizer import get_kernels
 
 # The squared error of unbiased uniform quantization of a normal variable, by bits.
 EXPECTED_ERRORS = {1: 0.571, 2: 0.135, 3: 0.0389, 4: 0.0117, 5: 0.0035, 6: 0.00104, 7: 0.0003, 8: 0.00009}
@@ -43,9 +43,7 @@ MIXED_LAYOUT = UploadLayout(
 )
 
 
-@pytest.fixture(autouse=True, params=[0, 2**30], ids=["compiled", "numpy"])
-def select_kernels(request, monkeypatch):
-    monkeypatch.setattr("fallowmere.codec.quantizer.MIN_COMPILED_SIZE", request.param)
+pytestmark = pytest.mark.usefixtures("each_kernel_module")
 
 
 def create_layout(size, bits, norm_limit=1000.0):
@@ -292,7 +290,7 @@ def test_terms_saturate_instead_of_overflowing():
     totals = np.zeros(BLOCK_SIZE, np.int32)
     segment = Segment("x", BLOCK_SIZE, 1, 1.0)
     for _ in range(MAX_CONTRIBUTORS):
-        load_kernels(BLOCK_SIZE).accumulate_blocks(
+        get_kernels().accumulate_blocks(
             np.ones((1, 1), np.float32), codes, 1, np.zeros(1, np.uint64), 1 / segment.unit, totals, 0, 1
         )
     assert abs(int(totals[0])) == MAX_CONTRIBUTORS * MAX_TERM

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fallowmere.codec import compiled_kernels, kernels
 from fallowmere.codec.downloads import compress_array, decompress_array
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import BLOCK_SIZE, Segment, UploadLayout, choose_bits
@@ -30,13 +31,9 @@ def generate_signs(seed, block_count):
     return unpack_signs(words ^ (words >> 31)).reshape(block_count, BLOCK_SIZE)
 
 
-MIN_COMPILED_SIZE = "fallowmere.codec.quantizer.MIN_COMPILED_SIZE"
-
-
-@pytest.mark.parametrize("min_compiled_size", [0, 2**30], ids=["compiled", "numpy"])
+@pytest.mark.usefixtures("each_kernel_module")
 @pytest.mark.parametrize("bits", range(1, 9))
-def test_kernels_follow_the_specification(monkeypatch, bits, min_compiled_size):
-    monkeypatch.setattr(MIN_COMPILED_SIZE, min_compiled_size)
+def test_kernels_follow_the_specification(bits):
     stored = compress_array(np.random.default_rng(bits).standard_normal(2500, np.float32), bits, seed=41)
     planes = unpack_signs(np.frombuffer(stored.data, np.uint8)).reshape(3, bits, BLOCK_SIZE)
     blocks = np.einsum("bpi,p->bi", planes, 2.0 ** np.arange(bits))
@@ -47,17 +44,20 @@ def test_kernels_follow_the_specification(monkeypatch, bits, min_compiled_size):
 
 
 @pytest.mark.parametrize("bits", range(1, 9))
-def test_compiled_kernels_sum_a_payload_to_the_same_bits(monkeypatch, bits):
+def test_both_kernel_modules_give_the_same_bits(monkeypatch, bits):
+    size = 100 * BLOCK_SIZE - 3
     layout = UploadLayout(
-        (Segment("a", 5000, bits, 99.0), Segment("b", 5000, bits, 99.0, is_calibrating=True)), 5
+        (Segment("a", size, bits, 99.0), Segment("b", size, bits, 9e3, is_calibrating=True)), 5
     )
-    values = np.random.default_rng(bits).standard_normal(5000, np.float32)
-    payload, sums = encode_payload(layout, {"a": values, "b": values}, 6), []
-    for min_compiled_size in (0, 2**30):
-        monkeypatch.setattr(MIN_COMPILED_SIZE, min_compiled_size)
-        sums.append(IntegerSum(layout))
-        sums[-1].add_payload(payload)
-    assert sums[0].to_bytes() == sums[1].to_bytes()
+    values, results = np.random.default_rng(bits).laplace(size=size).astype(np.float32), []
+    values[:BLOCK_SIZE] = 0
+    for module in (kernels, compiled_kernels):
+        monkeypatch.setitem(sys.modules, compiled_kernels.__name__, module)
+        payload, total = encode_payload(layout, {"a": values, "b": values}, 6), IntegerSum(layout)
+        total.add_payload(payload)
+        download = compress_array(values, bits, 7)
+        results.append([payload, total.to_bytes(), total.decode(), download, module.compute_norm(values)])
+    np.testing.assert_equal(*results)
 
 
 def test_small_arrays_get_more_bits():
@@ -85,9 +85,8 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.codec.payload import encode_payload
 from fallowmere.hashing import compute_digest
-from fallowmere.codec import quantizer
+from fallowmere.codec import compiled_kernels
 
-quantizer.MIN_COMPILED_SIZE = 0
 values = (np.arange(5000) ** 2 % 1009 / 1009 - 0.5).astype(np.float32)
 dense = [Segment(str(bits), 5000, bits, 99.0) for bits in (1, 3, 8, 32)]
 layout = UploadLayout((*dense, Segment("sparse", 5000, 2, 99.0, row_capacity=640)), 5)

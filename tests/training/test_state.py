@@ -45,7 +45,8 @@ def test_snapshot_does_not_depend_on_when_earlier_ones_were_taken(sparse_simulat
 
 
 def test_new_leader_merges_to_the_same_bytes(sparse_simulator):
-    server, chain, parts = sparse_simulator.server, start_chain(sparse_simulator), {}
+    server, chain = sparse_simulator.server, start_chain(sparse_simulator)
+    parts = dict(sparse_simulator.result.new_parts)
     for result in commit_rounds(sparse_simulator, 16):
         chain.append(result.state)
         parts |= result.new_parts

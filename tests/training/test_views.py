@@ -20,7 +20,7 @@ def download_view(cache, result, blobs):
 
 
 def test_banks_get_the_same_view_however_long_they_were_away(sparse_simulator):
-    rng, blobs = np.random.default_rng(0), {}
+    rng, blobs = np.random.default_rng(0), sparse_simulator.result.new_parts
     caches = {rate: ViewCache() for rate in (1, 0.9, 0.5, 0.2, 0.05)}
     for result in commit_rounds(sparse_simulator, 80):
         blobs = {part.digest: (blobs | result.new_parts)[part.digest] for part in result.view_parts}
@@ -34,7 +34,7 @@ def test_banks_get_the_same_view_however_long_they_were_away(sparse_simulator):
 
 
 def test_catching_up_costs_only_the_missed_rows_and_the_latest_arrays(sparse_simulator):
-    blobs = {}
+    blobs = dict(sparse_simulator.result.new_parts)
     for result in commit_rounds(sparse_simulator, 300):
         blobs |= result.new_parts
         assert len(result.view) < 12_000
@@ -58,7 +58,7 @@ def test_largest_differences_are_published_first_and_the_backlog_follows(sparse_
 
 
 def test_cache_refuses_an_older_view_and_a_substituted_part(sparse_simulator):
-    results, cache = list(commit_rounds(sparse_simulator, 6)), ViewCache()
+    results, cache = [sparse_simulator.result, *commit_rounds(sparse_simulator, 5)], ViewCache()
     blobs = {digest: blob for result in results for digest, blob in result.new_parts.items()}
     download_view(cache, results[2], blobs)
     expected = cache.get_view().arrays["table"].copy()

@@ -14,9 +14,9 @@ from numba import types
 from numpy.typing import NDArray
 
 from fallowmere.codec import simd
-from fallowmere.codec.kernels import MAX_TERM, STEPS, Codes, Floats, generate_sign_words
+from fallowmere.codec.kernels import LANES, MAX_TERM, NORM_LANES, STEPS, Codes, Floats, generate_sign_words
 from fallowmere.codec.layout import BLOCK_SIZE
-from fallowmere.codec.simd import LANES, ROWS
+from fallowmere.codec.simd import ROWS
 
 _Block = Any  # A pointer to `ROWS` vectors.
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -224,7 +224,7 @@ def accumulate_values(values: Floats, factor: float, totals: NDArray[np.int64]) 
 @_compile(_FLOATS_IN)
 def compute_norm(values: Floats) -> float:
     """Return the Euclidean norm, summed in float64 in a fixed order, unlike the norm of BLAS."""
-    sums = np.zeros(BLOCK_SIZE // 4)
+    sums = np.zeros(NORM_LANES)
     for start in range(0, len(values), len(sums)):
         part = values[start : start + len(sums)]
         for index in range(len(part)):

@@ -1,7 +1,7 @@
 """Lossy compression of the arrays that banks download (journal/download-compression.md)."""
 
 import math
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -22,7 +22,7 @@ class CompressedArray(msgspec.Struct, frozen=True, array_like=True):
     bits: int
     seed: int
     norms: bytes
-    data: bytes
+    data: bytes  # Until it is serialized, this may be a view of the array, which saves a copy.
 
 
 class CompressedRows(msgspec.Struct, frozen=True, array_like=True):
@@ -37,7 +37,8 @@ class CompressedRows(msgspec.Struct, frozen=True, array_like=True):
 def compress_array(array: NDArray[Any], bits: int, seed: int) -> CompressedArray:
     """Return `array` at `bits` bits a value. `UNCOMPRESSED_BITS` keeps any dtype as it is."""
     if bits == UNCOMPRESSED_BITS:
-        return CompressedArray(array.dtype.str, array.shape, bits, 0, b"", array.tobytes())
+        data = cast(bytes, array.ravel().view(np.uint8).data)
+        return CompressedArray(array.dtype.str, array.shape, bits, 0, b"", data)
     values = np.ascontiguousarray(array, np.float32).ravel()
     if bits == BFLOAT_BITS:
         return CompressedArray("<f4", array.shape, bits, 0, b"", pack_bfloat16(values).tobytes())

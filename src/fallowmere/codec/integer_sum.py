@@ -10,7 +10,7 @@ from typing import Any, Self, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.codec.kernels import Codes, Floats, accumulate_values
+from fallowmere.codec.kernels import Codes, Floats
 from fallowmere.codec.layout import (
     BLOCK_SIZE,
     BUCKET_COUNT,
@@ -21,7 +21,7 @@ from fallowmere.codec.layout import (
     count_blocks,
 )
 from fallowmere.codec.payload import ParsedPayload, ParsedSegment, parse_payload
-from fallowmere.codec.quantizer import derive_seed, load_kernels
+from fallowmere.codec.quantizer import derive_seed, get_kernels
 from fallowmere.codec.row_indices import Indices
 from fallowmere.codec.totals import FRAME_HEADER_SIZE, DenseTotals, SparseTotals, get_max_sparse_frame_size
 from fallowmere.hashing import Buffer
@@ -157,7 +157,7 @@ class IntegerSum:
         values = np.empty(len(totals), np.float32)
         if segment.has_rotated_totals:
             shared_seed = derive_seed(self.layout.rotation_seed, index)
-            load_kernels(len(totals)).restore_blocks(totals, shared_seed, segment.unit, values)
+            get_kernels().restore_blocks(totals, shared_seed, segment.unit, values)
         else:
             np.multiply(totals, segment.unit, out=values)
         return values[: segment.size]
@@ -217,7 +217,7 @@ def _accumulate_rotated(
 ) -> None:
     norms = np.stack([part.vector.magnitudes for part in parts])
     codes = np.stack([cast(Codes, part.vector.codes) for part in parts])
-    kernel = load_kernels(len(totals)).accumulate_blocks
+    kernel = get_kernels().accumulate_blocks
     accumulate = partial(kernel, norms, codes, bits, np.array(seeds, np.uint64), factor, totals)
     block_count, step = norms.shape[1], max(TASK_BLOCK_COUNT // len(parts), 1)
     if executor is None or block_count <= step:
@@ -235,9 +235,9 @@ def _accumulate_values(
     totals: NDArray[np.int64] | SparseTotals,
 ) -> None:
     if not isinstance(totals, SparseTotals):
-        load_kernels(segment.size).accumulate_values(values[: segment.size], factor, totals)
+        get_kernels().accumulate_values(values[: segment.size], factor, totals)
         return
     assert rows is not None
     terms = np.zeros((len(rows), segment.row_width), np.int64)
-    accumulate_values(values[: terms.size], factor, terms.ravel())
+    get_kernels().accumulate_values(values[: terms.size], factor, terms.ravel())
     totals.add_rows(rows, terms)

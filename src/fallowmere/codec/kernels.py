@@ -1,8 +1,8 @@
 """Operations on blocks of `BLOCK_SIZE` values. They define the format, which `compiled_kernels` accelerates.
 
 A quantized value is the odd integer `sum(+-2**plane for plane in range(bits))`. A code is the mask of the
-negative terms of 16 values; codes are ordered by block, then plane, then position. Decoding transforms only
-integers below 2**24, so it is exact with every BLAS.
+negative terms of 16 values; codes are ordered by block, then plane, then position. Both modules use
+the same IEEE 754 operations in the same order, so they give the same bits on every machine.
 """
 
 import math
@@ -17,14 +17,14 @@ from fallowmere.codec.layout import BLOCK_SIZE, MAX_CONTRIBUTORS
 Floats = NDArray[np.float32]
 Codes = NDArray[np.uint16]
 
+# Sums of products use this many partial sums, which fixes their rounding.
+LANES, NORM_LANES = 16, 256
+
 MAX_TERM = (2**31 - 1) // MAX_CONTRIBUTORS
 """The largest magnitude that one payload adds to an int32 total."""
 
 STEPS = (math.nan, 1.596, 0.9957, 0.586, 0.3352, 0.1881, 0.1041, 0.0569, 0.0308)
 """The spacing of the uniform quantizer with the least squared error on N(0, 1), by bits."""
-
-_SIDE = math.isqrt(BLOCK_SIZE)
-_HADAMARD = reduce(np.kron, [np.array([[1, 1], [1, -1]], np.float32)] * (_SIDE.bit_length() - 1))
 
 
 def generate_sign_words(seed: np.uint64, positions: Any) -> Any:
@@ -41,16 +41,16 @@ def encode_blocks(
     """Rotate and quantize `values`, padded with zeros, into `codes` and each block's decoded norm."""
     blocks = np.zeros((len(norms), BLOCK_SIZE), np.float32)
     blocks.ravel()[: len(values)] = values
-    max_code = 2**bits - 1
+    planes, levels = np.empty((len(norms), bits, BLOCK_SIZE), bool), np.zeros_like(blocks)
     with np.errstate(all="ignore"):
         blocks = _transform(_flip_signs(_transform(_flip_signs(blocks, shared_seed)), seed))
-        energies = np.vecdot(blocks, blocks)
-        steps = np.where(energies > 0, STEPS[bits] * np.sqrt(energies / BLOCK_SIZE), 1)
-        masks = (2 ** (bits - 1) - blocks / steps[:, None]).clip(0, max_code).astype(np.uint8)
-        levels = max_code - 2 * masks.astype(np.float32)
-        ratios = np.where(energies == 0, 0, energies / np.vecdot(blocks, levels))
-        norms[:] = ratios * np.sqrt(np.vecdot(levels, levels)) / BLOCK_SIZE
-    planes = masks[:, None] & (1 << np.arange(bits, dtype=np.uint8))[:, None]
+        energies = _compute_dots(blocks, blocks)
+        half_steps = (STEPS[bits] / 2 * np.sqrt(energies / BLOCK_SIZE)).astype(np.float32)[:, None]
+        for plane in reversed(range(bits)):
+            planes[:, plane] = is_negative = blocks < levels * half_steps
+            levels += 2**plane - is_negative * np.float32(2 ** (plane + 1))
+        decoded_norms = energies / _compute_dots(blocks, levels) * np.sqrt(_compute_dots(levels, levels))
+        norms[:] = np.where(energies == 0, 0, decoded_norms / BLOCK_SIZE)
     codes[:] = np.packbits(planes, bitorder="little").view(np.uint16)
 
 
@@ -59,7 +59,7 @@ def decode_blocks(
 ) -> None:
     """Invert `encode_blocks`, padding included."""
     blocks, lengths = _decode_codes(codes, bits, seed, 0)
-    scales = (norms / lengths / _SIDE).astype(np.float32)
+    scales = (norms / lengths / math.sqrt(BLOCK_SIZE)).astype(np.float32)
     np.multiply(
         _flip_signs(_transform(blocks), shared_seed), scales[:, None], out=values.reshape(blocks.shape)
     )
@@ -92,7 +92,8 @@ def accumulate_blocks(
 
 def restore_blocks(totals: NDArray[np.int32], shared_seed: int, unit: float, values: Floats) -> None:
     """Write `totals` times `unit` to `values`, with the shared rotation inverted."""
-    values[:] = _flip_signs(_transform(totals.astype(np.float64)), shared_seed).ravel() * (unit / _SIDE)
+    blocks = _flip_signs(_transform(totals.astype(np.float32).reshape(-1, BLOCK_SIZE)), shared_seed)
+    np.multiply(blocks.ravel(), np.float32(unit / math.sqrt(BLOCK_SIZE)), out=values)
 
 
 def accumulate_values(values: Floats, factor: float, totals: NDArray[np.int64]) -> None:
@@ -102,13 +103,30 @@ def accumulate_values(values: Floats, factor: float, totals: NDArray[np.int64]) 
 
 def compute_norm(values: Floats) -> float:
     """Return the Euclidean norm, summed in float64."""
-    return math.sqrt(np.square(values, dtype=np.float64).sum())
+    squares = np.zeros((len(values) // NORM_LANES + 1, NORM_LANES))
+    np.square(values, out=squares.ravel()[: len(values)], dtype=np.float64)
+    return math.sqrt(squares.sum(axis=0).cumsum()[-1])
 
 
-def _transform(values: NDArray[Any]) -> NDArray[Any]:
-    """Return the unnormalized Walsh-Hadamard transform of each block, as a Kronecker product."""
-    blocks: NDArray[Any] = _HADAMARD @ values.reshape(-1, _SIDE, _SIDE) @ _HADAMARD
-    return blocks.reshape(-1, BLOCK_SIZE)
+def _compute_dots(left: Floats, right: Floats) -> NDArray[np.float64]:
+    products = (left * right).reshape(-1, BLOCK_SIZE // (2 * LANES), 2, LANES)
+    sums = (products[:, :, 0] + products[:, :, 1]).sum(axis=1)
+    while sums.shape[1] > 1:
+        sums = sums[:, ::2] + sums[:, 1::2]
+    return np.asarray(sums[:, 0], np.float64)
+
+
+def _transform(blocks: Floats) -> Floats:
+    """Return the unnormalized Walsh-Hadamard transform of each block. Overwrites `blocks`.
+
+    Each pass combines neighbours and rotates the bits of the index, so that all passes are alike.
+    """
+    source, target, half = blocks.ravel(), np.empty(blocks.size, np.float32), blocks.size // 2
+    for _ in range(BLOCK_SIZE.bit_length() - 1):
+        np.add(source[::2], source[1::2], out=target[:half])
+        np.subtract(source[::2], source[1::2], out=target[half:])
+        source, target = target, source
+    return np.ascontiguousarray(source.reshape(BLOCK_SIZE, -1).T)
 
 
 def _flip_signs(blocks: NDArray[Any], seed: int, first_block: int = 0) -> NDArray[Any]:
@@ -123,7 +141,5 @@ def _decode_codes(codes: Codes, bits: int, seed: int, first_block: int) -> tuple
     planes = np.unpackbits(codes.view(np.uint8), bitorder="little").reshape(-1, bits, BLOCK_SIZE)
     masks = reduce(lambda high, low: high + high + low, planes.swapaxes(0, 1)[::-1])
     levels = 2**bits - 1 - 2 * masks.astype(np.float32)
-    # A quarter of a block has an energy below 2**24, which float32 holds exactly.
-    quarters = levels.reshape(-1, 4, BLOCK_SIZE // 4)
-    energies = np.vecdot(quarters, quarters).sum(axis=1, dtype=np.float64)
+    energies = _compute_dots(levels, levels)
     return _flip_signs(_transform(levels), seed, first_block), np.sqrt(BLOCK_SIZE * energies)

@@ -4,13 +4,14 @@ Each block is rotated by `shared_seed`, rotated again by `seed`, and rounded to 
 block's decoded norm is chosen so that the expectation over `seed` is the input.
 """
 
-import importlib
 import math
+import sys
 from dataclasses import dataclass
 from types import ModuleType
 
 import numpy as np
 
+from fallowmere.codec import kernels
 from fallowmere.codec.kernels import Codes, Floats
 from fallowmere.codec.layout import (
     BFLOAT_BITS,
@@ -22,8 +23,7 @@ from fallowmere.codec.layout import (
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.row_values import pack_bfloat16, unpack_bfloat16
 
-# Below this size, NumPy takes a few milliseconds, and loading the compiled kernels would not pay.
-MIN_COMPILED_SIZE = 2**18
+COMPILED_KERNELS_MODULE = "fallowmere.codec.compiled_kernels"
 # Norms are stored as bfloat16, whose relative rounding error is at most 2**-8.
 _ROUNDING_MARGIN = 1 + 2**-7
 
@@ -33,15 +33,14 @@ def derive_seed(*parts: int | str) -> int:
     return int(compute_digest(repr(parts).encode())[:16], 16) >> 1
 
 
-def load_kernels(size: int) -> ModuleType:
-    """Return the kernels for a vector of `size` values. Only a large one imports numba."""
-    name = "compiled_kernels" if size >= MIN_COMPILED_SIZE else "kernels"
-    return importlib.import_module(f"fallowmere.codec.{name}")
+def get_kernels() -> ModuleType:
+    """Return the compiled kernels if this process has imported them, and otherwise the NumPy ones."""
+    return sys.modules.get(COMPILED_KERNELS_MODULE, kernels)
 
 
 def compute_norm(values: Floats) -> float:
     """Return the Euclidean norm, summed in float64 in a fixed order, unlike the norm of BLAS."""
-    return float(load_kernels(len(values)).compute_norm(values))
+    return float(get_kernels().compute_norm(values))
 
 
 @dataclass(frozen=True)
@@ -68,9 +67,7 @@ class EncodedVector:
         if self.codes is None:
             return self.magnitudes
         values = np.empty(len(self.magnitudes) * BLOCK_SIZE, np.float32)
-        load_kernels(len(values)).decode_blocks(
-            self.magnitudes, self.codes, self.bits, shared_seed, seed, values
-        )
+        get_kernels().decode_blocks(self.magnitudes, self.codes, self.bits, shared_seed, seed, values)
         return values
 
     def to_buffers(self) -> list[Buffer]:
@@ -89,7 +86,7 @@ def encode_vector(values: Floats, bits: int, shared_seed: int, seed: int) -> Enc
     block_count = count_blocks(len(values))
     norms = np.empty(block_count, np.float32)
     codes = np.empty(block_count * BLOCK_SIZE * bits // 16, np.uint16)
-    load_kernels(block_count * BLOCK_SIZE).encode_blocks(values, bits, shared_seed, seed, norms, codes)
+    get_kernels().encode_blocks(values, bits, shared_seed, seed, norms, codes)
     return EncodedVector(bits, norms, codes)
 
 

@@ -13,9 +13,9 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
+from fallowmere.codec.kernels import LANES
 from fallowmere.codec.layout import BLOCK_SIZE
 
-LANES = 16
 ROWS = BLOCK_SIZE // LANES
 
 _FLOATS = ir.VectorType(ir.FloatType(), LANES)

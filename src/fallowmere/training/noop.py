@@ -36,8 +36,8 @@ class NoopAlgorithm:
     def update_server(
         self, state: Arrays, sums: Arrays, contributor_count: int
     ) -> tuple[Arrays, dict[str, float]]:
-        """Return the mean, clipped because quantization noise would otherwise grow without bound."""
-        return {name: (total / contributor_count).clip(-1, 1) for name, total in sums.items()}, {}
+        """Return the mean, negated so that every array changes, and clipped to bound the noise."""
+        return {name: (total / -contributor_count).clip(-1, 1) for name, total in sums.items()}, {}
 
     def get_model(self, state: Arrays) -> Arrays:
         """Return the scored blocks."""

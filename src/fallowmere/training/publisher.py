@@ -37,6 +37,8 @@ from fallowmere.training.views import (
 _SMALL_ARRAY_BITS = 6
 # A smaller array is sent in every round: that costs less than naming a part for it.
 _MIN_PART_ARRAY_SIZE = 512
+# So is a larger one, which only a dense algorithm has, and which is not worth hashing.
+_MAX_PART_ARRAY_SIZE = 2**22
 # A table's backlog holds this many times its capacity. Any other row waits until it changes again.
 _BACKLOG_FACTOR = 8
 
@@ -122,7 +124,7 @@ class ViewPublisher:
         digests = {
             key: compute_digest(array.ravel().view(np.uint8).data)
             for key, array in dense.items()
-            if array.size >= _MIN_PART_ARRAY_SIZE
+            if key.startswith(SCALING_GROUP) or _MIN_PART_ARRAY_SIZE <= array.size <= _MAX_PART_ARRAY_SIZE
         }
         unchanged = {
             key for key in digests if self._cache.delta and previous_digests.get(key) == digests[key]

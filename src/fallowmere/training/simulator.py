@@ -31,6 +31,7 @@ from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.state import ServerState
 from fallowmere.training.views import View
+from fallowmere.training.warmup import load_codec_kernels
 
 
 class Simulator:
@@ -54,6 +55,7 @@ class Simulator:
         learner: Learner | None = None,
     ) -> None:
         """Train `learner`, or by default the model and the algorithm that `settings` names."""
+        load_codec_kernels(settings)
         self.schema = load_schema(data_directory / SCHEMA_FILE_NAME)
         self.bank_ids = list_banks(data_directory)
         self.learner = learner or create_learner(settings, self.schema)

@@ -2,7 +2,7 @@
 
 import importlib
 
-from fallowmere.codec.quantizer import MIN_COMPILED_SIZE, load_kernels
+from fallowmere.codec.quantizer import COMPILED_KERNELS_MODULE
 from fallowmere.data.schema import Schema
 from fallowmere.training.settings import TrainingSettings
 
@@ -10,7 +10,7 @@ from fallowmere.training.settings import TrainingSettings
 def load_codec_kernels(settings: TrainingSettings) -> None:
     """Compile the codec's kernels, or load them from numba's cache, if the run has large dense arrays."""
     if settings.model != "small" and (settings.model, settings.algorithm) != ("full", "default"):
-        load_kernels(MIN_COMPILED_SIZE)
+        importlib.import_module(COMPILED_KERNELS_MODULE)
 
 
 def compile_kernels(settings: TrainingSettings, schema: Schema) -> None:
