@@ -153,7 +153,10 @@ class AggregatorCore:
         working_banks = self._find_working_banks(now)
         if self.directive.is_closing or not working_banks:
             return now
-        return max(self._timer.cutoff, *(self._wait_deadlines[bank] for bank in working_banks))
+        return max(
+            self._timer.get_cutoff(len(working_banks)),
+            *(self._wait_deadlines[bank] for bank in working_banks),
+        )
 
     def list_contributions(self) -> tuple[Contribution, ...]:
         """Return the contributions that are held for the open round."""

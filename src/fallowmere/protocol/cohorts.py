@@ -14,7 +14,7 @@ from fallowmere.protocol.settings import MAX_COHORT_SIZE, Policy
 DELIVERY_DECAY = 0.75
 # Limits the selected banks to 5/3 of the cohort size, whatever keeps the others from delivering.
 MIN_DELIVERY_RATE = 0.6
-# A round waits for a bank for this multiple of the time that its previous assignment took, within a limit.
+# A bank that missed its latest round is awaited for this multiple of the time that it took, within a limit.
 WORK_TIME_ALLOWANCE = 1.2
 # That limit in an ordinary round, as a multiple of the typical time to the quorum.
 ORDINARY_WAIT_FACTOR = 1.5
@@ -53,6 +53,13 @@ class CohortPlanner:
         """The number of banks of which `cohort_size` are expected to deliver."""
         size = self._policy.cohort_size
         return min(round(size / self._delivery_rate), int(size / MIN_DELIVERY_RATE), MAX_COHORT_SIZE)
+
+    @property
+    def max_work_seconds(self) -> float:
+        """The longest assignment that gets its whole allowance in an extended round; 0 if unknown."""
+        return (
+            self._extended_wait_seconds / WORK_TIME_ALLOWANCE if self.round_durations.median_seconds else 0.0
+        )
 
     def observe_bank(self, bank: str, work_seconds: float) -> None:
         """Note that `bank` is a candidate, and that its latest assignment took `work_seconds`."""
@@ -109,7 +116,9 @@ class CohortPlanner:
         return [*self._selector.upcoming_banks, *slow_banks]
 
     def get_wait_seconds(self, bank: str, round_number: int) -> float:
-        """Return how long round `round_number` waits for `bank`; 0 if it is not expected in time."""
+        """Return how long round `round_number` waits for `bank`, or 0 to leave that to the cutoff."""
+        if not self._missed_counts[bank]:
+            return 0.0
         is_extended = self.is_slow(bank) and _is_extended_round(round_number)
         limit_seconds = self._extended_wait_seconds if is_extended else self._ordinary_wait_seconds
         work_seconds = self._work_seconds[bank]

@@ -11,6 +11,8 @@ from dataclasses import dataclass
 # After the quorum, wait for the next upload for this fraction of the time that the quorum took.
 GRACE_FRACTION = 0.25
 MIN_GRACE_SECONDS = 0.05
+# The grace shrinks in proportion once the stragglers are fewer than this share of the contributors.
+FULL_GRACE_SHARE = 0.2
 # Uploads that keep arriving extend the wait to at most this many grace periods.
 MAX_GRACE_PERIOD_COUNT = 2
 MIN_TOP_UP_SECONDS = 0.25
@@ -55,14 +57,14 @@ class CollectionTimer:
         elif self.quorum_seconds is None:
             self.quorum_seconds = now - self.started_at
 
-    @property
-    def cutoff(self) -> float:
-        """When stragglers are no longer worth waiting for; infinity without a quorum."""
+    def get_cutoff(self, straggler_count: int) -> float:
+        """Return when `straggler_count` banks are no longer worth waiting for; infinity without a quorum."""
         if self.quorum_seconds is None:
             return math.inf
         grace_seconds = max(GRACE_FRACTION * self.quorum_seconds, MIN_GRACE_SECONDS)
         latest = self.started_at + self.quorum_seconds + MAX_GRACE_PERIOD_COUNT * grace_seconds
-        return min(self._progress_at + grace_seconds, latest)
+        straggler_weight = min(straggler_count / (FULL_GRACE_SHARE * self._contribution_count), 1)
+        return min(self._progress_at + straggler_weight * grace_seconds, latest)
 
     def get_top_up_time(self, typical_quorum_seconds: float) -> float:
         """Return when arrivals count as having stopped short of the quorum.

@@ -293,7 +293,7 @@ class Leader:
                 if grant.incarnation == report.incarnation and grant.sequence > report.sequence
             ),
             quorum_share=self._policy.quorum / min(self._planner.selection_count, self._policy.bank_count),
-            work_seconds=self._planner.quorum_durations.median_seconds,
+            work_seconds=self._planner.max_work_seconds,
             upcoming_banks=frozenset(
                 bank for bank in self._planner.list_upcoming_banks(self.round) if bank in member.candidates
             ),
@@ -545,7 +545,11 @@ class Leader:
                 for grant in self._list_awaited_grants(tally)
                 if not (state.is_sum_pushed and tally.is_past_batch(grant))
             ]
-            if wait_times and not is_timed_out and not self._has_passed(max(timer.cutoff, *wait_times), now):
+            if (
+                wait_times
+                and not is_timed_out
+                and not self._has_passed(max(timer.get_cutoff(len(wait_times)), *wait_times), now)
+            ):
                 return
             state.closing_at = now
             self._actions.append(SendDirectives())

@@ -12,8 +12,9 @@ LIVENESS_TIMEOUT_SECONDS = 1.5
 # An aggregator is left out while it acknowledges directives this much later than another one does.
 MAX_LAG_SECONDS = 0.6
 # An aggregator is late in a round if it takes this factor and this margin more than the fastest one.
-LATENESS_FACTOR = 1.5
-LATENESS_MARGIN_SECONDS = 0.15
+# The factor grows by 1 / sqrt(n) for the sampling error of the median of n banks.
+LATENESS_FACTOR = 1.2
+LATENESS_MARGIN_SECONDS = 0.08
 # It is suspended after consecutive late rounds that reach all three of these totals.
 LATE_ROUND_COUNT = 3
 LATE_GRANT_COUNT = 8
@@ -141,9 +142,13 @@ class Membership:
         members = [self.members[name] for name in latencies if name in self.members]
         # Distance is no fault, so the shortest round trip does not count.
         durations = [max(latencies[member.name].seconds - member.round_trip_seconds, 0) for member in members]
-        limit_seconds = LATENESS_FACTOR * min(durations, default=0) + LATENESS_MARGIN_SECONDS
+        errors = [latencies[member.name].grant_count ** -0.5 for member in members]
         late_names = []
-        for member, seconds in zip(members, durations, strict=True):
+        for member, seconds, error in zip(members, durations, errors, strict=True):
+            limit_seconds = LATENESS_MARGIN_SECONDS + min(
+                (LATENESS_FACTOR + max(error, other_error)) * other_seconds
+                for other_seconds, other_error in zip(durations, errors, strict=True)
+            )
             if seconds <= limit_seconds:
                 member.late_rounds.clear()
                 continue

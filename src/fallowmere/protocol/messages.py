@@ -136,7 +136,7 @@ class Directive(Struct, frozen=True, kw_only=True):
         sequence: The latest durable ledger sequence number.
         grants: The aggregator's open grants that it has not reported receiving.
         quorum_share: The quorum divided by the number of banks that a round selects.
-        work_seconds: The median time from the grants to the quorum in recent rounds, or 0 if unknown.
+        work_seconds: An assignment that takes at most this long fits an extended round; 0 if unknown.
         upcoming_banks: The aggregator's banks that are expected to get a grant within a few rounds.
         candidate_version: The version up to which the leader knows the aggregator's candidates.
         recorded_statement: The number of its latest durable statement.
