@@ -1,5 +1,6 @@
 """The reference network of docs/performance.md, as faults of a local cluster."""
 
+from functools import partial
 from pathlib import Path
 
 import click
@@ -25,14 +26,18 @@ def create_reference_links(data_directory: Path) -> tuple[Slow, ...]:
     banks_by_link: dict[tuple[float, int], list[str]] = {}
     for index, bank in enumerate(list_banks(data_directory)):
         banks_by_link.setdefault(BANK_LINKS[index % len(BANK_LINKS)], []).append(bank)
+    create_link = partial(Slow, phase="launch")
     return (
         *(
-            Slow(target=region, peers=other_region, round_trip_seconds=seconds)
+            create_link(target=region, peers=other_region, round_trip_seconds=seconds)
             for (region, other_region), seconds in REGION_ROUND_TRIPS.items()
         ),
-        *(Slow(target=server, total_megabits_per_second=SERVER_MEGABITS) for server in EAST + CENTRAL + WEST),
         *(
-            Slow(
+            create_link(target=server, total_megabits_per_second=SERVER_MEGABITS)
+            for server in EAST + CENTRAL + WEST
+        ),
+        *(
+            create_link(
                 target=tuple(banks),
                 peers="servers",
                 round_trip_seconds=seconds,

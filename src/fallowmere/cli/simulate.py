@@ -109,11 +109,20 @@ def command(
             f"Injected {format_count(summary.injected_faults, 'fault')}, "
             f"with {format_count(summary.aborted_attempts, 'aborted attempt')}"
         )
-    click.echo(
+    click.echo(_describe_quality(summary))
+    click.echo(describe_uploads(summary))
+    click.echo(f"Wrote {directory.summary_path} and {directory.predictions_directory}")
+
+
+def _describe_quality(summary: api.Summary) -> str:
+    if not summary.banks:
+        return (
+            f"Mean average precision {format_figure(summary.held_out_average_precision)} on the few held-out "
+            "trusted rows, since no test table has labels; `fallowmere evaluate` gives a bank an interval"
+        )
+    return (
         f"Mean average precision {format_figure(summary.mean_average_precision)} "
         f"over {format_count(len(summary.banks), 'bank')} with test labels "
         f"(10th percentile {format_figure(summary.p10_average_precision)}; "
         f"recall at 1% false positives {format_figure(summary.recall_at_1_percent_fpr)})"
     )
-    click.echo(describe_uploads(summary))
-    click.echo(f"Wrote {directory.summary_path} and {directory.predictions_directory}")

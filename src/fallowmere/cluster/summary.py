@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from fallowmere.client.held_out_quality import read_held_out_quality
 from fallowmere.client.meter import read_meter
 from fallowmere.cluster.launcher import LaunchResult
 from fallowmere.cluster.run_directory import RunDirectory
@@ -24,6 +25,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             needs for its uploads under the real budget, whatever the window of this run.
         hours: The greater of the wall time and `budget_hours`.
         recall_at_1_percent_fpr: The mean recall at a false-positive rate of 1%.
+        held_out_average_precision: The mean on the trusted rows that each bank held out of training. It
+            needs no test labels, but it is noisy, and so few rows bias it upward.
         calibration_ratio: Predicted over actual frauds.
         is_budget_window_shortened: The run allowed an hour's bytes in each `budget_window_seconds`.
         max_uploaded_bytes: All that the busiest bank sent, TLS, polls and retries included.
@@ -46,6 +49,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     p10_average_precision: float | None
     recall_at_1_percent_fpr: float | None
     calibration_ratio: float | None
+    held_out_average_precision: float | None = None
     hourly_budget_bytes: float
     budget_window_seconds: float
     is_budget_window_shortened: bool
@@ -67,9 +71,8 @@ def create_summary(
     """Score the predictions and read the banks' meters."""
     policy = run.get_policy()
     quality = evaluate_predictions(data_directory, directory.predictions_directory)
-    uploaded = [
-        read_meter(directory.get_state_directory(Role.CLIENT, bank)).total_bytes for bank in run.banks
-    ]
+    state_directories = {bank: directory.get_state_directory(Role.CLIENT, bank) for bank in run.banks}
+    uploaded = [read_meter(state_directory).total_bytes for state_directory in state_directories.values()]
     budget_hours = max(uploaded) / get_hourly_budget(policy)
     return Summary(
         algorithm=run.training.algorithm,
@@ -86,6 +89,7 @@ def create_summary(
         p10_average_precision=quality.p10_average_precision,
         recall_at_1_percent_fpr=quality.mean_recall,
         calibration_ratio=quality.calibration_ratio,
+        held_out_average_precision=read_held_out_quality(state_directories).mean_average_precision,
         hourly_budget_bytes=get_hourly_budget(policy),
         budget_window_seconds=policy.window_seconds,
         is_budget_window_shortened=policy.window_seconds < REAL_WINDOW_SECONDS,

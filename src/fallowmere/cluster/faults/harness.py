@@ -59,6 +59,7 @@ async def open_harness(
             directory.faults_directory / "backups",
             record_file,
         )
+        await injector.handle_report(PhaseReport(run.coordinators[0].name, 1, "launch"))
         listener = stack.enter_context(socket.socket(socket.AF_UNIX))
         # The kernel chooses a name in the abstract namespace, which has no limit on the path's length.
         listener.bind("")

@@ -11,7 +11,7 @@ from fallowmere.protocol.settings import PositiveInt, PositiveSeconds
 
 LeaderPhaseName = Literal["open", "collect", "seal", "merge", "store", "commit", "publish"]
 BankPhaseName = Literal["download", "compute", "upload", "transfer", "uploaded"]
-PhaseName = LeaderPhaseName | BankPhaseName
+PhaseName = Literal["launch"] | LeaderPhaseName | BankPhaseName
 Selector = str | tuple[str, ...]
 Probability = Annotated[float, Meta(gt=0, le=1)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e7)]
