@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
+from fallowmere.bilevel.algorithm import WORK_SHARE
 from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, SCORED_BLOCKS
 from fallowmere.bilevel.registry import ALGORITHMS
 from fallowmere.bilevel.segments import RowValues
@@ -78,6 +79,20 @@ def test_update_is_determined_by_bank_view_and_attempt(create_simulator):
     assert update == second.clients[bank_id].train_on_view(view, None)
     assert update[0][8:16] != first.clients[other_id].train_on_view(view, None)[0][8:16]
     assert update[0] != first.clients[bank_id].train_on_view(view, None, attempt=1)[0]
+
+
+def test_algorithm_sees_a_work_share_below_one(create_simulator):
+    def wrap_algorithm(algorithm):
+        def update_client(view, *arguments):
+            shares.append(view.get(WORK_SHARE))
+            return algorithm.update_client(view, *arguments)
+
+        return PatchedAlgorithm(algorithm, update_client=update_client)
+
+    shares, simulator = [], create_simulator(wrap_algorithm, algorithm="noop")
+    for work_share in (1, 0.25):
+        simulator.clients[simulator.bank_ids[0]].train_on_view(simulator.get_view(), None, 0, work_share)
+    assert shares == [None, 0.25]
 
 
 RUN_SCRIPT = """

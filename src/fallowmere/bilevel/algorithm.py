@@ -15,6 +15,7 @@ from fallowmere.bilevel.segments import Changes, Dense, SparseRows
 
 STATISTICS = "statistics"  # The upload segment that is sent without quantization. Entries are of order 1.
 CONVERGED = "converged"  # Optional scalar of the state. If it is not 0, a run without a round count ends.
+WORK_SHARE = "work_share"  # Added to the view of a slow bank: the share of the usual work that it should do.
 
 Segments: TypeAlias = dict[str, Any]
 """An upload or a sum: `RowValues` for each segment that is declared as `SparseRows`, otherwise a vector."""
@@ -61,6 +62,7 @@ class Algorithm(Protocol):
         """Return one bank's SCORED_BLOCKS, and optionally POSITIVE_RATIO, for `BilevelProblem.calibrate`.
 
         A private head is refitted here, because the encoder has changed since the bank's last round.
+        During a run, `model` is a result of `get_view`.
         """
 
 

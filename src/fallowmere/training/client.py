@@ -6,7 +6,8 @@ from pathlib import Path
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.algorithm import WORK_SHARE, Segments
+from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
 from fallowmere.codec.payload import encode_abstention, encode_payload, encode_zeros
@@ -64,11 +65,14 @@ class ClientTrainer:
         self._job = JobDigests(settings, schema)
         self._learner = learner or create_learner(settings, schema)
 
-    def train_on_view(self, view: View, private_state: bytes | None, attempt: int = 0) -> tuple[bytes, bytes]:
+    def train_on_view(
+        self, view: View, private_state: bytes | None, attempt: int = 0, work_share: float = 1.0
+    ) -> tuple[bytes, bytes]:
         """Return the payload, and the private state to adopt if the payload is applied.
 
         The result is determined by the seed, the bank's id and data, and the arguments. Each `attempt` at a
         round gives another payload. If the update is not finite, the payload is an abstention.
+        A `work_share` below 1 asks the algorithm for that share of its usual work.
         """
         header = view.header
         self._job.check_digest("view", header.job)
@@ -79,7 +83,7 @@ class ClientTrainer:
             return encode_zeros(header.layout, seed), pack_private_state(self._job, private)
         try:
             rng = create_rng(self._settings.seed, "update", *seed_parts)
-            upload, next_private = self._compute_upload(view, private, rng)
+            upload, next_private = self._compute_upload(view, private, rng, work_share)
             if not is_finite(next_private):
                 raise FloatingPointError("the private state contains NaN or infinity")
             return encode_payload(header.layout, upload, seed), pack_private_state(self._job, next_private)
@@ -130,12 +134,14 @@ class ClientTrainer:
         return BankData.from_index(self._get_index(), decrypt_scaling(scaling, self._category_key))
 
     def _compute_upload(
-        self, view: View, private: Arrays, rng: np.random.Generator
+        self, view: View, private: Arrays, rng: np.random.Generator, work_share: float
     ) -> tuple[Segments, Arrays]:
         if is_first_round(view.scaling):
             return compute_first_upload(self._get_index(), view.scaling, self._category_key), private
         learner = self._learner.resize(view.header.dimensions)
         arrays, scaling = decrypt_model(view.arrays, Scaling.from_arrays(view.scaling), self._category_key)
         problem = learner.model.create_problem(self.open_bank(scaling))
+        if work_share < 1:
+            arrays = arrays | {WORK_SHARE: create_scalar(work_share)}
         with learner.limit_threads(), np.errstate(all="ignore"):
             return learner.algorithm.update_client(arrays, private, problem, rng)

@@ -6,6 +6,8 @@ from fallowmere.bilevel.problem import AUXILIARY, SCORED_BLOCKS, Arrays, Bilevel
 from fallowmere.bilevel.segments import Dense
 from fallowmere.codec.quantizer import compute_norm
 
+_BLOCKS = (*SCORED_BLOCKS, AUXILIARY)
+
 
 class NoopAlgorithm:
     """Banks upload the three sequences as they received them, and the server averages them."""
@@ -13,8 +15,7 @@ class NoopAlgorithm:
     def initialize(self, parameters: Arrays) -> Arrays:
         """Fill the three sequences with random values, since the codec would leave out zeros."""
         rng = np.random.default_rng(0)
-        names = (*SCORED_BLOCKS, AUXILIARY)
-        return {name: 1e-3 * rng.standard_normal(parameters[name].size, np.float32) for name in names}
+        return {name: 1e-3 * rng.standard_normal(parameters[name].size, np.float32) for name in _BLOCKS}
 
     def get_view(self, state: Arrays) -> Arrays:
         """Return the whole state."""
@@ -30,8 +31,8 @@ class NoopAlgorithm:
     def update_client(
         self, view: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
     ) -> tuple[Arrays, Arrays]:
-        """Return the view unchanged."""
-        return view, private_state
+        """Return the view's blocks unchanged."""
+        return {name: view[name] for name in _BLOCKS}, private_state
 
     def update_server(
         self, state: Arrays, sums: Arrays, contributor_count: int
