@@ -236,6 +236,9 @@ class Supervisor:
                 self._set_phase(Phase.STALLED)
             else:
                 self._set_phase(Phase.BLOCKED if follower.is_blocked else Phase.SERVING)
+            if self.phase is not Phase.SERVING:
+                # The gate's choice of a seed also follows round-trip times, which are not announced.
+                self._signal.notify()
             await asyncio.sleep(STABLE_POLL_SECONDS)
             # The bound keeps a pause of this process from counting as a stall.
             leaderless_seconds += min(get_loop_time() - start_time, STALL_SECONDS * 0.6)
