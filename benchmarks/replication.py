@@ -1,8 +1,8 @@
 """Measures the replication layer alone: real replica processes and etcd members, with a synthetic writer.
 
     python -m benchmarks.replication commit [--megabytes 100] [--pause-follower]
-    python -m benchmarks.replication failover [--fault kill|pause|pause-process] [--with-raft-leader]
-    python -m benchmarks.replication restart
+    python -m benchmarks.replication failover [--fault kill|pause|pause-process]
+    python -m benchmarks.replication restart [--ledger-megabytes 10]
     python -m benchmarks.replication soak
     python -m benchmarks.replication stress [--replicas 5] [--faults 200] [--seed 1]
 
@@ -60,7 +60,7 @@ def print_durations(label: str, seconds: Sequence[float]) -> None:
 
 
 async def measure_commits(megabytes: float, round_count: int, pause_follower: bool) -> None:
-    """Time `store_blobs` plus `commit`."""
+    """Time `commit_round`."""
     async with run_checked_cluster(blob_size=int(megabytes * 1e6), pause_seconds=megabytes / 50) as cluster:
         if pause_follower:
             cluster.pause(cluster.get_followers()[0])
@@ -80,26 +80,12 @@ async def measure_commits(megabytes: float, round_count: int, pause_follower: bo
         print(f"leader memory: first {resident_sizes[0]} MB, peak {max(resident_sizes)} MB")
 
 
-async def move_raft_leader(cluster: ReplicaCluster) -> None:
-    """Kill etcd's Raft leader until the leading replica hosts it."""
-    while not cluster.get_status(cluster.get_leader())["is_etcd_leader"]:
-        for name in cluster.get_followers():
-            if cluster.get_status(name)["is_etcd_leader"]:
-                cluster.get_etcd_process(name).kill()
-        await asyncio.sleep(0.5)
-        await cluster.wait_until_caught_up(*cluster.names)
-
-
-async def measure_failover(
-    fault: str, with_raft_leader: bool, trial_count: int, load_process_count: int, niceness: int
-) -> None:
+async def measure_failover(fault: str, trial_count: int, load_process_count: int, niceness: int) -> None:
     """Time from a fault in the leader to the next commit by another replica."""
     seconds = []
     election_count = 0
     async with run_checked_cluster() as cluster:
         for _ in range(trial_count):
-            if with_raft_leader:
-                await move_raft_leader(cluster)
             with run_busy_processes(load_process_count, niceness):
                 first_epoch = (await cluster.wait_for_commits(5))["epoch"]
                 name, start_time = cluster.get_leader(), time.monotonic()
@@ -120,7 +106,7 @@ async def measure_failover(
         print(f"elections beyond one for each fault: {election_count - trial_count}")
 
 
-async def measure_restarts(trial_count: int) -> None:
+async def measure_restarts(trial_count: int, ledger_megabytes: int) -> None:
     """Time the recovery after all replicas are killed, and after one is wiped, without Python's start-up."""
 
     def get_start_time(names: Sequence[str]) -> float:
@@ -128,9 +114,10 @@ async def measure_restarts(trial_count: int) -> None:
         return max(event["monotonic"] for event in events if event["event"] == "process_started")
 
     restart_seconds, rejoin_seconds = [], []
-    async with run_checked_cluster() as cluster:
+    async with run_checked_cluster(ledger_megabytes=ledger_megabytes) as cluster:
         for _ in range(trial_count):
             await cluster.kill(*cluster.names)
+            cluster.reboot_machines(*cluster.names)
             await cluster.start(*cluster.names)
             restart_seconds.append(
                 (await cluster.wait_for_commits(1))["time"] - get_start_time(cluster.names)
@@ -191,22 +178,20 @@ def run_commit_command(megabytes: float, round_count: int, pause_follower: bool)
 
 @main.command("failover")
 @click.option("--fault", type=click.Choice(["kill", "pause", "pause-process"]), default="kill")
-@click.option("--with-raft-leader", is_flag=True, help="The failing replica also hosts the Raft leader.")
 @click.option("--trials", "trial_count", default=20, show_default=True)
 @click.option("--load-processes", "load_process_count", default=0, help="Busy processes on the same cores.")
 @click.option("--load-niceness", "niceness", default=0)
-def run_failover_command(
-    fault: str, with_raft_leader: bool, trial_count: int, load_process_count: int, niceness: int
-) -> None:
+def run_failover_command(fault: str, trial_count: int, load_process_count: int, niceness: int) -> None:
     """Time from the leader's failure to the next commit."""
-    asyncio.run(measure_failover(fault, with_raft_leader, trial_count, load_process_count, niceness))
+    asyncio.run(measure_failover(fault, trial_count, load_process_count, niceness))
 
 
 @main.command("restart")
 @click.option("--trials", "trial_count", default=10, show_default=True)
-def run_restart_command(trial_count: int) -> None:
+@click.option("--ledger-megabytes", default=0, show_default=True)
+def run_restart_command(trial_count: int, ledger_megabytes: int) -> None:
     """Time to recover from a crash of all replicas, and from a wiped disk."""
-    asyncio.run(measure_restarts(trial_count))
+    asyncio.run(measure_restarts(trial_count, ledger_megabytes))
 
 
 @main.command("soak")

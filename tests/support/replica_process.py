@@ -39,6 +39,7 @@ STATUS_INTERVAL_SECONDS = 0.02
 class Options(msgspec.Struct):
     force_recovery: bool = False
     blob_size: int = 10_000
+    ledger_megabytes: int = 0
     pause_seconds: float = 0.15
     max_file_size: int | None = None
 
@@ -60,6 +61,8 @@ async def write_until_lost(replica, leadership, options):
     indexes = [int(key.removeprefix("key/")) for key in entries]
     print_line("takeover", epoch=leadership.epoch, round=head.round if head else -1, indexes=indexes)
     index = max(indexes, default=-1)
+    for batch in range(options.ledger_megabytes if head is None else 0):
+        await leadership.write({f"ledger/{batch}/{number}": os.urandom(5000) for number in range(200)})
     padding = await asyncio.to_thread(os.urandom, options.blob_size)
     while True:
         index += 1

@@ -228,7 +228,7 @@ class Leadership:
             pending = self._pending = self._replicator.stage_write(write)
             if round_number is not None:
                 # If etcd gets a record whose blobs never leave this machine, a new generation must start.
-                await self._signal.wait_until(lambda: pending.is_sent)
+                await self._replicator.wait_until_sent(pending)
                 await evaluate_failpoint(RoundPhase.COMMIT, round_number)
             await self._swap(TOKEN_KEY, self._token, changes)
             return self._revision, pending

@@ -1,6 +1,7 @@
 """The other replicas: their latest reports, their round-trip times, and which of them count as failed."""
 
 import asyncio
+import heapq
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
@@ -15,8 +16,8 @@ from fallowmere.replication.gate import observe_peer
 from fallowmere.replication.ports import Environment, PeerApi
 from fallowmere.replication.reports import Phase, ReplicaReport, get_majority
 
-# A replica that is silent for this long, plus twice the slowest recent answer of any replica, counts as
-# failed. A refused connection counts at once.
+# A replica that is silent for this long, plus twice the second slowest recent answer of any replica, counts
+# as failed. The slowest may span an earlier fault. A refused connection counts at once.
 MIN_FAILURE_TIMEOUT_SECONDS = 1.5
 MAX_FAILURE_TIMEOUT_SECONDS = 5.0
 STABLE_POLL_SECONDS = 0.15
@@ -51,6 +52,10 @@ class Peers:
     def is_serving(self, name: str) -> bool:
         """Return whether `name` is reachable and has caught up."""
         return name in self.reports and self.reports[name].phase is Phase.SERVING
+
+    def is_responsive(self, name: str) -> bool:
+        """Return whether `name` has answered its latest polls."""
+        return self._silent_seconds[name] <= 2 * STABLE_POLL_SECONDS
 
     def list_sources(self) -> list[str]:
         """Return the reachable peers, with the leader last."""
@@ -91,7 +96,8 @@ class Peers:
         while True:
             await asyncio.sleep(STABLE_POLL_SECONDS)
             samples = (list(self._round_trips[name])[-_TIMEOUT_SAMPLE_COUNT:] for name in self.reports)
-            timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS + 2 * max(map(max, samples), default=0.0)
+            slow_seconds = max((min(heapq.nlargest(2, seconds)) for seconds in samples), default=0.0)
+            timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS + 2 * slow_seconds
             self._failure_timeout_seconds = min(timeout_seconds, MAX_FAILURE_TIMEOUT_SECONDS)
             for name in list(self.reports):
                 self._silent_seconds[name] += STABLE_POLL_SECONDS

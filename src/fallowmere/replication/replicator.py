@@ -82,6 +82,12 @@ class Replicator:
         self._signal.notify()
         return pending
 
+    async def wait_until_sent(self, pending: PendingWrite) -> None:
+        """Wait until the bytes of `pending`, which was just staged, have probably left this machine."""
+        # A socket buffers megabytes. No acknowledgement can arrive within this time and a round trip.
+        await asyncio.sleep(len(pending.encoded) * bool(self._peers.names) / LINK_BYTES_PER_SECOND)
+        await self._signal.wait_until(lambda: pending.is_sent)
+
     def track_revision(self, revision: int) -> None:
         """Ask the followers to acknowledge `revision`, which etcd has accepted, once they mirror it."""
         self._target = Watermark(self._target.generation, revision)

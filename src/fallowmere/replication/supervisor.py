@@ -20,7 +20,7 @@ from fallowmere.replication.peers import (
     UNSTABLE_POLL_SECONDS,
     Peers,
 )
-from fallowmere.replication.ports import Environment, EtcdApi, MemberStatus
+from fallowmere.replication.ports import Environment, EtcdApi, Member, MemberStatus
 from fallowmere.replication.reports import Phase, ReplicaReport
 from fallowmere.transport.backoff import Backoff
 
@@ -172,8 +172,7 @@ class Supervisor:
 
     async def _join_generation(self, cluster: EtcdApi, generation: int) -> None:
         """Replace this replica's former member by a learner, which gets its vote once it has caught up."""
-        await self._free_learner_slot(cluster)
-        members = await cluster.add_learner(self._name)
+        members = await self._add_learner(cluster)
         learner = next(member for member in members if member.is_learner and member.name == self._name)
         async with self._etcd.run_member(generation, [member for member in members if member != learner]):
             await _retry_until_started(self._client.get_status)
@@ -181,6 +180,16 @@ class Supervisor:
             # A learner refuses this request, so it succeeds once the member has applied its promotion.
             await _retry_until_started(self._client.list_members)
             await self._serve_generation(generation)
+
+    async def _add_learner(self, cluster: EtcdApi) -> list[Member]:
+        while True:
+            await self._free_learner_slot(cluster)
+            try:
+                return await cluster.add_learner(self._name)
+            except EtcdError:
+                # Another replica may have taken the slot first.
+                if not any(member.is_learner for member in await cluster.list_members()):
+                    raise
 
     async def _free_learner_slot(self, cluster: EtcdApi) -> None:
         """Remove this replica's former member, and wait until etcd's single learner slot is free."""
@@ -250,7 +259,9 @@ class Supervisor:
             await asyncio.sleep(STABLE_POLL_SECONDS)
             revoked_names = list(filter(self._revocations.is_rejected_server, self._peers.names))
             leader_name = find_leader(select_serving(self._get_report(), list(self._peers.reports.values())))
-            is_misplaced = self.member_status.is_leader and leader_name not in (None, self._name)
+            is_misplaced = self.member_status.is_leader and leader_name in filter(
+                self._peers.is_responsive, self._peers.names
+            )
             if revoked_names == removed_names and not is_misplaced:
                 continue
             try:
