@@ -8,7 +8,7 @@ from fallowmere.transport.server import get_peer
 from fallowmere.transport.signatures import PROOFS_PATH, RoundSigner
 
 
-def add_proof_route(app: web.Application, credentials: Credentials, replica: Replica, job: str = "") -> None:
+def add_proof_route(app: web.Application, credentials: Credentials, replica: Replica, job: str) -> None:
     """Sign the records that `replica` knows to be committed with `credentials`, on request."""
     signer = RoundSigner(credentials, job)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Container
+from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 
 import msgspec
@@ -40,13 +40,12 @@ class Guard:
         self,
         handler: _Handler,
         listener: Listener,
-        revocations: Revocations | tuple[Revocations, Container[int]],
+        revocations: Revocations,
         on_refusal: Callable[[Identity, RefusalError], None] | None,
     ) -> None:
         self._handler = handler
         self._listener = listener
-        self._revocation_sets = revocations if isinstance(revocations, tuple) else (revocations,)
-        self._revocations = self._revocation_sets[0]
+        self._revocations = revocations
         self._on_refusal = on_refusal
         self._serving_connections: set[Connection] = set()
 
@@ -101,7 +100,7 @@ class Guard:
             )
 
     def _check_certificate(self, peer: Identity) -> None:
-        if any(peer.serial in serials for serials in self._revocation_sets):
+        if peer.serial in self._revocations:
             raise RefusalError(
                 Reason.CERTIFICATE_REVOKED, f"certificate {peer.serial:x} of {peer.name} is revoked"
             )

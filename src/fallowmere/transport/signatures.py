@@ -64,7 +64,7 @@ class _SigningKey(msgspec.Struct, frozen=True):
 class RoundSigner:
     """Signs with a coordinator's `credentials`. `job` replaces the digest in a record of an older format."""
 
-    def __init__(self, credentials: Credentials, job: str = "") -> None:
+    def __init__(self, credentials: Credentials, job: str) -> None:
         self._job = job
         self._revocations = credentials.revocations
         self._loader = CredentialLoader(credentials, lambda: _load_signing_key(credentials))
@@ -76,7 +76,7 @@ class RoundSigner:
         serials, signing_key = self._revocations.serials, self._loader.get_current()
         if (record, serials, signing_key) != self._latest_inputs:
             statement = msgspec.msgpack.encode(
-                _create_statement(self._job or record.job, record, serials), order="deterministic"
+                _create_statement(self._job, record, serials), order="deterministic"
             )
             signature = signing_key.key.sign(_CONTEXT + statement, *_get_scheme(signing_key.key))
             self._latest_proof = msgspec.msgpack.encode(_Proof(statement, signing_key.certificate, signature))
