@@ -22,6 +22,8 @@ MIN_CATEGORY_COUNT = 3
 FREQUENT_CATEGORY_COUNT = 250
 EMBEDDING_WIDTH, EFFECT_PRIOR_VARIANCE = 6, 0.2
 KNOTS = torch.arange(-2.0, 2.5, 0.75)
+# Fraud labels are oversampled up to about this share of a batch.
+MIN_POSITIVE_SHARE = 0.12
 SCORED_BATCH_SIZE = 20_000
 
 
@@ -91,6 +93,7 @@ def train_booster(
         "learning_rate": 0.1,
         "num_leaves": leaf_count,
         "lambda_l2": 20,
+        "max_bin": 1023,
         "max_delta_step": 2,
         "feature_fraction": 0.7,
         "cat_smooth": 100,
@@ -180,8 +183,13 @@ def iterate_network_logits(
     optimizer = torch.optim.AdamW(groups, lr=5e-3, weight_decay=0, fused=True)
     schedule = torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0.1, step_counts[-1])
     average = AveragedModel(network, avg_fn=lambda old, new, count: old.lerp(new, 8 / (count + 8)))
+    positives = np.flatnonzero(train.labels)
+    extra_count = int(batch_size * max(MIN_POSITIVE_SHARE - train.labels.mean(), 0)) if len(positives) else 0
+    positive_factor = 1 + extra_count * row_count / ((batch_size - extra_count) * max(len(positives), 1))
+    nn.init.constant_(network.head.bias, np.log(positive_factor))
     for step in range(1, step_counts[-1] + 1):
         indices = rng.integers(row_count, size=batch_size)
+        indices[:extra_count] = rng.choice(positives, extra_count)
         rows, row_weights = (
             train.take_rows(indices),
             None if weights is None else torch.tensor(weights[indices]),
