@@ -259,9 +259,8 @@ class Supervisor:
             await asyncio.sleep(STABLE_POLL_SECONDS)
             revoked_names = list(filter(self._revocations.is_rejected_server, self._peers.names))
             leader_name = find_leader(select_serving(self._get_report(), list(self._peers.reports.values())))
-            is_misplaced = self.member_status.is_leader and leader_name in filter(
-                self._peers.is_responsive, self._peers.names
-            )
+            targets = list(filter(self._peers.is_responsive, self._peers.names))
+            is_misplaced = self.member_status.is_leader and leader_name in targets
             if revoked_names == removed_names and not is_misplaced:
                 continue
             try:
