@@ -31,7 +31,7 @@ at start-up or shared between experiments, and the histograms would need a secon
 records, a client that finds its cache never imports Arrow. Replacing `where` and `clip` by `fmin`, `fmax` and a
 product took that draw from 1.6 to 1.0 ms in single runs; the machine's noise is of the same order.
 
-**At most 2M records of a class.** All 80M would take 6 GB. A bank that trains in 100 rounds draws about 400,000
+**A limit on the records of a class,** at first 2M ([first-sample.md](first-sample.md) lowers it). All 80M would take 6 GB. A bank that trains in 100 rounds draws about 400,000
 negatives, so the limit costs it no variety, and every fraud is kept up to 2M of them. Rows are thinned by independent
 draws over the whole table. Reading only some row groups would start faster but would drop frauds and whole periods.
 
@@ -42,7 +42,7 @@ Parquet file with the same 10M rows gave byte-identical caches.
 **A key with ctime and inode.** Size and mtime miss a file replaced by `cp -p` or `rsync -t`. Hashing 1.7 GB at each
 start would cost seconds. The price is a needless rebuild after a `chmod` or a copy.
 
-## First start
+## First start, before the first sample existed
 Building the cache of 80M rows took 51 s under the profiler: 24 s of Parquet decoding, which is the floor for one
 core that sees every row, 4 s of `take`, 6 s of category encoding and hashing, and the rest in overhead per batch.
 Reading strings as dictionaries would save 5 s of decoding, and batches of 131,072 rows 3 s for four times the buffers.
@@ -52,6 +52,19 @@ With `pre_buffer` off and a 256 KB buffer, a file that is a single row group of 
 CSV is parsed twice, once to count the classes. The first reader cleaned every cell of every row with a regular
 expression and took 69 s of wall time for 10M rows. Cleaning only the distinct values of category columns, after
 thinning, left 26 s of CPU time (55 s of wall time on a busier core), at 193 MB.
+
+## Strata
+The weights of label sources became sampling rates, so the file is now sorted by label and source, and shuffled within each
+stratum. A class-uniform batch draws its count for each stratum from the multivariate hypergeometric distribution, and is then permuted.
+For 30,000 rows with scaling, sampling by stratum took 2.3 ms and by class 3.3 ms; the difference is the permutation. The earlier code
+needed 1.0-1.4 ms for 5,500 rows. The transform now works on transposed blocks of 32,768 values, because with rows of 12 values NumPy's
+inner loops were too short for vector instructions.
+
+## The held-out split
+The first tenth of each shuffled class was held out, so one added row redrew the split, and a stored model was then scored on rows
+that it had trained on. Now a hash of the row's features decides. The label is left out, so a correction moves nothing. A plain hash would
+put all equal rows on one side, which can be 99% of a table with one sparse column; equal rows are therefore numbered, and the number is
+hashed too. The price is that the held-out frauds are a binomial count, not exactly a tenth.
 
 ## Mistake
 Scoring used the reader's batches of 32,768 rows. The activations of the full model then took `predict` to 465 MB,
