@@ -24,6 +24,7 @@ from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import check_partial_sum, compute_contributions_digest, list_contributions
 from fallowmere.transport.link import exchange_messages
 from fallowmere.transport.sums import SumUnavailableError
+from tests.simulation.clocks import get_process_time
 from tests.simulation.history import Acceptance, Upload, decode_value, get_serial
 
 CONTROL_REQUEST_BYTES = 300
@@ -95,6 +96,7 @@ class Aggregator(AggregatorState):
         while True:
             # This stands for the request that a follower holds until it leads.
             await self._world.epoch_starts.wait_until(lambda: coordinator in self._world.runners)
+            await asyncio.sleep(self._world.rng.random() ** 2)
             is_lossy = bool(network.loss_rate or network.duplicate_rate)
             with (
                 suppress(ConnectionError, TimeoutError),
@@ -122,11 +124,14 @@ class Aggregator(AggregatorState):
                 socket.send_message(heartbeat)
 
     def _is_serving(self):
-        return not self.core.is_suspended and get_loop_time() < self.directive_time + ISOLATION_SECONDS
+        return not self.core.is_suspended and get_process_time() < self.directive_time + ISOLATION_SECONDS
 
     async def _serve_bank(self, socket):
         bank, join = socket.peer.process.name, await socket.receive_message()
-        if not self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES, get_loop_time()) or not self._is_serving():
+        if (
+            not self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES, get_process_time())
+            or not self._is_serving()
+        ):
             return
         self._close_session(bank)
         session = BankSession(self.core, bank, join)
@@ -151,9 +156,9 @@ class Aggregator(AggregatorState):
             match request := await socket.receive_message():
                 case Offer():
                     socket.send_message(await self._answer_offer(bank, request, socket))
-                    session.receive_answer(request, get_loop_time())
+                    session.receive_answer(request, get_process_time())
                 case Decline():
-                    session.receive_answer(request, get_loop_time())
+                    session.receive_answer(request, get_process_time())
                 case PrefetchAck():
                     session.confirm_prefetch()
 
@@ -169,15 +174,15 @@ class Aggregator(AggregatorState):
             self._advance_session(session, socket)
 
     def _advance_session(self, session, socket):
-        for action in session.advance(get_loop_time()):
+        for action in session.advance(get_process_time()):
             socket.send_message(
                 action, self._world.scenario.view_bytes if getattr(action, "blobs", ()) else 0
             )
 
     async def _answer_offer(self, bank, offer, socket):
-        self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES, get_loop_time())
+        self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES, get_process_time())
         try:
-            admission = self.core.admit_upload(bank, offer, get_loop_time(), get_serial(bank))
+            admission = self.core.admit_upload(bank, offer, get_process_time(), get_serial(bank))
             if isinstance(admission, Duplicate):
                 self._world.history.coverage["duplicate"] += 1
                 return Receipt(is_duplicate=True)
@@ -195,12 +200,14 @@ class Aggregator(AggregatorState):
         if not offer.is_eager:
             socket.send_message(Continue())
         payload, byte_count = await socket.receive_message(BODY_TIMEOUT_SECONDS)
-        if (now := get_loop_time()) >= admission.grant.deadline:
+        if (now := get_process_time()) >= admission.grant.deadline:
             raise RefusalError(Reason.INVALID_GRANT, "the grant expired before the payload arrived")
         self.core.meter_bytes(offer.bank, byte_count, now)
-        history.uploads.append(Upload(now, offer.bank, offer.round, offer.digest, offer.grant, byte_count))
+        history.uploads.append(
+            Upload(get_loop_time(), offer.bank, offer.round, offer.digest, offer.grant, byte_count)
+        )
         if byte_count < offer.size:
             raise RefusalError(Reason.TRUNCATED, "the payload ended early")
         self.core.accept_upload(admission, now)
         self._values[offer.digest] = decode_value(payload)
-        history.acceptances.append(Acceptance(now, self._name, offer.digest))
+        history.acceptances.append(Acceptance(get_loop_time(), self._name, offer.digest))

@@ -164,6 +164,7 @@ class HonestClient(_Client):
         if offer.is_eager or isinstance(await channel.receive_answer(), Continue):
             await self._spend_budget(size)
             channel.socket.send_message((pending.payload, size), size)
+            self._world.faults.inject_after_upload(self._name)
             await channel.receive_answer()
 
     async def _wait_for_budget(self, byte_count):

@@ -31,13 +31,22 @@ class FaultInjector:
         self._world.network.end_faults()
 
     async def inject_at_failpoint(self, coordinator, phase, round_number):
-        """Possibly crash or pause `coordinator`, which is about to enter `phase`."""
+        """Possibly crash or pause `coordinator`, which is about to enter `phase`, or revoke a member."""
+        if "revoke_member" in self._scenario.fault_kinds and self.draw_event(self._scenario.step_fault_rate):
+            self._schedule_call(0, self.revoke_member)
         if self.draw_event(self._scenario.step_fault_rate):
             kind, inject = self._rng.choice((("crash", self.crash_leader), ("pause", self.pause_leader)))
             self._world.history.coverage[f"{kind}_at:{phase}"] += 1
             self._schedule_call(0, inject, coordinator)
             await asyncio.sleep(0.001)
         return False
+
+    def inject_after_upload(self, bank):
+        """Possibly make `bank` forget the payload that it has just sent."""
+        if "restore_client" in self._scenario.fault_kinds and self.draw_event(
+            3 * self._scenario.step_fault_rate
+        ):
+            self._schedule_call(0, self.restore_client, bank)
 
     def draw_event(self, rate):
         return rate > 0 and self._is_active() and self._rng.random() < rate
@@ -73,15 +82,15 @@ class FaultInjector:
         name, directions = self._rng.choice(list(self._scenario.parents)), self._rng.choice(((-1,), (1, -1)))
         self.block_links([name], self._world.coordinator_names, directions, MAX_OUTAGE_SECONDS)
 
-    def crash_client(self):
-        name = self._rng.choice(self._scenario.honest_banks)
+    def crash_client(self, name=None):
+        name = name or self._rng.choice(self._scenario.honest_banks)
         self._stop_process(name)
         self._schedule_call(self._draw_outage(), self._world.start_process, name)
         return name
 
-    def restore_client(self):
+    def restore_client(self, name=None):
         """Restart a bank with an old or an empty disk."""
-        name = self.crash_client()
+        name = self.crash_client(name)
         progresses = self._world.client_disks[name].progresses
         del progresses[self._rng.randint(1, len(progresses)) :]
         self._world.history.restored_banks.add(name)

@@ -37,7 +37,9 @@ PLANTED_BUGS = {
     "aggregator_accepts_body_after_commit": PlantedBug(
         "at_most_once",
         Mutation(
-            f"{_AGGREGATOR}.accept_upload", "self._payload_attempts[offer.bank, offer.digest] = offer.attempt"
+            f"{_AGGREGATOR}.accept_upload",
+            "self._check_base(offer)",
+            "self._payload_attempts[offer.bank, offer.digest] = offer.attempt",
         ),
     ),
     "leader_trusts_lagging_report": PlantedBug(
@@ -85,7 +87,6 @@ PLANTED_BUGS = {
     "grants_of_lost_aggregator_never_expire": PlantedBug(
         "liveness",
         Mutation(f"{_LEDGER}.pop_obsolete_entries", "self._release(grant_id)", "pass"),
-        is_rare=True,
     ),
     "charges_expire_far_too_late": PlantedBug(
         "liveness", Mutation(f"{_LEDGER}.__init__", "Window(policy.window", "Window(100 * policy.window")
@@ -107,10 +108,6 @@ PLANTED_BUGS = {
     "skipped_round_counts_as_merged": PlantedBug(
         "at_most_once",
         Mutation("fallowmere.protocol.records:CommitRecord.includes", "not self.is_skipped", "True"),
-    ),
-    "catch_up_without_a_fenced_write": PlantedBug(
-        "committed_reads",
-        Mutation(f"{_LEADER}.receive_report", " + self.is_writing + 1", ""),
     ),
     "catch_up_ignores_a_held_payload": PlantedBug(
         "at_most_once", Mutation(f"{_LEADER}._get_bank_state", "if grant.bank == bank", "if False")

@@ -8,6 +8,7 @@ from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
+from fallowmere.aggregator import link, state
 from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.coordinator import committer, epoch
 from fallowmere.protocol.refusals import ProtocolViolationError
@@ -15,6 +16,7 @@ from fallowmere.protocol.window import SlidingWindow
 from tests.simulation import checks
 from tests.simulation.aggregator import Aggregator
 from tests.simulation.clients import ClientDisk, GreedyClient, HonestClient
+from tests.simulation.clocks import get_process_time
 from tests.simulation.connections import Network
 from tests.simulation.coordinator import run_coordinator
 from tests.simulation.faults import MAX_OUTAGE_SECONDS, FaultInjector
@@ -98,7 +100,11 @@ class World:
         clock = SimpleNamespace(time=get_loop_time)
         with (
             mock.patch.object(committer, "time", clock),
-            mock.patch.multiple(epoch, time=clock, log_event=self._count_event),
+            mock.patch.multiple(
+                epoch, time=clock, log_event=self._count_event, get_loop_time=get_process_time
+            ),
+            mock.patch.object(state, "get_loop_time", get_process_time),
+            mock.patch.object(link, "get_loop_time", get_process_time),
         ):
             virtual_seconds = run_virtually(self._run_processes(), seed)
         violations = {}

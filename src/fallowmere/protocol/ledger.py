@@ -87,7 +87,9 @@ class Ledger:
         for grant in entry.grants:
             self._open_grants[grant.sequence, grant.bank] = grant
             self._reserved[grant.bank] += grant.reserved_bytes
-            self.round_grants.append(grant)
+        # The processes that hold grants of format 1 speak another protocol version, so they deliver nothing.
+        if entry.format_version > 1:
+            self.round_grants += entry.grants
 
     def pop_obsolete_entries(self, time: float) -> tuple[int, ...]:
         """Release expired grants, and return the sequence numbers of entries that no longer charge anyone."""
