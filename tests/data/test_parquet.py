@@ -139,6 +139,7 @@ def test_has_labels(tmp_path, table, expected):
 @pytest.mark.parametrize(
     ("table", "cause"),
     [
+        (replace_column(TABLE, "merchant", pa.array([b"caf\xe9"] * 60).view(pa.string())), "UTF8"),
         (TABLE.drop_columns("amount"), r"lacks the columns \['amount'\]"),
         (TABLE.append_column("amount", TABLE["row_id"]), "2 columns named 'amount'"),
         (replace_column(TABLE, "fraud", [0] * 59 + [2]), "column 'fraud', row 60: .* found 2"),

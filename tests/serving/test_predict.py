@@ -12,9 +12,10 @@ import pytest
 
 from fallowmere.data.bank import compute_histograms
 from fallowmere.data.scaling import fit_scaling
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.serving.export import export_model, load_export
 from tests.support.commands import invoke_command, run_command
-from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
+from tests.support.tables import SCHEMA, create_table, read_records, replace_column, write_bank
 
 # Release 0.1.0 wrote the export, with seeded random parameters, and then the scores of table.parquet.
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "export_v1"
@@ -76,6 +77,17 @@ def test_disagreeing_column_is_named(model_directory, column, values, message):
     assert f"{column!r}: {message}" in run_command(
         "check-data", path, "--table", "test", "--model", model_directory
     )
+
+
+def test_codes_that_the_model_does_not_know_are_named(model_directory):
+    vocabulary = Vocabulary(
+        np.unique(read_records(model_directory.parent / "bank" / "train.parquet")["categorical"])
+    )
+    model = load_export(model_directory)
+    export_model(replace(model, scaling=replace(model.scaling, vocabulary=vocabulary)), None, model_directory)
+    assert "codes" not in run_predict(model_directory, TABLE)[1]
+    table = replace_column(TABLE, "card type", [0, 1] * 250)
+    assert "column 'card type' has 2 codes, none of which" in run_predict(model_directory, table)[1]
 
 
 def test_keys_are_copied_unchanged(model_directory):

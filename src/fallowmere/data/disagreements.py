@@ -7,12 +7,15 @@ from fallowmere.data.histograms import count_values
 from fallowmere.data.rows import Records, hash_category
 from fallowmere.data.scaling import ColumnProfile, Scaling, compute_magnitude
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import Vocabulary
 
 # Fewer rows say nothing about a column's distribution.
 MIN_ROW_COUNT = 20
 ALL_NULL = "is null in every row"
 _UNKNOWN_NULL_SHARE, _MIN_NULL_SHARE, _SIGNIFICANCE_LEVEL = 0.7, 0.02, 0.001
-_MIN_CONSTANT_ROW_COUNT = 500
+# Fewer rows do not show how many distinct values a column has.
+_MIN_DISTINCT_ROW_COUNT = 500
+_MAX_CODE_COUNT = 300
 _MAX_MAGNITUDE_RATIO = 15
 _MAX_NULL_SHARE_INCREASE = 0.6
 _OUTLIER_DEVIATIONS = 5
@@ -38,12 +41,21 @@ def find_disagreements(records: Records, schema: Schema, scaling: Scaling) -> di
         for index, name in enumerate(schema.numeric)
     }
     for index, name in enumerate(schema.categorical):
-        if (
-            len(records) >= MIN_ROW_COUNT
-            and (records["categorical"][:, index] == hash_category("", index)).all()
-        ):
-            descriptions[name] = ALL_NULL
+        descriptions[name] = _describe_categories(records["categorical"][:, index], index, scaling.vocabulary)
     return {name: description for name, description in descriptions.items() if description}
+
+
+def _describe_categories(hashes: NDArray[np.uint32], seed: int, vocabulary: Vocabulary | None) -> str | None:
+    present = hashes[hashes != hash_category("", seed)]
+    if len(present) == 0 and len(hashes) >= MIN_ROW_COUNT:
+        return ALL_NULL
+    if vocabulary is None or vocabulary.is_encrypted or len(present) < _MIN_DISTINCT_ROW_COUNT:
+        return None
+    # A column of ids, such as card numbers, is expected to share no value with other banks.
+    codes = np.unique(present)
+    if 1 < len(codes) <= _MAX_CODE_COUNT and not np.isin(codes, vocabulary.values).any():
+        return f"has {len(codes)} codes, none of which the consortium uses, so they count as one"
+    return None
 
 
 def _describe_numbers(
@@ -74,7 +86,7 @@ def _compare_with_profile(column: NDArray[np.float32], profile: ColumnProfile) -
             f"has the value {values[index]:.10g} in {counts[index] / len(column):.1%} of the rows, unlike "
             "the consortium; if it means that the value is missing, write null"
         )
-    if len(values) == 1 and counts[0] >= _MIN_CONSTANT_ROW_COUNT and profile.varied_share >= 0.5:
+    if len(values) == 1 and counts[0] >= _MIN_DISTINCT_ROW_COUNT and profile.varied_share >= 0.5:
         return f"is always {values[0]:.10g}, but varies in the consortium"
     is_measured = ~is_sentinel & (values != 0)
     if counts[is_measured].sum() < MIN_ROW_COUNT or profile.magnitude == 0:

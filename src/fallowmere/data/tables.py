@@ -79,6 +79,10 @@ class ParquetFile:
         batch_size = min(BATCH_ROW_COUNT, _MAX_BATCH_CELL_COUNT // max(len(names), 1))
         row_groups = None if row_group is None else [row_group]
         for columns in self._file.iter_batches(batch_size, row_groups, list(names), use_threads=False):
+            for column in columns.columns:
+                if not pa.types.is_primitive(column.type):
+                    # Arrow checks neither dictionary indices nor UTF-8 while it reads.
+                    column.validate(full=True)
             yield columns, np.arange(next_row, next_row + len(columns))
             next_row += len(columns)
 

@@ -14,7 +14,7 @@ _OTHER_MARK = {".": ",", ",": "."}
 _AMBIGUOUS_NUMBER = r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$"
 GROUP_SEPARATORS = "'\u2019 \u00a0\u202f"
 _TIME_START = r"^(\d{4}[-/]\d\d[-/]\d\d|\d+:\d\d)"
-_TIME_OF_DAY = re.compile(r"(\d+):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?(?: ?([AP])M)?", re.IGNORECASE)
+_TIME_OF_DAY = re.compile(r"(\d{1,9}):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?(?: ?([AP])M)?", re.IGNORECASE)
 _ZONED_TIME = re.compile(
     r"(.*?:[\d.,]+) ?(?:UTC|GMT|Z)? ?([-+][\d:]+)?(?: UTC)?(?: ?\[?([A-Z]\w+/[\w/-]+)\]?)?"
 )
