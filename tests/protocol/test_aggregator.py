@@ -55,7 +55,7 @@ def test_body_that_arrives_after_too_many_aborts_is_refused(script):
 
 def test_grant_expires_without_word_from_the_leader(script):
     offer = script.create_offer("a")
-    script.now += script.policy.grant_lifetime
+    script.now += script.policy.get_grant_lifetime(0)
     assert get_reason(script.admit_offer, offer) is Reason.INVALID_GRANT
 
 

@@ -72,7 +72,7 @@ def test_unclosed_grant_is_charged_until_its_last_byte_could_leave_the_window(se
     rng, ledger = random.Random(seed), Ledger(POLICY)
     ledger.apply(draw_entry(rng, 1, issued_at := rng.uniform(0, 1000), ()))
     (grant,) = ledger.open_grants
-    released_at = issued_at + POLICY.grant_lifetime + POLICY.window_seconds
+    released_at = issued_at + POLICY.get_grant_lifetime(0) + POLICY.window_seconds
     for time, expected_usage in ((released_at - 0.01, grant.reserved_bytes), (released_at + 0.01, 0)):
         ledger.pop_obsolete_entries(time)
         assert ledger.get_usage(grant.bank, time) == expected_usage

@@ -362,3 +362,29 @@ def test_bank_state_shows_whether_a_payload_may_exist():
     script.connected = ["left", "right"]
     state = query_state()
     assert (state.contribution.digest, state.unresolved_attempt) == (digest, None)
+
+
+def test_restarted_banks_of_a_lost_aggregator_do_not_wait_for_the_timeout():
+    script = start_round("ab", "c", timeout_seconds=120.0)
+    script.connected, core = ["right"], script.cores["right"]
+    for expected_attempt in (0, None):
+        query_id = core.open_query("a")
+        script.advance(7)
+        assert core.get_bank_state(query_id).unresolved_attempt == expected_attempt
+
+
+def test_bank_whose_uploads_keep_failing_does_not_keep_the_others_out():
+    script = start_round("a", cohort_size=1, quorum=1)
+    script.connect("b")
+    for _ in range(2):
+        script.cores["left"].finish_upload(script.admit_offer(script.create_offer("a")))
+        script.advance()
+    assert script.get_assigned_banks() == "b"
+
+
+def test_quorum_that_is_slower_than_the_timeout_delivers_in_a_later_attempt():
+    script = start_round("ab", staleness_limit=0)
+    script.advance(31)
+    assert script.leader.attempt == 2
+    script.advance(35)
+    assert (script.run_round(), script.head.attempt) == ("ab", 2)

@@ -1,7 +1,7 @@
 """Connections between the processes of a simulated consortium."""
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from functools import partial
 from types import SimpleNamespace
 
@@ -52,11 +52,16 @@ class Socket:
         return message
 
     def close(self):
-        # A killed process closes its connections; a machine that loses power does not.
-        if not self._is_closed and self.process not in self._network.powerless_processes:
-            self._deliver_in_order(_END, 0)
+        # A killed process closes its connections. After a power loss, only the restarted machine resets them.
+        if self.process in self._network.powerless_processes:
+            self._network.half_open_sockets[self.process.name].append(self)
+        elif not self._is_closed:
+            self.send_reset()
         self._is_closed = True
         self._messages.put_nowait(_END)
+
+    def send_reset(self):
+        self._deliver_in_order(_END, 0)
 
     async def send_bytes(self, content):
         self.send_message(SimpleNamespace(type=aiohttp.WSMsgType.BINARY, data=content), len(content))
@@ -88,6 +93,7 @@ class Network:
         self.loss_rate = scenario.loss_rate
         self.duplicate_rate = scenario.duplicate_rate
         self.powerless_processes = set()
+        self.half_open_sockets = defaultdict(list)
         self._handlers = {}
         links.long_delay_rate = scenario.long_delay_rate
 
@@ -104,6 +110,11 @@ class Network:
         socket.peer, peer.peer = peer, socket
         process.spawn(handler(peer)).add_done_callback(lambda task: _finish_handler(task, peer))
         return socket
+
+    def reset_connections(self, name):
+        """Answer the next heartbeat on each connection that `name` had before it lost power."""
+        for socket in self.half_open_sockets.pop(name, ()):
+            self.links.schedule_call(self.rng.random(), socket.send_reset)
 
     def end_faults(self):
         self.loss_rate = self.duplicate_rate = self.links.long_delay_rate = 0.0

@@ -79,6 +79,7 @@ class World:
 
     def start_process(self, name):
         if name not in self.processes or not self.processes[name].is_alive:
+            self.network.reset_connections(name)
             self.processes[name] = asyncio.get_running_loop().create_process(name)
             self.processes[name].spawn(self._run_program(name))
 
@@ -133,7 +134,7 @@ class World:
         policy, commits = self.scenario.policy, self.history.commits
         recovered_at = self.scenario.fault_seconds + MAX_OUTAGE_SECONDS
         # Grants of a lost aggregator stay charged for their lifetime and a window; so may those that follow.
-        stall_seconds = 2 * (policy.grant_lifetime + policy.window_seconds) + 10.0
+        stall_seconds = 2 * (policy.get_grant_lifetime(0) + policy.window_seconds) + 10.0
         async with run_replica_set(
             self.coordinator_names, self.rng, partial(run_coordinator, self), b"".join
         ) as replicas:

@@ -96,16 +96,21 @@ class CohortPlanner:
     ) -> list[str]:
         """Return up to `count` more banks, with slow ones only to reach `required_count`.
 
-        Those of `selected_banks` that are available again come first, because they may have a payload.
+        `selected_banks` has the bank of each grant of the round so far. A bank with one grant comes first,
+        because it may have a payload. A bank with more comes last, so that it cannot keep the others out.
         """
-        banks = dict.fromkeys(islice(filter(is_available, dict.fromkeys(selected_banks)), count))
+        grant_counts = Counter(selected_banks)
+        repeated = sorted(filter(is_available, grant_counts), key=grant_counts.__getitem__)
+        preferred = [bank for bank in repeated if grant_counts[bank] == 1]
 
-        def is_remaining(bank: str) -> bool:
-            return bank not in banks and is_available(bank)
+        def is_new(bank: str) -> bool:
+            return bank not in grant_counts and is_available(bank)
 
-        others = self._selector.extend_cohort(count - len(banks), self._exclude_slow_banks(is_remaining))
-        slow_count = min(required_count, count) - len(banks) - len(others)
-        return [*banks, *others, *self._select_slow_banks(slow_count, is_remaining)]
+        banks = preferred + self._selector.extend_cohort(
+            max(count - len(preferred), 0), self._exclude_slow_banks(is_new)
+        )
+        banks += self._select_slow_banks(required_count - len(banks), is_new)
+        return (banks + repeated[len(preferred) :])[:count]
 
     def list_upcoming_banks(self, round_number: int) -> list[str]:
         """Return the banks that are expected to be selected soon after round `round_number`."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 GRACE_FRACTION = 0.25
 MIN_GRACE_SECONDS = 0.05
 # The grace shrinks in proportion once the stragglers are fewer than this share of the contributors.
-FULL_GRACE_SHARE = 0.2
+FULL_GRACE_SHARE = 0.4
 # Uploads that keep arriving extend the wait to at most this many grace periods.
 MAX_GRACE_PERIOD_COUNT = 2
 MIN_TOP_UP_SECONDS = 0.25

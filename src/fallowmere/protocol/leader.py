@@ -49,6 +49,8 @@ MIN_SUM_TIMEOUT_SECONDS = 2.0
 INITIAL_TREE_TIMEOUT_SECONDS = 20.0
 # If the banks of a suspended aggregator have not made a quorum elsewhere after this long, it is used again.
 MAX_SUSPENDED_STALL_SECONDS = 5.0
+# A restarted bank gets no work until the payload that a lost aggregator may hold of it is stale.
+BLOCKED_ATTEMPT_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
@@ -101,6 +103,7 @@ class _OpenRound:
     Attributes:
         timer: Runs while the open attempt has grants.
         is_stalled: The held and the working banks are fewer than the quorum.
+        restarted_banks: The banks whose `BankState` was asked for.
         overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
         closing_at: When the leader stopped waiting for uploads.
         sealed_members: The aggregator processes that the latest seal needs.
@@ -113,6 +116,7 @@ class _OpenRound:
     latencies: LatencyTracker
     timer: CollectionTimer | None = None
     is_stalled: bool = False
+    restarted_banks: set[str] = field(default_factory=set)
     overdue_sequence: int = 0
     closing_at: float | None = None
     seal: Seal | None = None
@@ -193,6 +197,7 @@ class Leader:
         # Only a write that begins after a query proves that this replica still led when it was asked.
         sequence = self._ledger.sequence + self.is_writing + 1
         member.query_sequences = {key: member.query_sequences.get(key, sequence) for key in report.queries}
+        self._open.restarted_banks.update(report.queries.values())
         self._open.latencies.observe_report(aggregator, report, now)
 
     def lose_link(self, aggregator: str) -> None:
@@ -453,7 +458,7 @@ class Leader:
         is_timed_out = False
         if timer := state.timer:
             timer.observe_count(len(tally.held), quorum, now)
-            is_timed_out = self._has_passed(timer.started_at + self._policy.get_timeout(self.attempt), now)
+            is_timed_out = self._has_passed(timer.started_at + self._get_timeout(tally), now)
             if len(tally.held) >= quorum:
                 self._close_round(tally, timer, is_timed_out, now)
                 return
@@ -471,6 +476,17 @@ class Leader:
         elif banks := self._select_banks(tally, now):
             grants = self._create_grants(banks, tally, self.round, self.attempt, state.upload_bytes)
             self._actions.append(self._begin_write(self.round, self.attempt, grants, now))
+
+    def _get_timeout(self, tally: Tally) -> float:
+        """Return the open attempt's timeout, which is short if only aborts can free the banks it needs."""
+        timeout_seconds = self._policy.get_timeout(self.attempt)
+        is_blocked = self._open.is_stalled and any(
+            grant.bank in self._open.restarted_banks
+            and grant.aggregator not in tally.members
+            and is_unresolved(grant, self._membership.members)
+            for grant in self._list_round_grants()
+        )
+        return min(timeout_seconds, BLOCKED_ATTEMPT_SECONDS) if is_blocked else timeout_seconds
 
     def _list_awaited_grants(self, tally: Tally) -> list[Grant]:
         return [grant for grant in tally.working.values() if grant.sequence > self._open.overdue_sequence]
@@ -520,7 +536,7 @@ class Leader:
                 attempt=attempt,
                 reserved_bytes=upload_bytes,
                 # The report's clock was read before the reservation, so the grant expires first.
-                deadline=member.report.clock + self._policy.grant_lifetime,
+                deadline=member.report.clock + self._policy.get_grant_lifetime(attempt),
                 aggregator=member.name,
                 wait_seconds=self._planner.get_wait_seconds(bank, round_number),
             )

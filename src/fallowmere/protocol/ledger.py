@@ -45,8 +45,7 @@ class Ledger:
         control_reserve = policy.budget_bytes // 100 + 3 * REQUEST_OVERHEAD_BYTES
         self.max_reservable_bytes = policy.budget_bytes - control_reserve
         self._policy = policy
-        self._horizon = policy.grant_lifetime + policy.window_seconds
-        self._entry_times: deque[tuple[int, float]] = deque()
+        self._expiry_times: deque[tuple[int, float]] = deque()
         self._metered: defaultdict[str, SlidingWindow] = defaultdict(
             lambda: SlidingWindow(policy.window_seconds)
         )
@@ -76,7 +75,8 @@ class Ledger:
             self.round_grants = []
         self.sequence, self.time = entry.sequence, entry.time
         self.round, self.attempt = entry.round, entry.attempt
-        self._entry_times.append((entry.sequence, entry.time))
+        lifetime = self._policy.get_grant_lifetime(entry.attempt)
+        self._expiry_times.append((entry.sequence, entry.time + lifetime + self._policy.window_seconds))
         self._is_last_entry_empty = not entry.grants and not entry.statements
         for statement in entry.statements:
             self._statement_numbers[statement.incarnation] = statement.number
@@ -94,12 +94,12 @@ class Ledger:
     def pop_obsolete_entries(self, time: float) -> tuple[int, ...]:
         """Release expired grants, and return the sequence numbers of entries that no longer charge anyone."""
         # An entry that holds only the time and the attempt is superseded by the next one.
-        superseded = (self._entry_times.pop()[0],) if self._is_last_entry_empty else ()
+        superseded = (self._expiry_times.pop()[0],) if self._is_last_entry_empty else ()
         self._is_last_entry_empty = False
-        expired = takewhile(lambda item: item[1] + self._horizon < time, self._entry_times)
+        expired = takewhile(lambda item: item[1] < time, self._expiry_times)
         sequences = tuple(sequence for sequence, _ in islice(expired, MAX_DELETIONS_PER_ENTRY))
         for _ in sequences:
-            self._entry_times.popleft()
+            self._expiry_times.popleft()
         if sequences:
             for grant_id in list(takewhile(lambda key: key[0] <= sequences[-1], self._open_grants)):
                 self._release(grant_id)

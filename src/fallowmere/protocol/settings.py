@@ -110,10 +110,9 @@ class Policy(Struct, frozen=True, kw_only=True):
     budget_bytes: int
     window_seconds: float
 
-    @property
-    def grant_lifetime(self) -> float:
-        """Seconds for which an upload grant is valid: until a contribution under it would be stale."""
-        return self.timeout_seconds * (self.staleness_limit + 1)
+    def get_grant_lifetime(self, attempt: int) -> float:
+        """Return the seconds for which a grant of `attempt` is valid: about until it would be stale."""
+        return self.get_timeout(attempt) * (self.staleness_limit + 1)
 
     def is_final_round(self, round_number: int, metrics: Mapping[str, float]) -> bool:
         """Return whether the run ends with round `round_number`, whose merge reported `metrics`."""
@@ -122,8 +121,8 @@ class Policy(Struct, frozen=True, kw_only=True):
     def get_timeout(self, attempt: int) -> float:
         """Return the seconds after which `attempt` is aborted.
 
-        The timeout doubles each time a round's payloads go stale. Otherwise a quorum that needs longer than
-        `grant_lifetime` to compute could never deliver.
+        The timeout doubles each time a round's payloads go stale. Otherwise a quorum whose payloads are stale
+        by the time they are computed could never deliver.
         """
         return math.ldexp(
             self.timeout_seconds, min(attempt // (self.staleness_limit + 1), MAX_TIMEOUT_DOUBLINGS)
