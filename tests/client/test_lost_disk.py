@@ -19,12 +19,12 @@ OBSERVATION_SECONDS = 4
 
 @pytest.fixture
 async def deployment(tmp_path):
-    """Both banks are needed for the quorum, and use the leaf."""
+    """Two banks are running. Both are needed for the quorum, and use the leaf."""
     write_bank(tmp_path / "data")
     with Deployment(tmp_path, coordinator_count=1) as deployment:
         await deployment.provision(
             schema=SCHEMA,
-            banks=BANKS,
+            banks=(*BANKS, "bank-c"),
             training=TrainingSettings(local_steps=100),
             rounds=RoundSettings(count=10**6, quorum=2),
             budget=BudgetSettings(limit_bytes=10**9),
@@ -33,13 +33,13 @@ async def deployment(tmp_path):
         for name in ("leaf", "root"):
             await deployment.wait_until(lambda name=name: deployment.list_events(name, "leader_followed"))
         for bank in BANKS:
-            deployment.copy_bundle(bank)
             start_bank(deployment, bank)
         await deployment.wait_until(lambda: len(deployment.list_commits()) > 5)
         yield deployment
 
 
 def start_bank(deployment, bank):
+    deployment.copy_bundle(bank)
     deployment.start_process("client", bank, "--data", deployment.directory / "data")
 
 
@@ -77,7 +77,10 @@ async def test_wiped_bank_takes_no_older_round_from_an_aggregator_without_a_lead
     deployment.processes["leaf"].send_signal(signal.SIGSTOP)
     # The leader ends the link before any later round can reach the leaf's socket.
     await deployment.wait_until(lambda: deployment.list_events("coordinator-0", "link_ended"))
-    deployment.processes["bank-b"].send_signal(signal.SIGCONT)
+    await deployment.stop_process("bank-b", signal.SIGKILL)
+    # The restarted bank may have used its grant at the leaf, so the open round needs another bank.
+    for bank in ("bank-b", "bank-c"):
+        start_bank(deployment, bank)
     await deployment.wait_for_contribution("bank-b")
     await deployment.wait_for_contribution("bank-b")
     seen_round = deployment.list_events("bank-b", "work_received")[-1]["round"]

@@ -211,8 +211,10 @@ class _Connection:
                     await send_frame(socket, messages.Cancellation(round_number))
                 case actions.SendPrefetch(round_number, blobs):
                     await self._send_notice(blobs, messages.Prefetch(await get_proof(round_number)))
-                case actions.SendAssignment(round_number, blobs, grant, attempt):
-                    assignment = messages.Assignment(await get_proof(round_number), grant, attempt)
+                case actions.SendAssignment(round_number, blobs, grant, attempt, max_seconds):
+                    assignment = messages.Assignment(
+                        await get_proof(round_number), grant, attempt, max_seconds
+                    )
                     await self._send_notice(blobs, assignment)
                 case actions.SendModel(round_number, model):
                     await self._send_model(model, messages.Finished(await get_proof(round_number)))

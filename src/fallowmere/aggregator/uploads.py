@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from fallowmere.aggregator.state import AggregatorState
+from fallowmere.codec.payload import is_abstention
 from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.protocol.aggregator import Admission
@@ -64,6 +65,8 @@ class UploadReceiver:
     async def _add_payload(self, admission: Admission, payload: bytearray) -> None:
         offer, arrived_at = admission.offer, time.time()
         try:
+            if is_abstention(payload):
+                raise RefusalError(Reason.NON_FINITE, "the payload is an abstention; send Decline instead")
             accumulator = self._state.get_accumulator(offer.round)
             loop = asyncio.get_running_loop()
             await loop.run_in_executor(self._decoder, accumulator.store_payload, offer, payload)

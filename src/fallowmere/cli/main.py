@@ -23,6 +23,7 @@ COMMAND_SUMMARIES = {
     "check-data": "Check tables against the schema.",
     "export": "Write a committed round as safetensors and ONNX.",
     "predict": "Score a table with an exported model.",
+    "evaluate": "Compare models with each other or with a bank's own scores.",
     "explain": "Show a bank's source weights and most suspect labels.",
 }
 

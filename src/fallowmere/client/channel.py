@@ -22,6 +22,10 @@ from fallowmere.transport.frames import receive_frame, send_frame, split_chunks
 CHANNEL_ERRORS = (*CONNECTION_ERRORS, RefusalError, ProtocolViolationError)
 """What ends a channel, but not the client."""
 
+# Heartbeats say nothing about the other direction. An upload ends after this time plus that of its bytes.
+ANSWER_TIMEOUT_SECONDS = 15.0
+MIN_UPLOAD_BYTES_PER_SECOND = 2000
+
 _CLOSE_TIMEOUT_SECONDS = 0.01
 _FIRST_HEARTBEAT_SECONDS = 5.0
 
@@ -137,7 +141,8 @@ class Channel:
 
     async def upload_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
         """Send `offer` and `payload`. Raise `RefusalError` if the aggregator refuses either."""
-        async with open_task_group() as group:
+        timeout_seconds = ANSWER_TIMEOUT_SECONDS + offer.size / MIN_UPLOAD_BYTES_PER_SECOND
+        async with asyncio.timeout(timeout_seconds), open_task_group() as group:
             # A write to a paused aggregator blocks, so the end of the channel must interrupt it.
             watcher = group.create_task(self._raise_error())
             await self.send_request(offer)

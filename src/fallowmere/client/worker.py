@@ -23,6 +23,7 @@ from fallowmere.protocol.participant import Pending, Progress
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.window import get_request_bound
+from fallowmere.protocol.work_share import WorkShareEstimator
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import ViewCache
 from fallowmere.transport.signatures import RoundStatement, RoundVerifier
@@ -53,6 +54,7 @@ class Worker:
         self._verifier = RoundVerifier(self.node.credentials, self.policy.job)
         self._views = ViewCache()
         self._view_digest = ""
+        self._work_shares = WorkShareEstimator()
         self._is_caught_up = False
 
     async def run_rounds(self, router: Router) -> Buffer:
@@ -147,7 +149,7 @@ class Worker:
         await evaluate_failpoint(ClientPhase.DOWNLOAD, round_number)
         self._update_view(base, blobs)
         pending = participant.get_reusable_payload(self.progress, attempt, self.policy)
-        pending = pending or await self._compute_payload(channel, base, attempt)
+        pending = pending or await self._compute_payload(channel, base, assignment)
         if pending is None:
             return await channel.send_request(messages.Decline())
         await evaluate_failpoint(ClientPhase.UPLOAD, round_number)
@@ -156,16 +158,21 @@ class Worker:
             await self._upload_payload(channel, pending, grant)
         return None
 
-    async def _compute_payload(self, channel: Channel, base: RoundStatement, attempt: int) -> Pending | None:
+    async def _compute_payload(
+        self, channel: Channel, base: RoundStatement, assignment: messages.Assignment
+    ) -> Pending | None:
         """Return the new pending payload, or None if the bank has no update or the round is over."""
-        round_number = base.round + 1
+        round_number, attempt = base.round + 1, assignment.attempt
+        work_share = self._work_shares.get_work_share(assignment.max_seconds)
         await evaluate_failpoint(ClientPhase.COMPUTE, round_number)
         started_at, view = time.monotonic(), self._views.get_view()
         self.column_check.scaling_arrays = view.scaling
         payload, private_state = await asyncio.to_thread(
-            self.trainer.train_on_view, view, self.progress.private_state, attempt
+            self.trainer.train_on_view, view, self.progress.private_state, attempt, work_share
         )
         seconds = time.monotonic() - started_at
+        if view.arrays:
+            self._work_shares.observe_computation(seconds, work_share)
         if is_abstention(payload) or channel.cancelled_round >= round_number:
             cause = "no_update" if is_abstention(payload) else "round_committed"
             log_event("assignment_declined", round=round_number, cause=cause, seconds=seconds)
@@ -174,7 +181,7 @@ class Worker:
         pending = self.progress.pending
         assert pending is not None
         fields = {"round": round_number, "attempt": attempt, "base": base.state, "digest": pending.digest}
-        log_event("payload_computed", size=len(payload), seconds=seconds, **fields)
+        log_event("payload_computed", size=len(payload), seconds=seconds, work_share=work_share, **fields)
         if self.node.run.retention.payloads:
             retain_payload(self.node.state_directory, pending)
         self.progress_file.write_progress(self.progress)

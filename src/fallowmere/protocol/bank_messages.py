@@ -80,9 +80,7 @@ class Offer(_Message, frozen=True):
 
 
 class Decline(_Message, frozen=True):
-    """Answers an `Assignment` without a payload. The bank takes no other for `pause_seconds`."""
-
-    pause_seconds: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+    """Answers an `Assignment` without a payload."""
 
 
 class PrefetchAck(_Message, frozen=True):
@@ -129,11 +127,15 @@ class Prefetch(_Message, frozen=True):
 
 
 class Assignment(_Message, frozen=True):
-    """The bank may contribute to the round after that of `proof`. The preceding blobs update its view."""
+    """The bank may contribute to the round after that of `proof`. The preceding blobs update its view.
+
+    No round waits for an assignment that takes longer than `max_seconds`, which is 0 while it is unknown.
+    """
 
     proof: bytes
     grant: Count
     attempt: Count
+    max_seconds: float = 0.0
 
 
 class Cancellation(_Message, frozen=True):

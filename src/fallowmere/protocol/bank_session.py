@@ -47,6 +47,7 @@ class SendAssignment:
     blobs: tuple[str, ...]
     grant: int
     attempt: int
+    max_seconds: float
 
 
 @dataclass(frozen=True)
@@ -84,7 +85,6 @@ class BankSession:
         self._unanswered_grant: Grant | None = None
         self._assigned_at = 0.0
         self._work_seconds = 0.0
-        self._paused_until = 0.0
         self._cancelled_round = 0
         self._awaits_prefetch_ack = False
         self._is_over = False
@@ -119,9 +119,7 @@ class BankSession:
         self._unanswered_grant, self._work_seconds = None, now - self._assigned_at
         if isinstance(answer, Offer):
             self._pending = PendingUpload(grant.round, answer.digest)
-            return
-        self._paused_until = now + answer.pause_seconds
-        if grant.round > self._cancelled_round:
+        elif grant.round > self._cancelled_round:
             self._core.decline(self._bank)
 
     def confirm_prefetch(self) -> None:
@@ -153,7 +151,11 @@ class BankSession:
             elif grant := self._core.get_grant(self._bank, now):
                 self._unanswered_grant, self._assigned_at = grant, now
                 blobs = self._take_missing_blobs(head)
-                actions.append(SendAssignment(head.round, blobs, grant.sequence, directive.attempt))
+                actions.append(
+                    SendAssignment(
+                        head.round, blobs, grant.sequence, directive.attempt, directive.work_seconds
+                    )
+                )
             elif self._view_round < head.round and not self._awaits_prefetch_ack and self.is_active:
                 self._awaits_prefetch_ack = True
                 actions.append(SendPrefetch(head.round, self._take_missing_blobs(head)))
@@ -166,7 +168,7 @@ class BankSession:
 
     def _update_candidacy(self, head: CommitRecord, now: float) -> None:
         is_late = self._unanswered_grant is not None and self._unanswered_grant.round <= head.round
-        if is_late or now < self._paused_until:
+        if is_late:
             self._core.remove_candidate(self._bank)
         else:
             self._core.set_candidate(self._bank, self._highest_round, self._work_seconds)

@@ -1,0 +1,137 @@
+"""The `evaluate` command."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import click
+
+from fallowmere.cli._options import EXISTING_DIRECTORY, EXISTING_PATH, OUTPUT_FILE, json_option
+from fallowmere.cli._tables import escape_text, format_json, format_table
+from fallowmere.data.reader import SCORE_COLUMN
+from fallowmere.errors import InputError
+from fallowmere.plurals import format_count
+from fallowmere.serving.comparison import Comparison, Difference, compare_scores
+from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
+from fallowmere.serving.export import load_export, read_export_version
+
+
+@click.command("evaluate")
+@click.argument("model_paths", metavar="MODEL...", type=EXISTING_PATH, nargs=-1, required=True)
+@click.option(
+    "--data",
+    "bank_directory",
+    type=EXISTING_DIRECTORY,
+    help="A bank's directory. Uses the rows of its validation table that are held out of training.",
+)
+@click.option("--table", "table_path", type=EXISTING_PATH, help="Uses all rows of this labelled table.")
+@click.option(
+    "--scores",
+    "score_paths",
+    type=EXISTING_PATH,
+    multiple=True,
+    help="A Parquet or CSV file with the scores of another model, in row order. May be repeated.",
+)
+@click.option(
+    "--score-column", default=SCORE_COLUMN, show_default=True, help="The column to read in --scores."
+)
+@click.option(
+    "--false-positive-rate",
+    type=click.FloatRange(0, 1, min_open=True, max_open=True),
+    default=0.01,
+    show_default=True,
+    help="The share of legitimate rows that may be flagged when recall is measured.",
+)
+@click.option(
+    "--write-held-out",
+    "held_out_path",
+    type=OUTPUT_FILE,
+    help="With --data, also write the held-out rows to this Parquet or CSV file.",
+)
+@json_option
+def command(
+    model_paths: Sequence[Path],
+    bank_directory: Path | None,
+    table_path: Path | None,
+    score_paths: Sequence[Path],
+    score_column: str,
+    false_positive_rate: float,
+    held_out_path: Path | None,
+    as_json: bool,
+) -> None:
+    """Compare models with each other or with a bank's own scores, and say which is better.
+
+    Each MODEL is an output of `export`. The rows come from either --data or --table.
+    """
+    if (bank_directory is None) == (table_path is None):
+        raise click.UsageError("pass either --data BANK_DIR or --table TABLE")
+    if held_out_path and not bank_directory:
+        raise click.UsageError("--write-held-out needs --data")
+    if len({*model_paths, *score_paths}) < len(model_paths) + len(score_paths):
+        raise click.UsageError("a MODEL or a --scores file is named twice")
+    if not false_positive_rate > 0:
+        raise click.UsageError("--false-positive-rate must be a number")
+    models = {path: load_export(path) for path in model_paths}
+    schemas = [model.header.schema for model in models.values()]
+    if bank_directory:
+        _check_held_out_split(model_paths)
+        rows = select_held_out_rows(bank_directory, schemas)
+    else:
+        assert table_path is not None
+        rows = EvaluationRows(table_path)
+    labels = rows.read_labels(schemas[0].label)
+    scores = {str(path): rows.compute_scores(model) for path, model in models.items()}
+    scores |= {str(path): rows.read_scores(path, score_column, len(labels)) for path in score_paths}
+    if held_out_path:
+        row_count = rows.write_rows(held_out_path)
+        click.echo(f"Wrote {format_count(row_count, 'held-out row')} to {held_out_path}", err=True)
+    comparison = compare_scores(labels, scores, false_positive_rate)
+    click.echo(format_json(comparison) if as_json else format_comparison(comparison))
+
+
+def format_comparison(comparison: Comparison) -> str:
+    """Return the conclusion, a table of the models and a table of their differences."""
+    recall = f"recall at {100 * comparison.false_positive_rate:g}% false positives"
+    rows, frauds = format_count(comparison.row_count, "row"), format_count(comparison.fraud_count, "fraud")
+    models = (
+        (
+            model.name,
+            model.average_precision,
+            model.recall,
+            model.calibration and model.calibration.ratio,
+            model.calibration and model.calibration.brier_score,
+        )
+        for model in comparison.models
+    )
+    sections = [
+        f"{escape_text(comparison.conclusion)}\nEvaluated on {rows} with {frauds}.",
+        format_table(
+            ("model", "average precision", recall, "predicted / actual frauds", "Brier score"), models
+        ),
+    ]
+    if comparison.pairs:
+        pairs = (
+            (
+                pair.first,
+                pair.second,
+                _format_difference(pair.average_precision),
+                _format_difference(pair.recall),
+            )
+            for pair in comparison.pairs
+        )
+        table = format_table(("model", "minus", "average precision", "recall"), pairs)
+        sections.append(f"Differences, with paired {comparison.confidence:.0%} confidence intervals\n{table}")
+    return "\n\n".join(sections)
+
+
+def _format_difference(difference: Difference) -> str:
+    interval = " ({:+.3f} to {:+.3f})".format(*difference.interval) if difference.interval else ""
+    return f"{difference.value:+.3f}{interval}"
+
+
+def _check_held_out_split(model_paths: Sequence[Path]) -> None:
+    for path in model_paths:
+        if read_export_version(path) == "1":
+            raise InputError(
+                f"{path} has export format version 1, whose training used rows that are held out now; "
+                "compare it on a labelled table with --table"
+            )

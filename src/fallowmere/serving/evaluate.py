@@ -1,0 +1,95 @@
+"""Reads the labels and the scores that `fallowmere evaluate` compares."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from fallowmere.bilevel.problem import Vector
+from fallowmere.data.columns import ColumnError, convert_labels, convert_numbers
+from fallowmere.data.held_out import find_held_out_rows
+from fallowmere.data.layout import VALIDATION, list_files, require_table
+from fallowmere.data.reader import encode_batch, split_records, write_batches
+from fallowmere.data.schema import Schema
+from fallowmere.data.tables import Batch, TableFile, read_batches
+from fallowmere.errors import InputError
+from fallowmere.plurals import format_count
+from fallowmere.serving.paired_bootstrap import Labels
+from fallowmere.serving.predict import restore_architecture
+from fallowmere.training.blobs import SharedModel
+
+
+@dataclass(frozen=True)
+class EvaluationRows:
+    """The rows of the table `path` for which `mask` is true, or all of them."""
+
+    path: Path
+    mask: Labels | None = None
+
+    def read_labels(self, column_name: str) -> Labels:
+        """Return whether each row is a fraud."""
+        parts = (convert_labels(batch, column_name) > 0 for batch in self._read_batches([column_name]))
+        return np.concatenate([np.empty(0, bool), *parts])
+
+    def compute_scores(self, model: SharedModel) -> Vector:
+        """Return the scores that `fallowmere predict` gives to the rows."""
+        schema, architecture = model.header.schema, restore_architecture(model)
+        parts = (
+            architecture.score(model.parameters, rows)
+            for batch in self._read_batches(schema.feature_columns)
+            for rows in split_records(encode_batch(batch, schema), schema, model.scaling)
+        )
+        return np.concatenate([np.empty(0, np.float32), *parts])
+
+    def read_scores(self, scores_path: Path, column_name: str, row_count: int) -> Vector:
+        """Return a bank's own scores. The file has one for each of the `row_count` rows, or of the table."""
+        parts = [np.empty(0, np.float32)]
+        for batch in read_batches(scores_path, [column_name]):
+            parts.append(convert_numbers(batch, column_name))
+            if not (is_finite := np.isfinite(parts[-1])).all():
+                raise ColumnError(batch, column_name, int(is_finite.argmin()), "a finite score")
+        scores = np.concatenate(parts)
+        if self.mask is not None and len(scores) == len(self.mask):
+            return scores[self.mask]
+        if len(scores) != row_count:
+            expected = f"{row_count} (one for each row of {self.path})"
+            if self.mask is not None:
+                expected = f"{row_count} (the held-out rows) or {len(self.mask)} (all rows of {self.path})"
+            raise InputError(f"{scores_path} has {format_count(len(scores), 'score')}, expected {expected}")
+        return scores
+
+    def write_rows(self, output_path: Path) -> int:
+        """Write the rows with all their columns, and return their number."""
+        if output_path.resolve().is_relative_to(self.path.parent.resolve()):
+            raise InputError(f"{output_path} must be outside the bank's directory {self.path.parent}")
+        first_file = TableFile(self.path, list_files(self.path)[0], ())
+        names = list(dict.fromkeys([*filter(None, first_file.reader.column_names), *first_file.partition]))
+        tables = [pa.Table.from_batches([batch.columns]) for batch in self._read_batches(names)]
+        if not tables:
+            raise InputError(f"no row of {self.path} is held out")
+        try:
+            table = pa.concat_tables(tables, promote_options="permissive")
+            output_path.parent.mkdir(parents=True, exist_ok=True)
+            return write_batches(output_path, table.schema, (batch.columns for batch in table.to_batches()))
+        except pa.ArrowException as error:
+            raise InputError(f"cannot write the rows of {self.path} to {output_path}: {error}") from error
+
+    def _read_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
+        offset = 0
+        for batch in read_batches(self.path, column_names):
+            start, offset = offset, offset + len(batch.columns)
+            selected = (
+                batch if self.mask is None else batch.take_rows(np.flatnonzero(self.mask[start:offset]))
+            )
+            if len(selected.columns):
+                yield selected
+
+
+def select_held_out_rows(bank_directory: Path, schemas: Sequence[Schema]) -> EvaluationRows:
+    """Return the rows of a bank's validation table that training under each of `schemas` holds out."""
+    path = require_table(bank_directory, VALIDATION)
+    return EvaluationRows(
+        path, np.logical_and.reduce([find_held_out_rows(path, schema) for schema in schemas])
+    )

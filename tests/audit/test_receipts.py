@@ -1,0 +1,64 @@
+"""What the audit finds about a bank whose own log was lost with its disk."""
+
+import pytest
+
+from fallowmere.audit.event_logs import CaughtUp, NodeLog, ProcessLog, UploadAccepted
+from fallowmere.audit.leaders import collect_leader_evidence
+from fallowmere.audit.reads import ReadChecker
+from fallowmere.audit.receipts import ReceiptChecker
+from fallowmere.audit.report import Findings, Promise
+from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
+from tests.support.records import create_record
+
+POLICY = resolve_policy(
+    RoundSettings(), BudgetSettings(limit_bytes=100_000, window_seconds=10), job="job", bank_count=3
+)
+
+
+def create_process(*uploads):
+    """Return the log of an aggregator process that accepted each (time, round, digest, attempt)."""
+    events = [
+        UploadAccepted(
+            time=0, monotonic=time, bank="a", round=number, digest=digest, attempt=attempt, size=30_000
+        )
+        for time, number, digest, attempt in uploads
+    ]
+    return ProcessLog("clock", events)
+
+
+def list_violations(check):
+    findings = Findings(Promise.AT_MOST_ONCE, "receipts")
+    check(findings)
+    return findings.create_report().violations
+
+
+@pytest.mark.parametrize(
+    ("digest", "attempt", "is_restarted", "violation_count"),
+    [("second", 2, False, 1), ("first", 0, False, 0), ("second", 3, False, 0), ("second", 0, True, 0)],
+    ids=["conflict", "retry", "first_is_stale", "first_is_lost"],
+)
+def test_second_payload_for_a_round(digest, attempt, is_restarted, violation_count):
+    first_log = NodeLog([create_process((1, 5, "first", 0)), *[create_process()] * is_restarted])
+    checker = ReceiptChecker([first_log, NodeLog([create_process((2, 5, digest, attempt))])], POLICY)
+    assert len(list_violations(checker.check_payloads)) == violation_count
+
+
+@pytest.mark.parametrize(("interval_seconds", "violation_count"), [(2, 1), (3, 0)])
+def test_budget_over_all_aggregators(interval_seconds, violation_count):
+    uploads = [(number * interval_seconds, number, "digest", 0) for number in range(10)]
+    checker = ReceiptChecker([NodeLog([create_process(*uploads[start::2])]) for start in (0, 1)], POLICY)
+    assert len(list_violations(checker.check_budget)) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("round_number", "expected"), [(4, ("a received round 4 after round 21",)), (21, ())]
+)
+def test_older_round_after_a_wipe(round_number, expected):
+    records = [create_record(None, 1, "state", round=number) for number in range(22)]
+    receipts = ReceiptChecker([NodeLog([create_process((1, 22, "digest", 0))])], POLICY)
+    log = NodeLog([ProcessLog("clock", [CaughtUp(time=0, monotonic=2, round=round_number)])])
+
+    def check_bank(findings):
+        ReadChecker(records, collect_leader_evidence([]), findings).check_bank("a", log, receipts)
+
+    assert list_violations(check_bank) == expected
