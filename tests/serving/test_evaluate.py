@@ -92,7 +92,9 @@ def test_scores_of_the_written_rows_or_of_the_whole_table_line_up(bank, export, 
 
 
 @pytest.mark.parametrize("is_held_out", [True, False])
-def test_own_head_depends_on_the_trusted_labels_but_not_on_the_held_out_ones(model, bank, export, is_held_out):
+def test_own_head_depends_on_the_trusted_labels_but_not_on_the_held_out_ones(
+    model, bank, export, is_held_out
+):
     path, schema = bank.data_directory / "validation.parquet", model.header.schema
     flip_labels(path, schema.label, find_held_out_rows(path, schema) == is_held_out)
     shutil.rmtree(bank.state_directory / HEADS_DIRECTORY_NAME)
@@ -100,7 +102,9 @@ def test_own_head_depends_on_the_trusted_labels_but_not_on_the_held_out_ones(mod
     assert has_same_parameters(export, export.with_name("refitted")) == is_held_out
 
 
-def test_corrected_labels_are_reported_and_do_not_change_an_export_of_the_same_round(model, bank, export, caplog):
+def test_corrected_labels_are_reported_and_do_not_change_an_export_of_the_same_round(
+    model, bank, export, caplog
+):
     flip_labels(bank.data_directory / "validation.parquet", model.header.schema.label, True)
     export_model(model, bank, export.with_name("again"))
     assert has_same_parameters(export, export.with_name("again"))

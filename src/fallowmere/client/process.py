@@ -22,6 +22,7 @@ from fallowmere.events import log_event, open_event_log
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.files import lock_directory, write_atomically
 from fallowmere.hashing import Buffer
+from fallowmere.memory import trim_heap, tune_client_memory
 from fallowmere.protocol.participant import Progress
 from fallowmere.training.blobs import JobDigests, read_model_blob
 from fallowmere.training.client import ClientTrainer
@@ -49,8 +50,10 @@ async def run_client(node: NodeConfig) -> None:
             category_key=node.load_category_key(),
             get_index=indexer.get_index,
         )
+        tune_client_memory()
         # Bad data stops the client before it connects.
         await asyncio.to_thread(indexer.get_index)
+        trim_heap()
         progress_file = stack.enter_context(closing(ProgressFile(directory)))
         meter = stack.enter_context(closing(Meter(directory, policy)))
         worker = Worker(node, policy, progress, progress_file, meter, trainer, ColumnCheck(indexer.get_index))

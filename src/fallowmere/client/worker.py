@@ -17,6 +17,7 @@ from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
+from fallowmere.memory import trim_heap
 from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol import participant
 from fallowmere.protocol.participant import Pending, Progress
@@ -28,7 +29,7 @@ from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import ViewCache
 from fallowmere.transport.signatures import RoundStatement, RoundVerifier
 
-# A bank without a notice for this long frees its expanded tables.
+# A bank without a notice for this long frees its expanded tables and its idle heap.
 VIEW_RELEASE_SECONDS = 5.0
 # These only mean that the round moved on while the bank was working.
 _ROUTINE_REFUSALS = frozenset({Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT})
@@ -96,11 +97,15 @@ class Worker:
                     return get_signed_blob(blobs, statement.model)
 
     async def _receive_notice(self, channel: Channel) -> tuple[messages.Notice, Blobs]:
-        release = asyncio.get_running_loop().call_later(VIEW_RELEASE_SECONDS, self._views.release)
+        release = asyncio.get_running_loop().call_later(VIEW_RELEASE_SECONDS, self._release_memory)
         try:
             return await channel.receive_notice()
         finally:
             release.cancel()
+
+    def _release_memory(self) -> None:
+        self._views.release()
+        trim_heap()
 
     def _catch_up(self, channel: Channel, catch_up: messages.CatchUp) -> None:
         if catch_up.pending_proof is not None:
@@ -166,12 +171,12 @@ class Worker:
         work_share = self._work_shares.get_work_share(assignment.max_seconds)
         await evaluate_failpoint(ClientPhase.COMPUTE, round_number)
         started_at, view = time.monotonic(), self._views.get_view()
-        self.column_check.scaling_arrays = view.scaling
         payload, private_state = await asyncio.to_thread(
             self.trainer.train_on_view, view, self.progress.private_state, attempt, work_share
         )
         seconds = time.monotonic() - started_at
         if view.arrays:
+            self.column_check.scaling_arrays = view.scaling
             self._work_shares.observe_computation(seconds, work_share)
         if is_abstention(payload) or channel.cancelled_round >= round_number:
             cause = "no_update" if is_abstention(payload) else "round_committed"
