@@ -1,10 +1,13 @@
 """State directories of version 1 resume, and every round of a chain of deltas can be read back."""
 
+import asyncio
 import shutil
 from pathlib import Path
 
+from fallowmere.audit.files import read_verified
 from fallowmere.protocol.records import encode_record
 from fallowmere.replication import snapshots
+from fallowmere.replication.blobs import Blobs
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.replication.state_chain import read_state_chain
 from tests.support.replica_cluster import provision_replicas
@@ -18,6 +21,21 @@ def test_records_of_version_1_encode_to_their_stored_bytes():
     lines = (VERSION_1_DIRECTORY / "commits.jsonl").read_bytes().splitlines()
     assert [encode_record(record) for record in read_commits(VERSION_1_DIRECTORY)[0]] == lines
     assert len(lines) == 3
+
+
+async def test_round_that_is_only_staged_is_exported_audited_and_recovered(tmp_path, monkeypatch):
+    run = provision_replicas(tmp_path, 1)
+    async with run_replicas(tmp_path, run) as replicas:
+        name, leadership = await wait_for_leader(replicas)
+        monkeypatch.setattr(Blobs, "ensure_chain", lambda *_: asyncio.Event().wait())
+        record = await commit_state(leadership, b"state")
+    monkeypatch.undo()
+    assert not any((tmp_path / name / "blobs").iterdir())
+    assert read_state_chain(tmp_path / name, [record], 0) == [b"state"]
+    assert read_verified(tmp_path / name / "blobs", record.state) == b"state"
+    async with run_replicas(tmp_path, run) as replicas:
+        await wait_for_leader(replicas)
+        assert (replicas[name].head, await replicas[name].read_state_chain(0)) == (record, [b"state"])
 
 
 async def test_run_of_version_1_continues_with_deltas_and_every_round_stays_readable(tmp_path, monkeypatch):

@@ -266,6 +266,11 @@ def run_consensus_schedule(seed):
     with (
         mock.patch.object(committer_module, "time", SimpleNamespace(time=get_loop_time)),
         mock.patch.object(leadership_module, "MAX_STAGED_BLOB_BYTES", 64),
-        mock.patch.multiple(snapshots, MIN_SNAPSHOT_INTERVAL_ROUNDS=3, MAX_SNAPSHOT_INTERVAL_ROUNDS=6),
+        mock.patch.multiple(
+            snapshots,
+            MIN_SNAPSHOT_INTERVAL_ROUNDS=3,
+            MAX_SNAPSHOT_INTERVAL_ROUNDS=6,
+            MAX_DELTA_BYTES_IN_MEMORY=32,
+        ),
     ):
         return run_virtually(_run_faults(random.Random(seed)), seed)

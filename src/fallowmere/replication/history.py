@@ -5,10 +5,11 @@ has every round before N. Whoever acknowledges a write therefore has the whole h
 the log only once it is known to be on a majority, so the log never shows a round that could still be lost.
 """
 
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
-from fallowmere.concurrency import Signal
+from fallowmere.concurrency import Signal, open_task_group
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.replication.errors import DataUnavailableError, PeerError
@@ -29,6 +30,7 @@ from fallowmere.replication.writes import (
 )
 
 EXPORT_BATCH_BYTES = 1 << 20
+CONCURRENT_EXPORT_COUNT = 3
 EXPORT_TIMEOUT_SECONDS = 30.0
 RECORD_PAGE_COUNT = 128
 
@@ -101,16 +103,17 @@ class History:
         if (staged := self.storage.staged_write) is not None:
             entries.update(staged.changes)
         entries.pop(GENERATION_KEY, None)
-        batch: dict[str, bytes | None] = {}
-        batch_bytes = 0
-        for key, value in entries.items():
-            batch[key] = value
-            batch_bytes += len(key) + len(value or b"")
-            if batch_bytes >= EXPORT_BATCH_BYTES:
+        batches = _split_entries(entries)
+
+        async def write_batches() -> None:
+            for batch in batches:
                 await client.write_changes(batch, EXPORT_TIMEOUT_SECONDS)
-                batch, batch_bytes = {}, 0
+
+        async with open_task_group() as tasks:
+            for _ in range(CONCURRENT_EXPORT_COUNT):
+                tasks.create_task(write_batches())
         # Written last: it marks the copy as complete.
-        await client.write_changes({**batch, GENERATION_KEY: b"%d" % generation}, EXPORT_TIMEOUT_SECONDS)
+        await client.write_changes({GENERATION_KEY: b"%d" % generation}, EXPORT_TIMEOUT_SECONDS)
 
     async def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
         """Fsync `write` if it directly follows the mirror, and return whether it does."""
@@ -180,3 +183,15 @@ class History:
                 async with self._peers.open_transfer(name) as peer:
                     return await peer.read_records(first_round, last_round, digest)
         raise DataUnavailableError(f"no reachable replica has the commit record of round {last_round}")
+
+
+def _split_entries(entries: Changes) -> Iterator[Changes]:
+    batch: dict[str, bytes | None] = {}
+    batch_bytes = 0
+    for key, value in entries.items():
+        if batch_bytes >= EXPORT_BATCH_BYTES:
+            yield batch
+            batch, batch_bytes = {}, 0
+        batch[key] = value
+        batch_bytes += len(key) + len(value or b"")
+    yield batch

@@ -6,12 +6,14 @@ from contextlib import suppress
 from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.replication.blobs import Blobs
+from fallowmere.replication.blobs import CONCURRENT_BLOB_COUNT, Blobs
 from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.ports import Environment
 
 MIN_SNAPSHOT_INTERVAL_ROUNDS = 32
 MAX_SNAPSHOT_INTERVAL_ROUNDS = 512
+# A replica with a new disk has no snapshot, and reads the deltas of the whole run.
+MAX_DELTA_BYTES_IN_MEMORY = 128 << 20
 
 
 class Snapshots:
@@ -32,8 +34,12 @@ class Snapshots:
         chain: list[Buffer] = []
         if snapshot := await self._storage.read_snapshot(range(first_round, round_number + 1)):
             first_round, chain = snapshot[0] + 1, [snapshot[1]]
-        entries = index.entries[first_round : round_number + 1]
-        return chain + await self._blobs.get_blobs([entry.state for entry in entries])
+        digests = [entry.state for entry in index.entries[first_round : round_number + 1]]
+        for offset in range(0, len(digests), CONCURRENT_BLOB_COUNT):
+            if sum(map(len, chain[1:])) > MAX_DELTA_BYTES_IN_MEMORY:
+                chain = [await asyncio.to_thread(self._compact_chain, chain)]
+            chain += await self._blobs.get_blobs(digests[offset : offset + CONCURRENT_BLOB_COUNT])
+        return chain
 
     async def write_snapshots(self) -> None:
         """Write a snapshot whenever the deltas since the last one are about as large as it is."""

@@ -12,6 +12,9 @@ from fallowmere.files import write_atomically
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.records import CommitRecord, compute_record_digest
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
+from fallowmere.replication.errors import DataUnavailableError
+from fallowmere.replication.mirror import STAGED_FILE_NAME
+from fallowmere.replication.writes import decode_write
 
 SNAPSHOT_DIRECTORY_NAME = "snapshots"
 _NAME_PATTERN = re.compile(r"(?P<round>[0-9]+)-(?P<record>[0-9a-f]{64})-(?P<content>[0-9a-f]{64})")
@@ -58,11 +61,20 @@ def read_state_chain(
     )
     first_round, chain = (base_round, []) if snapshot is None else (snapshot[0] + 1, [snapshot[1]])
     for record in records[first_round : round_number + 1]:
-        content = _read_verified(state_directory / BLOB_DIRECTORY_NAME / record.state, record.state)
+        content = _read_blob(state_directory, record.state)
         if content is None:
             return None
         chain.append(content)
     return chain
+
+
+def _read_blob(state_directory: Path, digest: str) -> bytes | None:
+    path = state_directory / BLOB_DIRECTORY_NAME / digest
+    if not path.exists():
+        # The latest round may be staged only. It gets its files before the next write replaces it.
+        with suppress(FileNotFoundError, DataUnavailableError, KeyError):
+            return bytes(decode_write((state_directory / STAGED_FILE_NAME).read_bytes()).blobs[digest])
+    return _read_verified(path, digest)
 
 
 def _read_verified(path: Path, digest: str) -> bytes | None:
