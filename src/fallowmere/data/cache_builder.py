@@ -25,11 +25,11 @@ from fallowmere.data.tables import Batch
 from fallowmere.errors import InputError
 
 # Positive and negative records: about as many as a bank draws in a run. A larger class is sampled uniformly.
-MAX_RECORD_COUNTS = (150_000, 1_000_000)
+MAX_RECORD_COUNTS = (64_000, 500_000)
 MAX_PROVISIONAL_RECORD_COUNTS = (50_000, 250_000)
 # A provisional cache reads this many Parquet values (journal/first-sample.md).
 PROVISIONAL_CELL_COUNT = 24_000_000
-MIN_PROVISIONAL_CHUNK_COUNT, MIN_CHUNK_COUNT = 12, 100
+MIN_PROVISIONAL_CHUNK_COUNT, MIN_CHUNK_COUNT = 12, 50
 BUCKET_BYTES = 16_000_000
 ROW_COUNTS_KEY = b"fallowmere.class_row_counts"
 

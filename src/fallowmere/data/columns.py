@@ -1,5 +1,7 @@
 """Converts a column of any Arrow type to numbers, labels or category hashes."""
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -48,6 +50,11 @@ def convert_numbers(batch: Batch, name: str) -> NDArray[np.float32]:
 
 def convert_labels(batch: Batch, name: str) -> NDArray[np.float32]:
     """Return the column `name` as 0 and 1."""
+    column = batch.columns[name]
+    if pa.types.is_integer(column.type) and column.null_count == 0:
+        integers = column.to_numpy()
+        if integers.min(initial=0) == 0 and integers.max(initial=1) == 1:
+            return np.asarray(integers, np.float32)
     values, indices = encode_categories(batch, name)
     known = dict.fromkeys(_FALSE_LABELS, 0.0) | dict.fromkeys(_TRUE_LABELS, 1.0)
     labels = np.array([known.get(value.lower(), np.nan) for value in values], np.float32)[indices]
@@ -58,8 +65,22 @@ def convert_labels(batch: Batch, name: str) -> NDArray[np.float32]:
 
 def hash_categories(batch: Batch, name: str, seed: int) -> NDArray[np.uint32]:
     """Return the hash of each value's text."""
-    values, indices = encode_categories(batch, name)
-    return np.array([hash_category(value, seed) for value in values], np.uint32)[indices]
+    column = batch.columns[name]
+    if _is_text_dictionary(column) and column.null_count == 0 and len(column.dictionary) < len(column):
+        # An invalid entry may be unused. If not, the general path names its row.
+        with suppress(TextValueError):
+            return _hash_texts(
+                format_categories(column.dictionary, batch.decimal_marks), column.indices.to_numpy(), seed
+            )
+    return _hash_texts(*encode_categories(batch, name), seed)
+
+
+def _is_text_dictionary(column: pa.Array) -> bool:
+    return bool(pa.types.is_dictionary(column.type) and column.type.value_type == pa.string())
+
+
+def _hash_texts(values: list[str], indices: NDArray[np.int32], seed: int) -> NDArray[np.uint32]:
+    return np.array([hash_category(value, seed) for value in values], np.uint32).take(indices)
 
 
 def encode_categories(batch: Batch, name: str) -> tuple[list[str], NDArray[np.int32]]:
@@ -68,7 +89,7 @@ def encode_categories(batch: Batch, name: str) -> tuple[list[str], NDArray[np.in
     Null is the empty text, and 17, 17.0 and "17" are the same value.
     """
     column = batch.columns[name]
-    if pa.types.is_dictionary(column.type) and column.type.value_type == pa.string():
+    if _is_text_dictionary(column):
         encoded = pc.dictionary_encode(column.indices, null_encoding="encode")
         values = column.dictionary.take(encoded.dictionary)
     else:

@@ -18,8 +18,8 @@ from fallowmere.data.schema import normalize_column_name
 from fallowmere.data.text_numbers import DecimalMarks
 from fallowmere.errors import InputError
 
-BATCH_ROW_COUNT = 32_768
-_MAX_BATCH_CELL_COUNT = 2_000_000
+BATCH_ROW_COUNT = 131_072
+_MIN_BATCH_ROW_COUNT, _BATCH_CELL_COUNT = 4096, 1_000_000
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -76,7 +76,7 @@ class ParquetFile:
     ) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         """Yield batches of the columns `names` of one or all row groups, with the number of each row."""
         next_row = 1 + sum(self.row_counts[: row_group or 0])
-        batch_size = min(BATCH_ROW_COUNT, _MAX_BATCH_CELL_COUNT // max(len(names), 1))
+        batch_size = min(BATCH_ROW_COUNT, max(_BATCH_CELL_COUNT // max(len(names), 1), _MIN_BATCH_ROW_COUNT))
         row_groups = None if row_group is None else [row_group]
         for columns in self._file.iter_batches(batch_size, row_groups, list(names), use_threads=False):
             for column in columns.columns:
