@@ -191,7 +191,10 @@ class _Connection:
 
     def _create_heartbeat(self) -> messages.Heartbeat:
         state, interval = self._state, ACTIVE_HEARTBEAT_SECONDS
-        if not (self._session and self._session.is_active):
+        if self._session and self._session.is_over:
+            # The final model saturates the link, where a lost packet can delay a connection for seconds.
+            interval = MAX_HEARTBEAT_SECONDS
+        elif not (self._session and self._session.is_active):
             shared_interval = len(self._server.open_connections) / IDLE_HEARTBEATS_PER_SECOND
             interval = min(max(interval, shared_interval), MAX_HEARTBEAT_SECONDS)
         max_silence = ISOLATION_SECONDS + (2 * interval if self._session else 0.0)

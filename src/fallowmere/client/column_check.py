@@ -11,6 +11,8 @@ from fallowmere.data.index import BankIndex
 from fallowmere.data.scaling import Scaling
 from fallowmere.events import log_event
 from fallowmere.hashing import compute_digest
+from fallowmere.privacy.census import decrypt_scaling
+from fallowmere.privacy.keys import CategoryKey
 
 CHECK_INTERVAL_SECONDS = 10.0
 
@@ -24,9 +26,10 @@ class ColumnCheck:
         scaling_arrays: The consortium's latest scaling that the bank has seen. Set by the caller.
     """
 
-    def __init__(self, get_index: Callable[[], BankIndex]) -> None:
+    def __init__(self, get_index: Callable[[], BankIndex], category_key: CategoryKey | None) -> None:
         self.scaling_arrays: Arrays = {}
         self._get_index = get_index
+        self._category_key = category_key
         self._checked_inputs: tuple[object, ...] = ()
         self._reported: set[str] = set()
 
@@ -44,7 +47,8 @@ class ColumnCheck:
         if not arrays or inputs == self._checked_inputs:
             return
         self._checked_inputs = inputs
-        for description in find_column_disagreements(index, Scaling.from_arrays(arrays)):
+        scaling = decrypt_scaling(Scaling.from_arrays(arrays), self._category_key)
+        for description in find_column_disagreements(index, scaling):
             if description not in self._reported:
                 self._reported.add(description)
                 log_event("column_disagrees", description=description)

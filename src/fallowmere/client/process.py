@@ -1,6 +1,7 @@
 """Assembles and runs a bank's client."""
 
 import asyncio
+import os
 from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
@@ -12,11 +13,13 @@ from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.meter import Meter
 from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.router import open_router
+from fallowmere.client.stable_table import read_stable_table
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile, read_progress
 from fallowmere.client.worker import Worker
 from fallowmere.concurrency import open_task_group
 from fallowmere.config import NodeConfig
 from fallowmere.data.indexer import BankIndexer
+from fallowmere.data.layout import TEST
 from fallowmere.errors import InputError
 from fallowmere.events import log_event, open_event_log
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
@@ -28,6 +31,7 @@ from fallowmere.training.blobs import JobDigests, read_model_blob
 from fallowmere.training.client import ClientTrainer
 
 PREDICTIONS_FILE_NAME = "predictions.parquet"
+SCORING_NICENESS = 15
 
 
 async def run_client(node: NodeConfig) -> None:
@@ -56,7 +60,8 @@ async def run_client(node: NodeConfig) -> None:
         trim_heap()
         progress_file = stack.enter_context(closing(ProgressFile(directory)))
         meter = stack.enter_context(closing(Meter(directory, policy)))
-        worker = Worker(node, policy, progress, progress_file, meter, trainer, ColumnCheck(indexer.get_index))
+        column_check = ColumnCheck(indexer.get_index, node.load_category_key())
+        worker = Worker(node, policy, progress, progress_file, meter, trainer, column_check)
         async with open_router(node, policy.job, meter) as router, open_task_group() as group:
             checks = group.create_task(worker.column_check.check_periodically())
             model_blob = await worker.run_rounds(router)
@@ -88,8 +93,16 @@ async def _finish_run(worker: Worker, indexer: BankIndexer, data_directory: Path
     )
     log_event("model_ready", round=round_number)
     worker.column_check.scaling_arrays = model.scaling.to_arrays()
-    await asyncio.to_thread(worker.column_check.check_columns)
-    write_held_out_quality(directory, indexer.get_index(), model, parameters)
     output_path = worker.node.predictions_path or directory / PREDICTIONS_FILE_NAME
-    await asyncio.to_thread(trainer.write_predictions, model, parameters, output_path)
+
+    def score_tables() -> None:
+        # Other clients on this machine may still be fitting their heads. This affects only this thread.
+        os.nice(SCORING_NICENESS)
+        worker.column_check.check_columns()
+        write_held_out_quality(directory, indexer.get_index(), model, parameters)
+        read_stable_table(
+            data_directory, TEST, partial(trainer.write_predictions, model, parameters, output_path)
+        )
+
+    await asyncio.to_thread(score_tables)
     log_event("run_finished", round=round_number)

@@ -87,12 +87,13 @@ class BankSession:
         self._work_seconds = 0.0
         self._cancelled_round = 0
         self._awaits_prefetch_ack = False
-        self._is_over = False
+        self.is_over = False
 
     @property
     def is_active(self) -> bool:
         """Whether a round waits for this bank, or soon will."""
-        return self._unanswered_grant is not None or self._core.is_upcoming(self._bank)
+        is_selected = self._unanswered_grant is not None or self._core.is_upcoming(self._bank)
+        return is_selected and not self.is_over
 
     def accept_bank_state(self, state: BankState) -> SendCatchUp | None:
         """Return the catch-up with `state`, which was asked for after the join, or None to ask again later.
@@ -128,13 +129,13 @@ class BankSession:
 
     def close(self) -> None:
         """Withdraw the bank. A later session of the bank may begin only after this."""
-        self._is_over = True
+        self.is_over = True
         self._core.remove_candidate(self._bank)
 
     def advance(self, now: float) -> list[SessionAction]:
         """Return what must be sent at `now`, in order."""
         head, directive = self._core.head, self._core.directive
-        if self._is_over or not self.is_caught_up or head is None or directive is None:
+        if self.is_over or not self.is_caught_up or head is None or directive is None:
             return []
         actions: list[SessionAction] = []
         if grant := self._unanswered_grant:
@@ -146,7 +147,7 @@ class BankSession:
                 actions.append(SendOutcome(self._pending.round))
                 self._pending = None
             if directive.is_finished and head.model:
-                self._is_over = True
+                self.is_over = True
                 actions.append(SendModel(head.round, head.model))
             elif grant := self._core.get_grant(self._bank, now):
                 self._unanswered_grant, self._assigned_at = grant, now
