@@ -58,6 +58,18 @@ bin's share exceeds (0, 1% and 10%), and the sum of the votes brackets the media
 with the longitudes of banks on several continents, all bins count. I did not build the median of the banks' quantiles: it describes a
 typical bank, not the consortium, and would clip such a column. Nor did I build a later refit, which changes the meaning of trained weights.
 
+A right scaling was still not enough, although I had expected it to be. The four banks of 20 now trained the shared encoder on inputs of -8. So a bank
+also votes for the conventional code that it has instead of nulls, and a code that is an outlier in the consortium becomes null for all. Average precision after
+30 rounds with the algorithm of release 0.1.0, three training seeds:
+
+| Data | The 16 other banks | The 4 banks |
+| --- | --- | --- |
+| With nulls | 0.153, 0.158, 0.153 | 0.099, 0.100, 0.103 |
+| -999999, clipped | 0.147, 0.145, 0.147 | 0.057, 0.053, 0.049 |
+| **-999999, read as null** | **0.152, 0.157, 0.154** | **0.098, 0.098, 0.101** |
+
+Reading every value far outside the range as null would need no list of codes, but would score a huge transaction as one without an amount.
+
 Two limits remain. A minority whose wrong values share the bin of a narrow column (a factor of 4) still widens it. And a bank that
 forges its upload can outvote the others; it then has the influence that the winsorized fit allows, plus that of removing bins, of which 30% of the mass must stay.
 

@@ -129,6 +129,22 @@ def test_sentinel_at_every_bank_does_not_squash_the_values():
     assert scale_values(values)[9::10].std() == pytest.approx(1, abs=0.15)
 
 
+@pytest.mark.parametrize("code", [-999_999, -1, 0, 9999, 2**31 - 1])
+def test_code_that_one_bank_writes_for_null_is_null_everywhere(code):
+    values = 50 + NORMAL
+    fitted = fit_banks(np.where(np.arange(len(values)) % 10, values, code), values, values)
+    scaled = Scaling.from_arrays(fitted.to_arrays()).scale_numbers(np.array([[code], [1e7]], np.float32))
+    assert scaled.tolist() == [[0, 1], [SCALED_LIMIT, 0]]
+
+
+@pytest.mark.parametrize(
+    ("code", "others"), [(99, 5 + NORMAL), (9999, [np.nan, *(90 + NORMAL)])], ids=["ordinary", "beside nulls"]
+)
+def test_frequent_value_with_a_meaning_is_not_null(code, others):
+    scaling = fit_banks([code] * 2000 + list(others), *[90 + 10 * NORMAL] * 2)
+    assert scale_values([code], scaling)[0] > 0.5
+
+
 def test_banks_without_a_common_range_all_count():
     banks = [center + NORMAL[:2000] for center in (-100, -30, 10, 30, 140)]
     assert np.abs(scale_values(np.concatenate(banks), fit_banks(*banks))).max() < 3

@@ -23,8 +23,19 @@ MOMENT_COUNT = 3
 VOTE_SHARES = np.array([0, 0.01, 0.1])
 BIN_WIDTH = MOMENT_COUNT + len(VOTE_SHARES)
 VOTE_WEIGHT = 1 / 128
-# A column's summary: 1, its share of nulls, whether it has a sentinel, and whether its values vary.
-SUMMARY_WIDTH = 4
+# The numbers that are commonly written for null. A bank can name only these, so it reveals no other value.
+NULL_CODES = np.array(
+    [
+        *(sign * (10**digit_count - 1) for digit_count in range(1, 13) for sign in (-1, 1)),
+        *(0, -1, -(2**15), 2**15 - 1, 2**16 - 1, -(2**31), 2**31, 2**32, -(2.0**63), 2.0**63),
+        # The dates 0001-01-01, 1753-01-01, 1899-12-30, 1900-01-01 and 9999-12-31, and that day's end.
+        *(-62_135_596_800, -6_847_804_800, -2_209_161_600, -2_208_988_800, 253_402_214_400, 253_402_300_799),
+    ],
+    np.float32,
+)
+# A column's summary: 1, its share of nulls, whether it has a sentinel, whether its values vary, and then
+# whether it has each of NULL_CODES instead of nulls.
+SUMMARY_WIDTH = 4 + len(NULL_CODES)
 # A bin with fewer rows reports the moments of a uniform distribution.
 MIN_BIN_ROW_COUNT = 10
 # The smallest spread within a bin that float32 moments resolve.
@@ -96,7 +107,8 @@ def _count_column(column: NDArray[np.float32]) -> tuple[Vector, Vector]:
     values, counts, is_sentinel = count_values(column)
     null_share = np.round(32 * np.isnan(column).sum() / max(len(column), 1)) / 32
     is_varied = counts.max(initial=0) < 0.9 * counts.sum()
-    summary = np.array([len(column) > 0, null_share, is_sentinel.any(), is_varied], np.float64)
+    has_codes = np.isin(NULL_CODES, values[is_sentinel]) & ~np.isnan(column).any()
+    summary = np.array([len(column) > 0, null_share, is_sentinel.any(), is_varied, *has_codes], np.float64)
     return _fill_bins(values[~is_sentinel], counts[~is_sentinel]), summary
 
 

@@ -6,7 +6,7 @@ two-sided heavy-tailed columns.
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import NormalDist
 from typing import Any, NamedTuple
 
@@ -20,6 +20,7 @@ from fallowmere.data.histograms import (
     MIN_BIN_DEVIATION,
     MIN_EXPONENT,
     MOMENT_COUNT,
+    NULL_CODES,
     SPARSE_MODE_SHARE,
     SUMMARY_WIDTH,
     VOTE_SHARES,
@@ -34,6 +35,7 @@ from fallowmere.data.vocabulary import Vocabulary
 SCALED_LIMIT = 8.0
 PROFILES = "profiles"
 
+_OPTIONAL_ARRAYS = (PROFILES, "null_codes")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
 # The intermediate results for this many values fit in the processor's cache.
 _BLOCK_VALUE_COUNT = 32_768
@@ -41,6 +43,9 @@ _BLOCK_VALUE_COUNT = 32_768
 _MIN_AGREED_SHARE = 0.3
 # The mode of a sparse column becomes 0, and the 99% quantile of the other values at most this.
 _MAX_SPARSE_VALUE = 6.0
+# A bank's code for null is adopted only if it is this far from the mean, so no ordinary value becomes null.
+_MIN_NULL_CODE_DEVIATIONS = 4
+_NULL_CODE_COUNT = 2
 _NORMAL_QUANTILE = np.vectorize(NormalDist().inv_cdf, otypes=[np.float64])
 _BIN_NODES = _NORMAL_QUANTILE((np.arange(8) + 0.5) / 8)
 _WIDTH_FACTORS = 2.0 ** np.arange(4, -15, -1)
@@ -68,7 +73,12 @@ class ColumnProfile(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Scaling:
-    """The parameters of each numeric column, and the rank of each hash bucket of segments and sources."""
+    """The parameters of each numeric column, and the rank of each hash bucket of segments and sources.
+
+    Attributes:
+        null_codes: Flattened [code count, column_count]: the values that are read as null. An unused entry
+            is the lowest float32.
+    """
 
     center: NDArray[np.float32]
     width: NDArray[np.float32]
@@ -78,6 +88,7 @@ class Scaling:
     source_ranks: NDArray[np.int64]
     vocabulary: Vocabulary | None = None
     profiles: NDArray[np.float32] | None = None
+    null_codes: NDArray[np.float32] | None = None
 
     def transform_records(self, records: Records, schema: Schema) -> Rows:
         """Return `records` as model input."""
@@ -98,19 +109,29 @@ class Scaling:
         for start in range(0, row_count, block_size):
             # With a column in each row, NumPy's inner loops are long enough for vector instructions.
             block = numbers[start : start + block_size].T.copy()
+            is_null = np.isnan(block)
+            for codes in self.list_null_codes():
+                is_null |= block == codes[:, None]
             with np.errstate(over="ignore"):
                 block -= self.center[:, None]
                 block /= self.width[:, None]
                 np.arcsinh(block, out=block)
                 block -= self.mean[:, None]
                 block /= self.deviation[:, None]
-            is_null = np.isnan(block)
             block.clip(-SCALED_LIMIT, SCALED_LIMIT, out=block)
             # A product of the bits zeroes NaN without the branch that `where` would mispredict.
             block.view(np.int32)[:] *= ~is_null
             result[start : start + block_size, :column_count] = block.T
             result[start : start + block_size, column_count:] = is_null.T
         return result
+
+    def list_null_codes(self) -> list[NDArray[np.float32]]:
+        """Return vectors that each hold, for every numeric column, a value that is read as null."""
+        return (
+            []
+            if self.null_codes is None
+            else list(self.null_codes.reshape(_NULL_CODE_COUNT, len(self.center)))
+        )
 
     def get_profile(self, column_index: int) -> ColumnProfile | None:
         """Return the profile of a numeric column. A model of release 0.1.0 has none."""
@@ -124,9 +145,8 @@ class Scaling:
 
     def to_arrays(self) -> dict[str, NDArray[Any]]:
         """Return float32 vectors, which hold the ranks exactly, and the vocabulary's uint32 vectors."""
-        arrays = {name: getattr(self, name).astype(np.float32) for name in _REQUIRED_ARRAYS}
-        if self.profiles is not None:
-            arrays[PROFILES] = self.profiles
+        names = (name for name in (*_REQUIRED_ARRAYS, *_OPTIONAL_ARRAYS) if getattr(self, name) is not None)
+        arrays = {name: getattr(self, name).astype(np.float32) for name in names}
         return arrays if self.vocabulary is None else arrays | self.vocabulary.to_arrays()
 
     @classmethod
@@ -140,7 +160,7 @@ class Scaling:
             segment_ranks=arrays["segment_ranks"].astype(np.int64),
             source_ranks=arrays["source_ranks"].astype(np.int64),
             vocabulary=Vocabulary.from_arrays(arrays),
-            profiles=arrays[PROFILES].copy() if PROFILES in arrays else None,
+            **{name: arrays[name].copy() for name in _OPTIONAL_ARRAYS if name in arrays},
         )
 
 
@@ -150,12 +170,13 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     columns = [_expand_bins(_limit_minorities(column.T)) for column in bins.reshape(-1, BIN_COUNT, BIN_WIDTH)]
     parameters = [_fit_column(*column) for column in columns]
     center, width, mean, deviation = np.array(parameters, np.float32).reshape(-1, 4).T.copy()
-    bank_counts, shares = np.split(summaries.reshape(-1, SUMMARY_WIDTH), [1], axis=1)
+    bank_counts, shares, code_votes = np.hsplit(summaries.reshape(-1, SUMMARY_WIDTH), [1, -len(NULL_CODES)])
     profiles = np.column_stack(
         [[compute_magnitude(*column) for column in columns], shares / bank_counts.clip(1)]
     )
     ranks = _rank_buckets(segment_shares), _rank_buckets(source_shares)
-    return Scaling(center, width, mean, deviation, *ranks, profiles=profiles.astype(np.float32).ravel())
+    scaling = Scaling(center, width, mean, deviation, *ranks, profiles=profiles.astype(np.float32).ravel())
+    return replace(scaling, null_codes=_choose_null_codes(scaling, code_votes.T))
 
 
 def create_identity_scaling(schema: Schema) -> Scaling:
@@ -170,6 +191,15 @@ def compute_magnitude(values: Vector, weights: Vector) -> float:
     if not (is_nonzero := values != 0).any():
         return 0.0
     return float(np.exp(np.average(np.log(np.abs(values[is_nonzero])), weights=weights[is_nonzero])))
+
+
+def _choose_null_codes(scaling: Scaling, votes: Vector) -> NDArray[np.float32]:
+    """Return the outliers among NULL_CODES that have the most `votes`, which is [code, column]."""
+    scaled = scaling.scale_numbers(np.broadcast_to(NULL_CODES[:, None], votes.shape))[:, : votes.shape[1]]
+    votes = votes * (np.abs(scaled) > _MIN_NULL_CODE_DEVIATIONS)
+    best = np.argsort(-votes, axis=0, kind="stable")[:_NULL_CODE_COUNT]
+    has_votes = np.take_along_axis(votes, best, axis=0) > 0.5
+    return np.where(has_votes, NULL_CODES[best], np.finfo(np.float32).min).ravel()
 
 
 def _limit_minorities(bins: Vector) -> Vector:
