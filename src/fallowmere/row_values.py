@@ -1,5 +1,6 @@
 """Selected rows of a table, and the 16-bit format in which single values travel."""
 
+import mmap
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -34,6 +35,11 @@ class RowValues:
             np.ascontiguousarray(self.values, table.dtype).ravel().view(row_type)
         )
         return table
+
+
+def allocate_table(size: int) -> NDArray[np.float32]:
+    """Return `size` zeros of which only the written pages take memory, whatever the allocator's settings."""
+    return np.frombuffer(mmap.mmap(-1, max(4 * size, 1), mmap.MAP_PRIVATE), np.float32, size)
 
 
 def read_rows(table: NDArray[np.float32], indices: NDArray[np.intp], width: int) -> RowValues:

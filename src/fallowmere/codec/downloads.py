@@ -11,7 +11,7 @@ from fallowmere.codec.kernels import Floats
 from fallowmere.codec.layout import BFLOAT_BITS, BLOCK_SIZE, UNCOMPRESSED_BITS, count_blocks
 from fallowmere.codec.quantizer import EncodedVector, encode_vector
 from fallowmere.codec.row_indices import pack_indices, parse_indices
-from fallowmere.row_values import RowValues, pack_bfloat16, unpack_bfloat16
+from fallowmere.row_values import RowValues, allocate_table, pack_bfloat16, unpack_bfloat16
 
 
 class CompressedArray(msgspec.Struct, frozen=True, array_like=True):
@@ -78,4 +78,4 @@ def decompress_rows(rows: CompressedRows) -> RowValues:
 
 def expand_table(rows: CompressedRows) -> Floats:
     """Return the flat table that has `rows`, and zeros elsewhere."""
-    return decompress_rows(rows).write_to(np.zeros(rows.row_count * rows.width, np.float32))
+    return decompress_rows(rows).write_to(allocate_table(rows.row_count * rows.width))

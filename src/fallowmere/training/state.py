@@ -5,14 +5,12 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-import numpy as np
-
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.codec.container import NamedArrays, unpack_container
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.view_parts import ViewPart
 from fallowmere.hashing import Buffer
-from fallowmere.row_values import read_rows
+from fallowmere.row_values import allocate_table, read_rows
 from fallowmere.training.publisher import ViewPublisher
 from fallowmere.training.state_deltas import StateDelta, StateHeader, decode_delta
 
@@ -121,7 +119,7 @@ class ServerState:
         """Return the arrays with those that `delta` replaces. The targets of its rows are writable."""
         delta.header.check_parent(self.round)
         replaced = delta.arrays | {
-            name: np.zeros(size, np.float32) for name, size in delta.header.zero_sizes.items()
+            name: allocate_table(size) for name, size in delta.header.zero_sizes.items()
         }
         for name in delta.rows:
             owner = replaced if name in replaced else self._arrays

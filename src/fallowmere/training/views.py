@@ -24,9 +24,10 @@ from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.view_parts import ViewPart, select_parts
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.models.dimensions import Dimensions
-from fallowmere.row_values import find_nonzero_rows, read_rows
+from fallowmere.row_values import overlay_rows
 
 ALGORITHM_GROUP, SCALING_GROUP = "algorithm", "scaling"
+_LAYER_OVERHEAD_BYTES = 200
 
 _Decoded = TypeVar("_Decoded")
 
@@ -90,19 +91,29 @@ class _Table:
 
     def __init__(self, rows: CompressedRows) -> None:
         self.width = rows.width
-        self._rows = rows
+        self._layers = [rows]
         self._values: Vector | None = None
+
+    def write_rows(self, rows: CompressedRows) -> None:
+        if self._values is not None:
+            decompress_rows(rows).write_to(self._values)
+        self._layers.append(rows)
+        # Merging when the layers have doubled in size costs a constant time for each row.
+        sizes = [len(layer.values) + _LAYER_OVERHEAD_BYTES for layer in self._layers]
+        if sum(sizes) > 2 * sizes[0]:
+            self._layers = [
+                compress_rows(overlay_rows([*map(decompress_rows, self._layers)]), rows.row_count)
+            ]
 
     def expand_values(self) -> Vector:
         if self._values is None:
-            self._values = expand_table(self._rows)
+            self._values = expand_table(self._layers[0])
+            for rows in self._layers[1:]:
+                decompress_rows(rows).write_to(self._values)
         return self._values
 
-    def compress_values(self) -> None:
-        if self._values is not None:
-            indices = find_nonzero_rows(self._values, self.width)
-            self._rows = compress_rows(read_rows(self._values, indices, self.width), self._rows.row_count)
-            self._values = None
+    def release_values(self) -> None:
+        self._values = None
 
 
 class ViewCache:
@@ -137,7 +148,7 @@ class ViewCache:
             self._arrays |= changes.arrays
             for name, rows in changes.tables.items():
                 if name in self._tables:
-                    decompress_rows(rows).write_to(self._tables[name].expand_values())
+                    self._tables[name].write_rows(rows)
                 else:
                     self._tables[name] = _Table(rows)
         self._arrays = {name: self._arrays[name] for name in delta.names if name in self._arrays}
@@ -171,7 +182,7 @@ class ViewCache:
     def release(self) -> None:
         """Free the expanded tables until they are next used."""
         for table in self._tables.values():
-            table.compress_values()
+            table.release_values()
 
 
 def read_part(parts: Mapping[str, Buffer], digest: str) -> ViewChanges:
