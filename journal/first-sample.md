@@ -10,7 +10,7 @@ row. One second therefore buys about 1.3M decoded rows and 250,000 records, afte
 about one round's worth, so the first sample cannot also be the last.
 
 ## Options
-CPU time on one core of a loaded machine, without imports; single runs.
+CPU time on one core of a loaded machine, without imports; single runs, before the last two cuts below.
 
 | Table | First index | Complete index | Estimated / true frauds |
 | --- | --- | --- | --- |
@@ -31,17 +31,27 @@ docs/data.md has the figures for 80M rows and for ten banks together.
 
 ## The background build
 It is a process under `SCHED_IDLE`. An idle thread could be descheduled while it holds the interpreter lock, and so stall a round. While ten builds ran on two cores, a
-draw took 4.3-5.5 ms, against 4.2-6.6 ms without them. Nothing waits for a lock that the build holds, because a busy machine can starve it.
+draw took 4.8-6.8 ms, against 3.8-7.1 ms without them. Nothing waits for a lock that the build holds, because a busy machine can starve it.
 
 It reads every label and source, and every column whose type admits an invalid value, so counts are exact and bad input is still refused with
-its row. The other columns are decoded only in as many row groups as fill the index, and in at least 100. A corrupt page in another row group is found
-only by `check-data`; it is not trained on either. A bank that takes part in 40 rounds draws about 100,000 frauds and 800,000 other rows, hence the
-limits of 150,000 and 1M. Lowering the first from 250,000 and reading sources as dictionaries took 20M rows from 7.1 to 5.9 s; I did not measure the two apart.
+its row. The other columns are decoded only in as many row groups as fill the index, and in at least 50. A corrupt page in another row group is found
+only by `check-data`; it is not trained on either.
+
+Idle priority is not free. On separate 2-vCPU machines with ten banks each, rounds computed 1.3-1.8 times slower until the builds ended, 26-88 s after the launch:
+the builds took the sibling hyperthread and wrote 1.3 GB. So I cut the work. That run has not been repeated for these figures.
+
+| Change | Table | CPU time |
+| --- | --- | --- |
+| Sources read as dictionaries, and 150,000 instead of 250,000 frauds (not measured apart) | 20M rows | 7.1 to 5.9 s |
+| Integer labels and source dictionaries skip the conversion to text, and batches are larger | 80M rows | 9.5 to 5.3 s |
+| 64,000 frauds and 500,000 other rows instead of 150,000 and 1M | 80M rows | 5.3 to 3.6-4.2 s |
+
+A bank draws about 2,500 frauds and 20,000 other rows in a round, so those limits last for 25 of its rounds before rows must repeat.
 
 ## Reproducibility
 The round at which a bank switches depends on timing. Switching at a fixed round would be reproducible, but a bank would have to wait or abstain
 there, which is the delay that this removes. A cluster's cohorts depend on timing anyway. So tables under 24M values, the simulator and the
-benchmarks use only the complete index, and a client logs each switch. I did not measure what the first index costs in quality.
+benchmarks use only the complete index, and a client logs each switch. I did not measure what the first index or the lower limits cost in quality.
 
 ## Noticing changes
 Size missed corrected labels. A digest of the Parquet footer would miss two swapped labels, and sampled blocks would miss most edits of a CSV file.
