@@ -14,4 +14,6 @@ def get_process_time():
     process = current_process.get()
     if process not in _offsets:
         _offsets[process] = random.uniform(0, 1e4)
+    # Every reading advances, or a deadline within the rounding error of the sum would never pass.
+    _offsets[process] += 1e-9
     return get_loop_time() + _offsets[process]
