@@ -10,7 +10,7 @@ from benchmarks.privacy.data import Tally
 FOLD_COUNT = 5
 MAX_SELECTED_FEATURE_COUNT = 6
 MAX_LISTED_SIZE = 128
-_QUANTILES = (0, 0.1, 0.5, 0.9, 1)
+_QUANTILES = np.array([0, 0.1, 0.5, 0.9, 1])
 _RIDGE = 1e-3
 # Among thousands of features, a smaller gain than this is chance.
 _MIN_ERROR_REDUCTION = 0.15
@@ -23,9 +23,10 @@ def describe_values(name: str, values: np.ndarray) -> dict[str, float]:
         prefix = f"{name} {sign_name}"
         features |= {f"{prefix} count": len(magnitudes), f"{prefix} sum": float(magnitudes.sum())}
         if len(magnitudes):
-            quantiles = np.quantile(magnitudes, _QUANTILES)
+            quantiles = np.sort(magnitudes)[(_QUANTILES * (len(magnitudes) - 1)).astype(np.intp)].tolist()
             features |= {
-                f"{prefix} q{share}": value for share, value in zip(_QUANTILES, quantiles, strict=True)
+                f"{prefix} q{share}": value
+                for share, value in zip(_QUANTILES.tolist(), quantiles, strict=True)
             }
             relative = magnitudes / magnitudes.max()
             features[f"{prefix} effective count"] = relative.sum() ** 2 / (relative**2).sum()

@@ -4,6 +4,7 @@ import json
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -19,16 +20,21 @@ ROWS_PER_CARD = 10
 # the attacker's knowledge of what is frequent at that bank.
 WITHHELD_SHARE = 0.2
 WITHHELD_FILE_NAME = "withheld.parquet"
+# Of a larger bank, only this many fraud and legitimate rows are stored, with the counts of the whole table.
+EXTRACT_ROW_LIMITS = (60_000, 100_000)
 
 
 def generate_banks(directory: Path, settings: GeneratorSettings) -> None:
     """Fill `directory` with banks whose cards occur at no other bank and say nothing about the label."""
-    generate_data(directory, settings)
+    if settings.min_rows > sum(EXTRACT_ROW_LIMITS):
+        _generate_extracts(directory, settings)
+    else:
+        generate_data(directory, settings)
     for index, bank in enumerate(list_banks(directory)):
         rng = np.random.default_rng([settings.seed, index])
         card_count = pq.read_metadata(directory / bank / "train.parquet").num_rows // ROWS_PER_CARD
         for path in sorted((directory / bank).glob("*.parquet")):
-            table = pq.read_table(path).replace_schema_metadata()
+            table = pq.read_table(path)
             cards = (400_000 + index) * 10**10 + rng.integers(card_count, size=len(table))
             table = table.append_column(CARD_COLUMN, pa.array(cards).cast(pa.string()))
             if path.stem == "train":
@@ -39,6 +45,16 @@ def generate_banks(directory: Path, settings: GeneratorSettings) -> None:
     schema = json.loads((directory / "schema.json").read_text())
     schema["categorical"].append(CARD_COLUMN)
     (directory / "schema.json").write_text(json.dumps(schema))
+
+
+def _generate_extracts(directory: Path, settings: GeneratorSettings) -> None:
+    # Release 8a9433c, on which the rest of this module runs too, cannot import this.
+    from benchmarks.real_size.extracts import write_extract
+    from fallowmere.data.generator.writer import get_schema
+
+    for index in range(settings.bank_count):
+        write_extract(directory, settings, (index, EXTRACT_ROW_LIMITS))
+    (directory / "schema.json").write_bytes(msgspec.json.encode(get_schema(settings)))
 
 
 @dataclass(frozen=True)
@@ -104,13 +120,16 @@ def read_truth(bank_directory: Path, schema: Schema) -> BankTruth:
         for name in ("train.parquet", "validation.parquet", WITHHELD_FILE_NAME)
     )
     hashes, is_fraud = (np.concatenate(parts) for parts in zip(train, validation, strict=True))
+    metadata = pq.read_metadata(bank_directory / "train.parquet").metadata
+    stored_counts = json.loads(metadata.get(b"fallowmere.class_row_counts", "null"))
+    fraud_count, legitimate_count = stored_counts or (int(train[1].sum()), int((~train[1]).sum()))
     return BankTruth(
         held_values={name: np.unique(hashes[:, index]) for index, name in enumerate(schema.categorical)},
         fraud_values=np.unique(hashes[is_fraud]),
         withheld_counts=Tally.from_entries(withheld[0].ravel()),
-        fraud_count=int(train[1].sum()),
+        fraud_count=fraud_count,
         trusted_fraud_count=int(validation[1].sum()),
-        fraud_rate=float(train[1].mean()),
+        fraud_rate=fraud_count / (fraud_count + legitimate_count),
     )
 
 

@@ -73,15 +73,16 @@ class RecordedRun:
         return total
 
     def _decode_payloads(self, payloads: list[bytes]) -> Segments:
-        segments = self._sum_payloads(payloads).decode()
-        for name, size in ((segment.name, segment.size) for segment in self._layout.segments):
-            if not isinstance(segments[name], np.ndarray):
-                segments[name] = Tally(segments[name].indices, segments[name].values)
+        decoded, segments = self._sum_payloads(payloads).decode(), {}
+        for segment in self._layout.segments:
+            name, values = segment.name.removeprefix("tables/"), decoded[segment.name]
+            if not isinstance(values, np.ndarray):
+                values = Tally(values.indices, values.values)
             elif name == EMBEDDING:
-                table = segments[name].reshape(-1, self.simulator.learner.model.network.embedding_width)
-                indices = np.unique(np.flatnonzero(segments[name] != 0) // table.shape[1])
-                segments[name] = Tally(indices, table[indices])
-            else:
-                continue
-            self.table_row_counts[name] = size // segments[name].sums.shape[1]
+                width = self.simulator.learner.model.network.embedding_width
+                indices = np.unique(np.flatnonzero(values != 0) // width)
+                values = Tally(indices, values.reshape(-1, width)[indices])
+            if isinstance(values, Tally):
+                self.table_row_counts[name] = segment.size // values.sums.shape[1]
+            segments[name] = values
         return segments
