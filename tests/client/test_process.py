@@ -6,6 +6,7 @@ import pytest
 from fallowmere.client.process import run_client
 from fallowmere.config import load_node
 from fallowmere.errors import InputError
+from fallowmere.protocol.bank_messages import MAX_EAGER_PAYLOAD_BYTES
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.serving.export import load_export
@@ -72,3 +73,16 @@ async def test_bank_exports_during_a_run_and_is_told_of_a_column_that_disagrees(
         )
         assert exit_code == 0, output
         assert load_export(tmp_path / "model").header.round >= committed_round > 1
+
+
+async def test_payload_that_waits_for_admission_is_merged(tmp_path):
+    training = TrainingSettings(algorithm="noop", model="full", upload_bits=8)
+    with Deployment(tmp_path, coordinator_count=1) as deployment:
+        await deployment.provision(schema=SCHEMA, banks=("bank-a",), training=training)
+        deployment.start_servers()
+        deployment.copy_bundle("bank-a")
+        deployment.start_process("client", "bank-a", "--data", write_bank(tmp_path / "data"))
+        await deployment.wait_until(lambda: len(deployment.list_events("bank-a", "outcome_received")) > 1)
+        upload = deployment.list_events("bank-a", "upload_answered")[1]
+        assert upload["size"] > MAX_EAGER_PAYLOAD_BYTES
+        assert deployment.list_commits()[upload["round"]].includes("bank-a", upload["digest"])
