@@ -570,7 +570,7 @@ class Leader:
             state.closing_at = now
             self._actions.append(SendDirectives())
         if not state.is_sum_pushed:
-            self._seal_round(tally, tally.group_contributions(), (), now)
+            self._seal_round(tally, tally.group_contributions(), self._list_relays(now), now)
             return
         wait_seconds = min(max(timer.quorum_seconds or 0, MIN_BATCH_WAIT_SECONDS), MAX_BATCH_WAIT_SECONDS)
         if tally.has_open_batch() and not self._has_passed(state.closing_at + wait_seconds, now):

@@ -22,7 +22,7 @@ MAX_PUSHED_SUM_BYTES = 3_000_000
 
 def is_sum_pushed(layout: UploadLayout, cohort_size: int) -> bool:
     """Return whether the sum of `cohort_size` payloads of `layout` is small enough to be pushed."""
-    return get_max_sum_size(layout, cohort_size) <= 0
+    return get_max_sum_size(layout, cohort_size) <= MAX_PUSHED_SUM_BYTES
 
 
 def find_live_ancestor(name: str, parents: Parents, live: Container[str]) -> str | None:
