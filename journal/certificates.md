@@ -27,8 +27,7 @@ issued to a name, all of which a revocation must cover.
 **Revocation is a set of serial numbers, checked on each request.** A CRL in OpenSSL is checked only in the
 handshake and cannot give a typed refusal. The first version kept the set only in etcd. A new run starts with an
 empty etcd and the same authority, which would have readmitted every revoked bank, so server bundles now carry
-`revoked.json` too. Banks get no list: a revoked aggregator cannot get grants or reach the leader, but a bank does
-not notice that it is revoked.
+`revoked.json` too. That was still not enough: see revocation.md.
 
 **Renewal keeps the key**, so that one file changes and a bank that holds its own key needs to send nothing.
 Each new connection compares the files with those that it loaded. That needs no signal and no timer.

@@ -1,106 +1,60 @@
-# Secure aggregation: what it would cost
+# Secure aggregation: masking between two parties
 
-Not built. This entry measures the parts and proposes a design. All figures are for the default algorithm, a cohort
-of 30, three seeds (mean, then range), and one core of a shared 32-vCPU machine.
+Not built. This entry has the design, and why it replaces an earlier proposal.
 
-## Why it is needed
+## Why it is still needed
 
-An aggregator sees each bank's upload. One might hope that 1-bit quantization after two random rotations leaves little
-of a single bank in it. That is false for the full model. Its embedding update is sparse (0.2% of the rows), the
-rotation mixes only within blocks of 1,024 values, and each block's norm is sent in the clear. Ranking rows by their
-decoded norm finds the hashed categories in a bank's batches almost perfectly; docs/security.md has the table. The
-small model hides more (AUC 0.62 against 0.96) because 14% of its rows are in use, so that the noise of each block covers the weak ones.
+The category key hides which value a row belongs to (label-privacy.md). An aggregator still reads single uploads,
+and docs/security.md measures what remains: the fraud count of a small bank, membership of its rows, and
+everything about shared merchants if one bank gives the key away. In the same benchmark, the cohort's sum gave no
+better estimate of any bank's counts than a guess. So the goal is that no server sees anything but that sum.
 
-The same measurement limits what secure aggregation can promise. The sum of 30 uploads still shows that *some* bank
-of the cohort used a row (AUC 0.84), and every bank downloads that sum as the next model. Secure aggregation hides
-which bank it was. Hiding that a value occurred at all needs noise or a minimum count.
+## The earlier proposal, and its two errors
 
-These figures predate sparse uploads (journal/sparse-uploads.md), which name a sample of the rows outright;
-docs/security.md has the present figures. Masking needs the dense form, so it would also give up their saving.
+It used pairwise masks between the banks, with secret-shared seeds for dropout. Measured on 8a9433c with a cohort of 30:
 
-## The codec
-
-Masks cancel only if the server adds the very words that the banks send. Today's payloads are not additive: each has
-its own rotation and its own block norms, and is decoded before it is summed.
-
-| option | bits a value | verdict |
-| --- | --- | --- |
-| Mask the decoded 64-bit integers that aggregators add today | 64 | 43 MB an upload: more than the hourly budget. |
-| One shared rotation and grid, subtractive dither, sum modulo 2^b | 5 to 6 | Measured below. |
-| Secret-share the 1-bit payload between two servers that do not collude, and decode the shares jointly | 1 | Keeps the budget. Needs a second operator and a two-party computation on every uploaded value. Not measured. |
-
-Relative squared error of the cohort's sum, on real uploads of the small model in round 7
-(`python -m benchmarks.privacy.secure_aggregation quantize`):
-
-| upload | encoder | embedding |
-| --- | --- | --- |
-| codec, 1-bit | 0.197 (0.156 to 0.23) | 0.292 (0.195 to 0.354) |
-| codec, 2-bit | 0.0466 (0.0366 to 0.0546) | 0.0699 (0.0463 to 0.0846) |
-| codec, 4-bit | 0.00401 (0.00315 to 0.00465) | 0.00606 (0.004 to 0.00737) |
-| modular, 5-bit | 0.471 (0.423 to 0.51) | 0.279 (0.225 to 0.333) |
-| modular, 6-bit | 0.0958 (0.0869 to 0.103) | 0.0572 (0.0486 to 0.0677) |
-| modular, 7-bit | 0.023 (0.0208 to 0.0245) | 0.0144 (0.0134 to 0.016) |
-| modular, 8-bit | 0.00566 (0.00507 to 0.0061) | 0.00436 (0.0033 to 0.0058) |
-
-The modular sum needs **5 to 6 bits to match today's 1 bit**. The range must hold five standard deviations of the sum,
-and every bank adds the rounding noise of that coarse grid. The grid must be public before the round, so it follows the
-previous round's sum. The benchmark rotates across the whole vector, since one grid cannot serve blocks with different norms.
-
-An earlier measurement, with a cohort of 48 and an earlier form of the algorithm, needed 6 bits for both segments (0.079 and
-0.077 against the codec's 0.074 and 0.094). There the error stopped falling 4x per bit from 7 bits on, presumably because
-some coordinates wrapped around. The range was not tuned.
-
-## The budget
-
-Arithmetic for 5.4M values, 40 MB an hour, and 600 banks of which 30 upload in a round:
-
-| upload | bytes | uploads per bank and hour | rounds an hour |
-| --- | --- | --- | --- |
-| sparse, as sent today | 0.037 MB | 1,080 | 21,600 |
-| dense, 1 bit | 0.69 MB | 58 | 1,160 |
-| masked, 5 bits | 3.38 MB | 11.9 | 237 |
-| masked, 6 bits | 4.05 MB | 9.9 | 198 |
-
-Wherever the budget binds, **hours to a useful model grow five- to sixfold** against dense uploads, and about a hundredfold against sparse ones. Key material is negligible: two public
-keys, and for each of 29 neighbors two encrypted shares and one revealed share, come to about 3 kB, or 0.1%. A cheaper
-way to get the factor back is to upload fewer values: the embedding table is about 90% of the upload, and a bank uses 0.2% of
-it. The index set would have to be the same for the whole cohort, or it reveals exactly what the masks are to hide.
-
-## Dropout
-
-Double masking (Bonawitz et al.'s protocol, from memory): each bank adds a mask of its own and one for each neighbor. After
-the seal, survivors reveal shares of the survivors' own seeds and of the dropped banks' keys. The benchmark does the key
-agreement, masking and unmasking on 5.4M bytes with 9 of 30 banks dropped, and checks that the sum is exact. It leaves out
-the secret sharing of the 32-byte seeds (`python -m benchmarks.privacy.secure_aggregation mask`):
-
-| neighbors | CPU s at each bank | CPU s to unmask |
-| --- | --- | --- |
-| 0 | 0.006 (0.004 to 0.010) | 0.099 (0.046 to 0.192) |
-| 16 | 0.045 (0.045 to 0.045) | 0.293 (0.275 to 0.315) |
-| 29 | 0.078 (0.077 to 0.079) | 0.506 (0.491 to 0.520) |
-
-A bank's cost is small. Unmasking lies between the last upload and the commit, where the goal is 1 s, and would take half of
-that (1.07 s for a cohort of 48), so it should be spread over the aggregators. Fewer neighbors save little and leave no room:
-with 16, a threshold of 9 and independent 30% dropout, a given seed is unrecoverable with probability 7%, and a round needs all
-30. With 29 and a threshold of 15 it is 1%, and only in rounds that miss the quorum of 18 anyway. Use the complete graph.
-
-## What would change in the protocol
-
-| today | with masks |
+| part | cost |
 | --- | --- |
-| The leader tops up a cohort during an attempt. | Masks fix the cohort at the start. A top-up is a second group with a threshold of its own. |
-| A failed merge is unsealed, and contributions are reused in another set. | Two unmasked sums that differ by one bank reveal that bank. The sealed set must be recorded in etcd before unmasking, and a bank answers for one set only. |
-| A lost aggregator costs some contributions. | The same before the seal. After it, the survivors must upload the same bytes again. |
-| One exchange per round. | Two more, for shares before the upload and for unmasking after it. Banks must stay online until the commit. |
-| Aggregators check each payload's norm. | They cannot, and one bank can make the whole sum random. Restoring the guard needs zero-knowledge range proofs (not measured). Without them the leader can only discard an implausible sum, and cannot tell who caused it. |
-| The audit recomputes a round from the banks' payloads. | Unchanged, if banks keep the payload from before masking. |
+| Exchanges with a bank in each round | 3 instead of 1, and the bank stays online until the commit |
+| Unmasking 5.4M values after 9 dropouts | 0.51 s |
+| Modular sum at 5, 6, 7 and 8 bits: relative squared error of the encoder's sum | 0.47, 0.096, 0.023, 0.0057 |
+| The codec at 1, 2 and 4 bits: the same | 0.20, 0.047, 0.0040 |
+| A dense table at 6 bits | 4.05 MB an upload, against 0.037 MB |
 
-The tree, grants and meter stay as they are: modular sums are as independent of order as integer sums, and the payload's size is fixed.
+It concluded that masking needs the dense table, and that two servers would have to decode uploads jointly. Both are
+wrong. Masks must cover the same positions only if they have to cancel each other. If a second party removes them, each
+bank can mask just the rows that it sends, and that party needs nothing but a stream cipher and a subtraction.
 
-## Proposal
+## Design
 
-1. Mask round 1 first. Its histograms are sent uncompressed once, so the budget is no obstacle, and they are the most readable thing
-   that a bank sends.
-2. Offer the 6-bit modular sum as an option for consortia that trust their banks more than their aggregators, at up to six times the hours.
-3. If the consortium can name two operators that do not collude, measure the two-server design before making either the default. It alone
-   keeps 1 bit, needs no recovery for dropout, and can check norms.
+The aggregators hold masked uploads and no keys. The coordinators hold a key and never get an upload. The two must have
+different operators.
+
+1. The coordinators share an X25519 key pair. Its public key is part of the signed round statement.
+2. For each upload a bank draws an ephemeral key, and derives a seed by HKDF from the agreed secret, the round and its name.
+3. It rounds each value to a public grid, with dither, and adds AES-CTR output modulo 2^b. For a table row, the counter is
+   the row's index. It uploads the masked values, the plain indices and the ephemeral public key, which it signs.
+4. Aggregators add modulo 2^b, by index, as they add integers today. They pass on each contribution's signed public key
+   and index list.
+5. The leader derives the seeds of the sealed contributions and subtracts their masks.
+
+| property | how |
+| --- | --- |
+| Round trips for a bank | None added. It needs one public key, and nothing from other banks. |
+| Dropout and top-ups | Free: a mask that was never added is never subtracted. |
+| Table | Stays sparse. |
+| Bytes | About 100 for the key and signature. The modulus must hold the sum, so dense values need 6 to 8 bits (see above), and table values 16. |
+| Leader's time | One key agreement a contribution, and as much key stream as the uploads have bytes. Not measured. |
+
+## What it changes, and what it leaves
+
+- **One sum a round.** Two unmasked sums that differ by one bank reveal that bank. An aggregator must release each
+  contribution in one sum only, and no sum of fewer than a minimum number of banks. After a lost sum, banks mask afresh. A
+  leaf with too few banks passes its masked sum to its parent instead of the leader.
+- **Norm limits.** Aggregators can no longer check them. One bank can make a sum random, and the leader can only skip that
+  round. Range proofs would restore the check; their cost was not measured.
+- **Indices stay visible,** to both parties. Banks choose rows by gradient size, which depends on labels, so the
+  category key remains necessary. A row that one bank alone sends is that bank's value in the sum.
+- **The codec must be additive.** Payloads now have their own rotation and block norms, and are decoded before they are
+  added. This is the largest change, and the reason to wait until the codec has settled.
+- **The audit** can still recompute a round from the payloads that banks retain before masking.
