@@ -22,13 +22,17 @@ FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "export_v1"
 TABLE = create_table(500, 50)
 
 
-@pytest.fixture
-def model_directory(tmp_path):
+def export_with_scaling(tmp_path, table):
     scaling = fit_scaling(
-        compute_histograms(write_bank(tmp_path / "bank", TABLE), SCHEMA, tmp_path / "cache")
+        compute_histograms(write_bank(tmp_path / "bank", table), SCHEMA, tmp_path / "cache")
     )
     export_model(replace(load_export(FIXTURE_DIRECTORY), scaling=scaling), None, tmp_path / "model")
     return tmp_path / "model"
+
+
+@pytest.fixture
+def model_directory(tmp_path):
+    return export_with_scaling(tmp_path, TABLE)
 
 
 def run_predict(model_directory, table, *options):
@@ -107,13 +111,27 @@ def test_invalid_key_is_refused(tmp_path, key, cause):
     assert cause in result.output
 
 
+def run_documented_example(model_directory, monkeypatch):
+    document = (Path(__file__).parents[2] / "docs" / "models.md").read_text()
+    monkeypatch.chdir(model_directory.parent)
+    exec(re.search(r"```python\n(.*?)```", document, re.DOTALL)[1], namespace := {})
+    return namespace["scores"]
+
+
+def test_null_code_scores_as_null_in_predict_and_onnx(tmp_path, monkeypatch):
+    table = replace_column(TABLE, "amount", TABLE["amount"].fill_null(-999_999).to_numpy())
+    model_directory = export_with_scaling(tmp_path, table)
+    expected = run_predict(model_directory, TABLE)[0]
+    assert run_predict(model_directory, table)[0] == expected
+    np.testing.assert_allclose(
+        run_documented_example(model_directory, monkeypatch), expected["score"], rtol=1e-4
+    )
+
+
 @pytest.mark.parametrize("id_type", [pa.float64(), pa.decimal128(38, 10), pa.string()], ids=str)
 def test_documented_onnx_example_matches_predict(model_directory, monkeypatch, id_type):
     expected = run_predict(model_directory, TABLE)[0]["score"]
     run_predict(
         model_directory, replace_column(TABLE, "merchant", TABLE["merchant"].combine_chunks().cast(id_type))
     )
-    document = (Path(__file__).parents[2] / "docs" / "models.md").read_text()
-    monkeypatch.chdir(model_directory.parent)
-    exec(re.search(r"```python\n(.*?)```", document, re.DOTALL)[1], namespace := {})
-    np.testing.assert_allclose(namespace["scores"], expected, rtol=1e-4)
+    np.testing.assert_allclose(run_documented_example(model_directory, monkeypatch), expected, rtol=1e-4)

@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Vector: TypeAlias = NDArray[np.float32]
+Matrix: TypeAlias = NDArray[np.float32]
 Arrays: TypeAlias = dict[str, Vector]
 HeadMode: TypeAlias = Literal["global", "local"]
 
@@ -31,20 +32,23 @@ AUXILIARY = "auxiliary"  # Has the size of HEAD and starts at 0.
 # Optional blocks, which only the default algorithm trains.
 EFFECTS = "effects"  # A term of the logit for each row of EMBEDDING. Scoring reads it if it is present.
 NOISE = "noise"  # How each source's wrong labels depend on the features.
+CORRECTION = "correction"  # What the trusted rows add to a head that is fitted on noisy ones.
+SOURCE_WEIGHTS = "source_weights"  # The logit of the rate at which each source's fraud labels are drawn.
 OFFSET_MEANS = "offset_means"  # The consortium's mean of the banks' private intercepts.
 
 # Optional among the initial parameters: a head that stays fixed, toward which private heads are shrunk.
 HEAD_PRIOR = "head_prior"
 # Optional among the initial parameters: where a global head starts. At 0 it gives the encoder no gradient.
 INITIAL_HEAD = "initial_head"
+NEWTON_HEAD = "newton_head"  # The same for the default algorithm, in either head mode.
 # Present among the initial parameters if they come from an earlier run. Its value has no meaning.
 WARM_START = "warm_start"
-# Optional among the parameters to calibrate: the consortium's true frauds for each noisy fraud label.
+# Optional among the parameters to calibrate: a factor on the odds that the noisy fraud rate suggests.
 POSITIVE_RATIO = "positive_ratio"
 
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)
-EXPORTED_BLOCKS = (*SCORED_BLOCKS, EFFECTS, WEIGHTING, NOISE, OFFSET_MEANS)
+EXPORTED_BLOCKS = (*SCORED_BLOCKS, EFFECTS, WEIGHTING, NOISE, SOURCE_WEIGHTS, OFFSET_MEANS)
 
 
 @dataclass(frozen=True)
@@ -142,8 +146,6 @@ class HeldOutScores:
     weight: float  # How much evidence the rows give, from 0 (no rows) to 1.
     logits: Vector  # Empty unless the task is binary classification.
     labels: NDArray[np.bool_]
-    # The frauds among all trusted rows, held out or not, and as many as the noisy fraud rate would give.
-    positive_counts: tuple[float, float] = (0, 0)
 
 
 class BilevelProblem(Protocol):

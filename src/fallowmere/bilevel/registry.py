@@ -1,6 +1,6 @@
 """The algorithms that a run can select by name."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import msgspec
@@ -21,6 +21,8 @@ from fallowmere.bilevel.baselines.single_level import (
     TrustedOnlyOptions,
 )
 from fallowmere.bilevel.default import Fallowmere, FallowmereOptions
+from fallowmere.bilevel.default.structure import Structure
+from fallowmere.bilevel.default.version_one import REMOVED_OPTIONS
 from fallowmere.bilevel.problem import HeadMode
 from fallowmere.errors import InputError
 
@@ -62,12 +64,19 @@ def complete_options(
     return {key: value for key, value in defaults.items() if key in option_names} | dict(options)
 
 
+def list_ignored_options(name: str, options: Mapping[str, object]) -> list[str]:
+    """Return those of `options` that no longer exist, but are part of a stored run's job digest."""
+    return sorted(options.keys() & REMOVED_OPTIONS) if name == "default" else []
+
+
 def parse_options(name: str, head: HeadMode, options: Mapping[str, object]) -> msgspec.Struct:
     """Return all options of the algorithm `name`: `options`, and otherwise its defaults for `head`."""
     if name not in ALGORITHMS:
         raise InputError(f"unknown algorithm {name!r}; expected one of: {', '.join(ALGORITHMS)}")
     options_type = ALGORITHMS[name][1]
     defaults = PRIVATE_HEAD_DEFAULTS.get(name, {}) if head == "local" else {}
+    ignored = list_ignored_options(name, options)
+    options = {key: value for key, value in options.items() if key not in ignored}
     try:
         return msgspec.convert({**defaults, **options}, options_type)
     except msgspec.ValidationError as error:
@@ -82,13 +91,13 @@ def create_algorithm(
     head: HeadMode,
     local_steps: int,
     options: Mapping[str, object],
-    encoder_shapes: Sequence[tuple[int, int]] = (),
+    structure: Structure | None = None,
 ) -> Algorithm:
     """Return the algorithm `name`, with `options` in place of its defaults.
 
-    `encoder_shapes` lists the matrices of the ENCODER block. Without it, the block is one vector.
+    Only the default algorithm reads `structure`.
     """
     parsed_options = parse_options(name, head, options)
     if isinstance(parsed_options, FallowmereOptions):
-        return Fallowmere(head, local_steps, parsed_options, encoder_shapes)
+        return Fallowmere(head, local_steps, parsed_options, structure)
     return ALGORITHMS[name][0](head, local_steps, parsed_options)

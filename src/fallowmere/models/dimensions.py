@@ -15,6 +15,7 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         knot_count: The piecewise-linear inputs for each numeric column, besides its value.
         hidden_widths: The output width of each dense layer.
         segment_rows: The rows of the head besides the shared one.
+        direct_count: The numeric values that the head reads besides the last layer's output.
     """
 
     embedding_rows: _Size
@@ -22,3 +23,4 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     knot_count: Annotated[int, msgspec.Meta(ge=0)]
     hidden_widths: Annotated[tuple[_Size, ...], msgspec.Meta(min_length=1)]
     segment_rows: _Size
+    direct_count: Annotated[int, msgspec.Meta(ge=0)] = 0

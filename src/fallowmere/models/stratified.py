@@ -5,6 +5,7 @@ therefore comparable across banks, and become probabilities when `calibrate` add
 """
 
 import math
+import zlib
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -21,6 +22,7 @@ TRUSTED_BATCH = (8, 56)
 HALF_MASS_COUNT = 20  # A loss over this many distinct frauds counts half as much as one over very many.
 MAX_HELD_OUT_ROWS = 1024
 MAX_CALIBRATION_ROWS = 16384
+SECRET_ROW_COUNT = 16
 BASE_RATE_DEVIATION = 0.7  # Prior standard deviation of a bank's true log-odds.
 
 
@@ -77,6 +79,11 @@ class StratifiedProblem:
         train = self.bank.train
         return min(train.positive_count / TRAIN_BATCH[0], train.negative_count / TRAIN_BATCH[1])
 
+    @property
+    def secret_seed(self) -> int:
+        """See `compute_secret_seed`."""
+        return compute_secret_seed(self.bank)
+
     def draw_sample(self, rng: np.random.Generator, batch_count: int) -> Sample:
         """Draw `batch_count` batches, each with fixed numbers of noisy and trusted rows of each class."""
         parts, orders, coefficients, start = [], [], [], 0
@@ -98,35 +105,38 @@ class StratifiedProblem:
     def score_held_out(self, parameters: Arrays) -> HeldOutScores:
         """Evaluate `parameters` on the held-out trusted rows."""
         rows = self.bank.held_out.read(MAX_HELD_OUT_ROWS)
-        logits = self.classifier.compute_logits(parameters, rows)
-        labels = rows.label > 0
-        mass = compute_mass(int(min(labels.sum(), (~labels).sum())))
-        losses = np.logaddexp(0, np.where(labels, -logits, logits))
-        loss = float(compute_coefficients(rows.label, mass) @ losses)
-        return HeldOutScores(loss, mass, logits, labels, self._count_trusted_positives())
+        return score_logits(self.classifier.compute_logits(parameters, rows), rows.label)
 
     def calibrate(self, parameters: Arrays) -> Arrays:
         """Shift the head's shared bias to its posterior mode on the trusted rows.
 
         The prior, which decides at a bank with few trusted frauds, is centered on the shift that undoes the
-        class balancing at the noisy fraud rate. POSITIVE_RATIO removes that rate's average bias.
+        class balancing at the noisy fraud rate. POSITIVE_RATIO corrects that shift.
         """
-        train = self.bank.train
-        noisy_odds = (train.positive_count + 1) / (train.negative_count + 1)
-        ratio = get_scalar(parameters, POSITIVE_RATIO, 1.0)
-        prior_shift = math.log(ratio * noisy_odds * (1 - POSITIVE_SHARE) / POSITIVE_SHARE)
-        rows = concatenate_rows(
-            [table.read(MAX_CALIBRATION_ROWS) for table in (self.bank.trusted, self.bank.held_out)]
-        )
+        prior_shift = self.compute_balance_shift() + math.log(get_scalar(parameters, POSITIVE_RATIO, 1.0))
+        rows = self.bank.trusted.read(MAX_CALIBRATION_ROWS)
         logits = self.classifier.compute_logits(parameters, rows)
         shift = fit_shift(logits, float(rows.label.sum()), prior_shift)
         return {**parameters, HEAD: self.classifier.shift_logits(parameters[HEAD], shift)}
 
-    def _count_trusted_positives(self) -> tuple[float, float]:
-        train, tables = self.bank.train, (self.bank.trusted, self.bank.held_out)
-        noisy_rate = train.positive_count / max(train.positive_count + train.negative_count, 1)
-        row_count = sum(table.positive_count + table.negative_count for table in tables)
-        return sum(table.positive_count for table in tables), noisy_rate * row_count
+    def compute_balance_shift(self) -> float:
+        """Return the shift of the logits that undoes the class balancing at the noisy fraud rate."""
+        train = self.bank.train
+        noisy_odds = (train.positive_count + 1) / (train.negative_count + 1)
+        return math.log(noisy_odds * (1 - POSITIVE_SHARE) / POSITIVE_SHARE)
+
+
+def compute_secret_seed(bank: BankData) -> int:
+    """Return a number that stays the same while the bank's trusted rows do, and that no server can derive."""
+    return zlib.crc32(bank.trusted.read(SECRET_ROW_COUNT).numeric.tobytes())
+
+
+def score_logits(logits: Vector, labels: Vector) -> HeldOutScores:
+    """Return the class-balanced loss of `logits`."""
+    is_fraud = labels > 0
+    mass = compute_mass(int(min(is_fraud.sum(), (~is_fraud).sum())))
+    losses = np.logaddexp(0, np.where(is_fraud, -logits, logits))
+    return HeldOutScores(float(compute_coefficients(labels, mass) @ losses), mass, logits, is_fraud)
 
 
 def fit_shift(logits: Vector, positive_count: float, prior_shift: float) -> float:

@@ -12,13 +12,14 @@ import onnx
 from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
-from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, Arrays
-from fallowmere.data.scaling import HASH_BUCKET_COUNT, SCALED_LIMIT, Scaling
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, HEAD, Arrays
+from fallowmere.data.rows import HASH_BUCKET_COUNT
+from fallowmere.data.scaling import SCALED_LIMIT, Scaling
 from fallowmere.data.schema import Schema
-from fallowmere.models.fraud.network import Network
+from fallowmere.models.fraud.network import DIRECT_SCALE, Network
 
 NUMERIC_INPUT, CATEGORICAL_INPUT, SCORE_OUTPUT = "numeric", "categorical", "score"
-_RUNTIME_DOMAIN = "com.microsoft"
+_RUNTIME_DOMAIN, _ML_DOMAIN = "com.microsoft", "ai.onnx.ml"
 _OPSET_VERSION, _IR_VERSION = 18, 8
 
 
@@ -48,15 +49,18 @@ def build_onnx_model(
     """Return the graph. Its inputs are matrices with the columns in the order of `schema`."""
     graph = _GraphBuilder()
     hashes = [_add_hash(graph, index) for index in range(len(schema.categorical))]
-    table = graph.add_node("Identity", parameters[EMBEDDING].reshape(-1, network.embedding_width))
-    embedded = [
-        graph.add_node("Gather", table, graph.add_node("Mod", column, network.embedding_rows))
-        for column in hashes
+    indices = [
+        graph.add_node("Mod", ids, network.dimensions.embedding_rows)
+        for ids in _add_ids(graph, hashes, scaling)
     ]
-    features = graph.add_node("Concat", *_add_scaling(graph, scaling), *embedded, axis=1)
-    for weights, bias in network.unpack_layers(parameters[ENCODER]):
-        features = _add_activation(graph, graph.add_node("Gemm", features, weights, bias))
-    _add_head(graph, network, parameters, scaling, features, hashes[schema.segment_index])
+    features = _add_encoder(graph, network, parameters, scaling, indices)
+    terms = [_add_head(graph, network, parameters, scaling, features, hashes[schema.segment_index])]
+    if EFFECTS in parameters:
+        effects = graph.add_node("Identity", parameters[EFFECTS])
+        terms += [graph.add_node("Gather", effects, column) for column in indices]
+    # ONNX Runtime's Sigmoid has an absolute error near 1e-7, which would tie the smallest probabilities.
+    odds_against = graph.add_node("Exp", graph.add_node("Neg", graph.add_node("Sum", *terms)))
+    graph.add_node("Reciprocal", graph.add_node("Add", odds_against, 1.0), output=SCORE_OUTPUT)
     inputs = [
         helper.make_tensor_value_info(NUMERIC_INPUT, TensorProto.FLOAT, ["rows", len(schema.numeric)]),
         helper.make_tensor_value_info(
@@ -66,7 +70,11 @@ def build_onnx_model(
     outputs = [helper.make_tensor_value_info(SCORE_OUTPUT, TensorProto.FLOAT, ["rows"])]
     model = helper.make_model(
         helper.make_graph(graph.nodes, "fraud_model", inputs, outputs, graph.constants),
-        opset_imports=[helper.make_opsetid("", _OPSET_VERSION), helper.make_opsetid(_RUNTIME_DOMAIN, 1)],
+        opset_imports=[
+            helper.make_opsetid("", _OPSET_VERSION),
+            helper.make_opsetid(_RUNTIME_DOMAIN, 1),
+            helper.make_opsetid(_ML_DOMAIN, 2),
+        ],
         ir_version=_IR_VERSION,
         producer_name="fallowmere",
     )
@@ -82,6 +90,8 @@ def _add_scaling(graph: _GraphBuilder, scaling: Scaling) -> tuple[str, str]:
         "Clip", graph.add_node("Div", value, scaling.deviation), -SCALED_LIMIT, SCALED_LIMIT
     )
     is_null = graph.add_node("IsNaN", NUMERIC_INPUT)
+    for codes in scaling.list_null_codes():
+        is_null = graph.add_node("Or", is_null, graph.add_node("Equal", NUMERIC_INPUT, codes))
     return graph.add_node("Where", is_null, 0.0, value), graph.add_node("Cast", is_null, to=TensorProto.FLOAT)
 
 
@@ -92,6 +102,41 @@ def _add_hash(graph: _GraphBuilder, column_index: int) -> str:
     )
     hashes = graph.add_node("MurmurHash3", text, domain=_RUNTIME_DOMAIN, seed=column_index, positive=1)
     return graph.add_node("Cast", hashes, to=TensorProto.INT64)
+
+
+def _add_ids(graph: _GraphBuilder, hashes: list[str], scaling: Scaling) -> list[str]:
+    """Return each column's ids, as `Vocabulary.encode_hashes` does."""
+    if scaling.vocabulary is None:
+        return hashes
+    keys = [-1, *scaling.vocabulary.values.tolist()]  # No hash is -1, and the operator needs a key.
+    ids = graph.add_node(
+        "LabelEncoder",
+        graph.add_node("Concat", *(graph.add_node("Unsqueeze", column, [0]) for column in hashes), axis=0),
+        domain=_ML_DOMAIN,
+        keys_int64s=keys,
+        values_int64s=list(range(len(hashes) - 1, len(hashes) - 1 + len(keys))),
+        default_int64=-1,
+    )
+    return [
+        graph.add_node("Max", graph.add_node("Gather", ids, index), index) for index in range(len(hashes))
+    ]
+
+
+def _add_encoder(
+    graph: _GraphBuilder, network: Network, parameters: Arrays, scaling: Scaling, indices: list[str]
+) -> str:
+    values, null_indicators = _add_scaling(graph, scaling)
+    table = graph.add_node("Identity", parameters[EMBEDDING].reshape(-1, network.dimensions.embedding_width))
+    embedded = [graph.add_node("Gather", table, column) for column in indices]
+    ramps = [
+        graph.add_node("Clip", graph.add_node("Sub", graph.add_node("Mul", values, slope), offset), -0.5, 0.5)
+        for slope, offset in zip(*network.ramps, strict=True)
+    ]
+    features = graph.add_node("Concat", values, null_indicators, *embedded, *ramps, axis=1)
+    for layer in network.unpack_layers(parameters[ENCODER]):
+        features = _add_activation(graph, graph.add_node("Gemm", features, layer[:-1], layer[-1]))
+    direct = graph.add_node("Slice", values, [0], [network.dimensions.direct_count], [1])
+    return graph.add_node("Concat", features, graph.add_node("Mul", direct, DIRECT_SCALE), axis=1)
 
 
 def _add_activation(graph: _GraphBuilder, value: str) -> str:
@@ -108,14 +153,11 @@ def _add_head(
     scaling: Scaling,
     features: str,
     segment_hashes: str,
-) -> None:
+) -> str:
     head = parameters[HEAD].reshape(-1, network.head_width)
     segment_heads = network.head_scales[0] * head[0] + network.head_scales[1] * head[1:]
     bucket = graph.add_node("Mod", segment_hashes, HASH_BUCKET_COUNT)
-    index = graph.add_node("Gather", scaling.segment_ranks % network.segment_rows, bucket)
+    index = graph.add_node("Gather", scaling.segment_ranks % network.dimensions.segment_rows, bucket)
     products = graph.add_node("Mul", features, graph.add_node("Gather", segment_heads[:, :-1], index))
     logits = graph.add_node("ReduceSum", products, [1], keepdims=0)
-    logits = graph.add_node("Add", logits, graph.add_node("Gather", segment_heads[:, -1], index))
-    # ONNX Runtime's Sigmoid has an absolute error near 1e-7, which would tie the smallest probabilities.
-    odds_against = graph.add_node("Exp", graph.add_node("Neg", logits))
-    graph.add_node("Reciprocal", graph.add_node("Add", odds_against, 1.0), output=SCORE_OUTPUT)
+    return graph.add_node("Add", logits, graph.add_node("Gather", segment_heads[:, -1], index))

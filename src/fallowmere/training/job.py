@@ -1,21 +1,25 @@
 """Resolves the names in `TrainingSettings` to a model and an algorithm."""
 
 import pkgutil
-from collections.abc import Iterator
+import warnings
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import Literal, cast
+from functools import cache
+from typing import cast, get_args
 
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
 from fallowmere.bilevel.algorithm import Algorithm
-from fallowmere.bilevel.registry import create_algorithm
+from fallowmere.bilevel.default.structure import Structure
+from fallowmere.bilevel.problem import ENCODER
+from fallowmere.bilevel.registry import create_algorithm, list_ignored_options
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
-from fallowmere.models.fraud import FraudModel, create_fraud_model
+from fallowmere.models.fraud import FraudModel, ModelSize, create_fraud_model, restore_fraud_model
 from fallowmere.models.model import Model
 from fallowmere.training.noop import NoopAlgorithm
 from fallowmere.training.settings import TrainingSettings
@@ -30,6 +34,7 @@ class Learner:
 
     model: Model
     algorithm: Algorithm
+    restore: Callable[[Dimensions | None], "Learner"] | None = field(default=None, compare=False)
     _thread_pools: ThreadpoolController = field(
         default_factory=ThreadpoolController, init=False, compare=False
     )
@@ -37,13 +42,11 @@ class Learner:
     @property
     def dimensions(self) -> Dimensions | None:
         """The dimensions of the built-in model, or None for a custom one."""
-        return self.model.dimensions if isinstance(self.model, FraudModel) else None
+        return self.model.network.dimensions if isinstance(self.model, FraudModel) else None
 
     def resize(self, dimensions: Dimensions | None) -> "Learner":
         """Return the learner for parameters that were stored with `dimensions`."""
-        if dimensions not in (None, self.dimensions):
-            raise InputError(f"the stored model has {dimensions}, expected {self.dimensions}")
-        return self
+        return self if self.restore is None or dimensions == self.dimensions else self.restore(dimensions)
 
     @contextmanager
     def limit_threads(self) -> Iterator[None]:
@@ -57,8 +60,8 @@ class Learner:
 
 def create_model(settings: TrainingSettings, schema: Schema) -> Model:
     """Return the built-in model of that size, or the result of `factory(schema)` for `module:factory`."""
-    if settings.model in ("small", "full"):
-        return create_fraud_model(cast(Literal["small", "full"], settings.model), schema)
+    if settings.model in get_args(ModelSize):
+        return create_fraud_model(cast(ModelSize, settings.model), schema)
     if ":" not in settings.model:
         raise InputError(f"model must be small, full or module:factory, not {settings.model!r}")
     try:
@@ -71,18 +74,34 @@ def create_model(settings: TrainingSettings, schema: Schema) -> Model:
 
 def restore_model(settings: TrainingSettings, schema: Schema, dimensions: Dimensions | None) -> Model:
     """Return the model for parameters that were stored with `dimensions`."""
-    return create_learner(settings, schema).resize(dimensions).model
+    if settings.model in get_args(ModelSize):
+        return restore_fraud_model(cast(ModelSize, settings.model), schema, dimensions)
+    return create_model(settings, schema)
 
 
 def create_learner(settings: TrainingSettings, schema: Schema) -> Learner:
     """Return the model and the algorithm that `settings` names."""
+
+    @cache
+    def restore_learner(dimensions: Dimensions | None) -> Learner:
+        model = restore_model(settings, schema, dimensions)
+        return Learner(model, _create_algorithm(settings, model), restore_learner)
+
+    if ignored := list_ignored_options(settings.algorithm, settings.options):
+        warnings.warn(f"training.options {ignored} were removed and have no effect", stacklevel=1)
     model = create_model(settings, schema)
+    return Learner(model, _create_algorithm(settings, model), restore_learner)
+
+
+def _create_algorithm(settings: TrainingSettings, model: Model) -> Algorithm:
     if settings.algorithm == "noop":
-        return Learner(model, NoopAlgorithm())
-    algorithm = create_algorithm(
-        settings.algorithm, settings.head, settings.local_steps, settings.options, model.encoder_shapes
+        return NoopAlgorithm()
+    structure = (
+        model.structure if isinstance(model, FraudModel) else Structure({ENCODER: model.encoder_shapes})
     )
-    return Learner(model, algorithm)
+    return create_algorithm(
+        settings.algorithm, settings.head_mode, settings.local_steps, settings.options, structure
+    )
 
 
 def create_rng(*parts: int | str) -> np.random.Generator:

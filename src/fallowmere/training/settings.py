@@ -10,7 +10,7 @@ from fallowmere.hashing import compute_digest
 if TYPE_CHECKING:
     from fallowmere.data.schema import Schema
 
-HeadMode = Literal["global", "local"]
+HeadMode = Literal["auto", "global", "local"]
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -18,7 +18,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     Attributes:
         algorithm: A name in the algorithm registry, or `noop` to measure transport without learning.
-        head: `global` for one shared head, `local` for a private head at each bank.
+        head: `global` for one shared head, `local` for a private head at each bank. `auto` gives the
+            default algorithm private heads, which it shrinks toward the shared one as far as the evidence
+            asks, and the baselines a shared head.
         model: `small`, `full`, or `module:factory`, where `factory(schema)` returns a `Model`.
         seed: Determines the initial parameters, the batches and the codec's rotations.
         local_steps: Steps that a bank takes in one round.
@@ -31,7 +33,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     """
 
     algorithm: str = "default"
-    head: HeadMode = "global"
+    head: HeadMode = "auto"
     model: str = "small"
     seed: int = 0
     local_steps: int = 20
@@ -50,6 +52,13 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         if not 0 <= self.seed < 2**63:
             raise ValueError(f"seed must be between 0 and 2**63 - 1, not {self.seed}")
 
+    @property
+    def head_mode(self) -> Literal["global", "local"]:
+        """`head`, with `auto` resolved."""
+        if self.head != "auto":
+            return self.head
+        return "local" if self.algorithm == "default" else "global"
+
 
 def upgrade_settings(settings: TrainingSettings) -> TrainingSettings:
     """Return the settings of a version 1 header without the options of that version's default algorithm."""
@@ -63,12 +72,3 @@ def compute_job_digest(settings: TrainingSettings, schema: "Schema") -> str:
     """
     job = (PAYLOAD_FORMAT_VERSION, msgspec.structs.replace(settings, warm_start=None), schema)
     return compute_digest(msgspec.json.encode(job, order="deterministic"))
-
-
-def get_parameter_count(settings: TrainingSettings, schema: "Schema") -> int:
-    """Return the number of outer and inner parameters of the model."""
-    from fallowmere.bilevel.problem import AUXILIARY
-    from fallowmere.training.job import create_model
-
-    sizes = create_model(settings, schema).block_sizes
-    return sum(size for name, size in sizes.items() if name != AUXILIARY)

@@ -4,11 +4,13 @@ import msgspec
 import numpy as np
 from safetensors import SafetensorError, safe_open
 
-from fallowmere.bilevel.problem import SCORED_BLOCKS, WARM_START, WEIGHTING, Arrays
-from fallowmere.data.scaling import create_identity_scaling
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, EXPORTED_BLOCKS, SCORED_BLOCKS, WARM_START, Arrays
+from fallowmere.data.scaling import Scaling, create_identity_scaling
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import has_encrypted_vocabulary
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
+from fallowmere.privacy.base_tables import detach_tables
 from fallowmere.training.blobs import is_finite
 
 PARAMETERS_PREFIX = "parameters."
@@ -48,10 +50,23 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
             raise InputError(f"warm_start {path} contains NaN or infinity in {prefix}*")
         return group
 
-    names = (*SCORED_BLOCKS, WEIGHTING) if PARAMETERS_PREFIX + WEIGHTING in tensors else SCORED_BLOCKS
-    blocks = read_group(PARAMETERS_PREFIX, {name: parameters[name] for name in names})
+    stored = [name for name in EXPORTED_BLOCKS if name in parameters and PARAMETERS_PREFIX + name in tensors]
+    blocks = read_group(PARAMETERS_PREFIX, {name: parameters[name] for name in (*SCORED_BLOCKS, *stored)})
     blocks[WARM_START] = np.ones(1, np.float32)
-    return parameters | blocks, read_group(SCALING_PREFIX, create_identity_scaling(schema).to_arrays())
+    scaling = {
+        name.removeprefix(SCALING_PREFIX): array
+        for name, array in tensors.items()
+        if name.startswith(SCALING_PREFIX)
+    }
+    required = create_identity_scaling(schema).to_arrays()
+    scaling = Scaling.from_arrays(scaling | read_group(SCALING_PREFIX, required)).to_arrays()
+    if EFFECTS in parameters:
+        return detach_tables(parameters | blocks, scaling, len(schema.categorical), parameters[EFFECTS].size)
+    if not has_encrypted_vocabulary(
+        scaling
+    ):  # The categories get new ids, which a custom table cannot follow.
+        del blocks[EMBEDDING]
+    return parameters | blocks, scaling
 
 
 def _read_tensors(path: str, schema: Schema) -> Arrays:

@@ -1,93 +1,268 @@
 """The default algorithm behind the `Algorithm` protocol."""
 
-from collections.abc import Sequence
+import math
+from dataclasses import replace
 
 import numpy as np
 
-from fallowmere.bilevel.arrays import get_group, name_group, select_blocks
-from fallowmere.bilevel.default.client import Client
-from fallowmere.bilevel.default.monitor import SEGMENT_SIZES, estimate_positive_ratio
-from fallowmere.bilevel.default.options import FallowmereOptions
-from fallowmere.bilevel.default.server import Server, compute_average
-from fallowmere.bilevel.default.state import (
-    CURVATURE,
+from fallowmere.bilevel.algorithm import CONVERGED, WORK_SHARE, Segments
+from fallowmere.bilevel.arrays import create_scalar, get_scalar, select_blocks
+from fallowmere.bilevel.default import census, monitor, server, stopping, tables
+from fallowmere.bilevel.default.client import run_local_steps
+from fallowmere.bilevel.default.curvature import (
     DIRECTION,
-    FIRST_VALID_ROUND,
-    MEAN_IMPORTANCE,
-    ROUND,
-    STEP_SCALE,
-    UNCORRECTED_ROUNDS,
+    DIRECTION_BITS,
+    declare_segments,
+    initialize_curvature,
 )
+from fallowmere.bilevel.default.gradient_objective import GradientSource
+from fallowmere.bilevel.default.momentum import MomentumState
+from fallowmere.bilevel.default.objective import ObjectiveSource, RoundContext
+from fallowmere.bilevel.default.options import FallowmereOptions
+from fallowmere.bilevel.default.packing import pack_state, unpack_state
+from fallowmere.bilevel.default.prior import initialize_precisions
+from fallowmere.bilevel.default.settings import Settings
+from fallowmere.bilevel.default.state import (
+    CENSUS,
+    HEAD_PRECISION,
+    HISTORY,
+    PRIOR_DIRECTION,
+    VALIDATION,
+    WEIGHTING_DIRECTION,
+    PrivatePrior,
+    PrivateState,
+    ServerState,
+    View,
+)
+from fallowmere.bilevel.default.structure import Structure
+from fallowmere.bilevel.default.version_one import extract_version_one_model
+from fallowmere.bilevel.default.weighting import WeightingState
 from fallowmere.bilevel.problem import (
-    BLOCKS,
+    AUXILIARY,
     EMBEDDING,
+    ENCODER,
     HEAD,
+    NEWTON_HEAD,
+    OFFSET_MEANS,
     OFFSETS,
     POSITIVE_RATIO,
     SCORED_BLOCKS,
+    WARM_START,
     Arrays,
     BilevelProblem,
     HeadMode,
+    Vector,
 )
+from fallowmere.bilevel.segments import Changes, Dense, SparseRows
+
+INITIAL_TRUST = 0.25
+WARM_ROUNDS = 20
+INITIAL_HEAD_PRECISION = 200.0
+WEIGHTING_NORM_LIMIT = 0.2
 
 
 class Fallowmere:
-    """Implements `fallowmere.bilevel.algorithm.Algorithm`.
-
-    With private heads, the server's HEAD is a fixed prior. A bank keeps its difference from that prior, and
-    uploads nothing for the head or the auxiliary vector.
-    """
+    """Implements `Algorithm`, `DownloadDeclarations` and `VersionOneConversions`."""
 
     def __init__(
-        self,
-        head: HeadMode,
-        local_steps: int,
-        options: FallowmereOptions,
-        encoder_shapes: Sequence[tuple[int, int]] = (),
+        self, head: HeadMode, local_steps: int, options: FallowmereOptions, structure: Structure | None = None
     ) -> None:
-        """Without `encoder_shapes`, the server treats the encoder as one vector."""
-        self._client = Client(head, local_steps, options)
-        self._server = Server(head, local_steps, options, encoder_shapes)
+        self._settings = Settings(head, local_steps, options, structure or Structure())
 
     def initialize(self, parameters: Arrays) -> Arrays:
         """Return the server state for initial `parameters`."""
-        return self._server.initialize(parameters)
+        structure = self._settings.structure
+        if NEWTON_HEAD in parameters and not parameters[HEAD].any():
+            parameters = parameters | {HEAD: parameters[NEWTON_HEAD]}
+        block_sizes = _measure_blocks(parameters)
+        layout = self._settings.get_layout(block_sizes)
+        point = layout.join_blocks(parameters)
+        warm_rounds = WARM_ROUNDS if WARM_START in parameters else 0
+        offset_means = parameters.get(OFFSET_MEANS, parameters[OFFSETS])
+        state = ServerState(
+            round=0,
+            warm_rounds=warm_rounds,
+            block_sizes=block_sizes,
+            point=point,
+            step_size=0.0,
+            direction=np.zeros_like(point),
+            average=point.copy(),
+            precisions=initialize_precisions(layout),
+            curvature=initialize_curvature(layout, self._settings.options.damping),
+            weighting=WeightingState(parameters[structure.weighting_block]),
+            private_prior=PrivatePrior(offset_means, INITIAL_HEAD_PRECISION),
+            initial_offset_means=offset_means,
+            momentum=MomentumState(np.zeros_like(point), np.zeros_like(point)),
+            stopping=stopping.StoppingState(point),
+            census=census.Census(),
+            monitor=monitor.initialize_monitor(),
+        )
+        arrays = pack_state(state) | {CONVERGED: create_scalar(0)}
+        for name, values in self._settings.select_tables(parameters).items():
+            arrays[name] = values
+            arrays[f"{HISTORY}/{name}"] = tables.initialize_history(
+                structure.tables[name], values, warm_rounds
+            )
+        return arrays
 
     def get_view(self, state: Arrays) -> Arrays:
-        """Return the point, the consortium's direction and what determines the local step sizes."""
-        scalars = (ROUND, FIRST_VALID_ROUND, UNCORRECTED_ROUNDS, STEP_SCALE, CURVATURE, MEAN_IMPORTANCE)
-        return select_blocks(state, (*BLOCKS, *scalars)) | name_group(DIRECTION, get_group(DIRECTION, state))
+        """Return the point, the consortium's direction, the whiteners and the private parameters' prior."""
+        return pack_state(self._create_view(unpack_state(ServerState, state))) | self._settings.select_tables(
+            state
+        )
 
-    def get_upload_sizes(self, state: Arrays) -> dict[str, int]:
-        """Return the sizes of the shared blocks and of the statistics."""
-        sizes = {name: state[name].size for name in (*get_group(DIRECTION, state), EMBEDDING)}
-        return sizes | SEGMENT_SIZES
+    def get_download_segments(self, state: Arrays) -> dict[str, Dense | SparseRows]:
+        """Declare the precision of each array of a view and of a model."""
+        arrays = self.get_view(state)
+        segments: dict[str, Dense | SparseRows] = {
+            name: Dense(array.size, 32) for name, array in arrays.items()
+        }
+        for name, bits in (("point", 16), ("whiteners", 16), (DIRECTION, DIRECTION_BITS)):
+            segments[name] = Dense(arrays[name].size, bits)
+        for name, values in self._settings.select_tables(state).items():
+            table = self._settings.structure.tables[name]
+            segments[name] = SparseRows(values.size // table.width, table.width, table.view_rows)
+        return segments
+
+    def get_upload_sizes(self, state: Arrays) -> dict[str, Dense | SparseRows]:
+        """Declare the segments of the next round. Every norm limit follows from the state."""
+        current = unpack_state(ServerState, state)
+        layout = self._settings.get_layout(current.block_sizes)
+        prior_size = 1 + current.private_prior.offset_means.size
+        segments: dict[str, Dense | SparseRows] = {
+            **declare_segments(layout, current.curvature, current.round),
+            WEIGHTING_DIRECTION: Dense(current.weighting.logits.size, 16, WEIGHTING_NORM_LIMIT),
+            PRIOR_DIRECTION: Dense(prior_size, 16, math.sqrt(prior_size)),
+            CENSUS: Dense(census.SEGMENT_SIZE, 32, census.NORM_LIMIT),
+            VALIDATION: stopping.SEGMENT,
+            **monitor.SEGMENTS,
+        }
+        for name, values in self._settings.select_tables(state).items():
+            table = self._settings.structure.tables[name]
+            row_count = values.size // table.width
+            segments[name] = SparseRows(
+                row_count, table.width + 1, min(table.upload_rows, row_count), 16, tables.UPLOAD_NORM_LIMIT
+            )
+        return segments
 
     def update_client(
         self, view: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
-    ) -> tuple[Arrays, Arrays]:
+    ) -> tuple[Segments, Arrays]:
         """Take the local steps; see `fallowmere.bilevel.default.client`."""
-        return self._client.update(view, private_state, problem, rng)
+        private = unpack_state(PrivateState, private_state) if private_state else PrivateState()
+        upload, private = run_local_steps(
+            self._settings.scale_rows(get_scalar(view, WORK_SHARE, 1.0)),
+            unpack_state(View, view),
+            self._settings.select_tables(view),
+            private,
+            _get_source(problem),
+            rng,
+        )
+        return upload, pack_state(private)
 
     def update_server(
-        self, state: Arrays, sums: Arrays, contributor_count: int
-    ) -> tuple[Arrays, dict[str, float]]:
-        """Take the server's step; see `fallowmere.bilevel.default.server`."""
-        return self._server.update(state, sums, contributor_count)
+        self, state: Arrays, sums: Segments, contributor_count: int
+    ) -> tuple[Changes, dict[str, float]]:
+        """Apply the transforms of `fallowmere.bilevel.default.server`."""
+        current, result = (
+            server.Round(self._settings, sums, contributor_count),
+            unpack_state(ServerState, state),
+        )
+        monitor_state, metrics = monitor.update_monitor(result.monitor, sums)
+        for transform in server.TRANSFORMS:
+            result = transform(result, current)
+        table_changes = server.compute_table_changes(result, state, current)
+        result = replace(result, round=result.round + 1, monitor=monitor_state)
+        metrics[CONVERGED] = float(server.has_converged(self._settings, result))
+        metrics |= {"validation_loss": result.stopping.smoothed_loss, "step_scale": result.momentum.scale}
+        return {**pack_state(result), **table_changes, CONVERGED: create_scalar(metrics[CONVERGED])}, metrics
 
     def get_model(self, state: Arrays) -> Arrays:
-        """Return the moving average of the scored blocks and of the weight model, and POSITIVE_RATIO."""
-        return {
-            **compute_average(state),
-            **select_blocks(state, (OFFSETS, ROUND, FIRST_VALID_ROUND, CURVATURE)),
-            POSITIVE_RATIO: estimate_positive_ratio(state),
-        }
+        """Return the tables, the moving average of the dense matrices, and the private parameters' prior."""
+        current = unpack_state(ServerState, state)
+        view = replace(self._create_view(current), point=current.stopping.best_point)
+        model = self._create_model(view, self._settings.select_tables(state))
+        if current.round == 0 and POSITIVE_RATIO in state:  # Still the model of format version 1.
+            model[POSITIVE_RATIO] = state[POSITIVE_RATIO]
+        return model
 
     def personalize(
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
     ) -> Arrays:
-        """Return the scored blocks and POSITIVE_RATIO. A private head is fitted to the encoder."""
-        parameters = select_blocks(model, (*SCORED_BLOCKS, POSITIVE_RATIO))
-        if self._client.head == "local":
-            parameters[HEAD] = self._client.fit_head(model, private_state, problem, rng)
-        return parameters
+        """Return the blocks that scoring reads. A private head is fitted without `private_state`."""
+        settings = self._settings
+        if "point" in model:  # A view.
+            model = self._create_model(unpack_state(View, model), settings.select_tables(model))
+        if POSITIVE_RATIO in model and settings.head == "global":  # Format version 1.
+            return select_blocks(model, (*SCORED_BLOCKS, POSITIVE_RATIO))
+        sizes = settings.get_layout(_measure_blocks(model)).block_sizes
+        point = {name: model[name][:size] for name, size in sizes.items() if name != AUXILIARY}
+        model_tables = settings.select_tables(model)
+        context = RoundContext(
+            settings.head,
+            settings.local_steps,
+            settings.options,
+            model_tables,
+            model[settings.structure.weighting_block],
+            model[OFFSET_MEANS],
+            get_scalar(model, HEAD_PRECISION),
+            private={},
+        )
+        fitted = _get_source(problem).fit_head(point, context, rng)
+        return _replace_dense_parts(select_blocks(model, SCORED_BLOCKS) | model_tables, fitted)
+
+    def convert_state(self, arrays: Arrays) -> Arrays:
+        """Return a warm start from the model of a state of format version 1."""
+        model = extract_version_one_model(arrays)
+        parameters = self._settings.structure.create_optional_blocks() | arrays | model
+        if get_scalar(arrays, "round"):
+            parameters[WARM_START] = create_scalar(1)
+        return self.initialize(parameters) | select_blocks(model, (POSITIVE_RATIO,))
+
+    def convert_private_state(self, arrays: Arrays) -> Arrays:
+        """Return no arrays: a bank's next round fits all that it needs."""
+        return {}
+
+    def convert_model(self, arrays: Arrays) -> Arrays:
+        """Return a model of format version 1 with the initial values of the blocks that it lacks."""
+        prior = pack_state(PrivatePrior(arrays[OFFSETS], INITIAL_HEAD_PRECISION))
+        return prior | self._settings.structure.create_optional_blocks() | arrays
+
+    def _create_view(self, state: ServerState) -> View:
+        step_size = state.step_size / server.compute_mean_weight(self._settings, state)
+        return View(
+            state.round,
+            state.block_sizes,
+            state.point,
+            state.direction,
+            state.curvature.whiteners,
+            state.weighting.logits,
+            state.private_prior,
+            local_step=self._settings.options.local_step * step_size,
+            local_radius=float(np.linalg.norm(state.momentum.step)),
+        )
+
+    def _create_model(self, view: View, model_tables: Arrays) -> Arrays:
+        dense = self._settings.get_layout(view.block_sizes).split_blocks(view.point)
+        dense.pop(AUXILIARY, None)
+        return {
+            EMBEDDING: np.zeros(0, np.float32),
+            **_replace_dense_parts(model_tables, dense),
+            self._settings.structure.weighting_block: view.weighting,
+            **pack_state(view.private_prior),
+        }
+
+
+def _get_source(problem: BilevelProblem) -> ObjectiveSource:
+    return problem if isinstance(problem, ObjectiveSource) else GradientSource(problem)
+
+
+def _measure_blocks(blocks: Arrays) -> Vector:
+    return np.array([blocks[ENCODER].size, blocks[HEAD].size], np.float32)
+
+
+def _replace_dense_parts(blocks: Arrays, dense: Arrays) -> Arrays:
+    """Return `blocks` with each vector of `dense` at the start of the block of its name."""
+    return blocks | {
+        name: np.concatenate([part, blocks.get(name, part)[part.size :]]) for name, part in dense.items()
+    }

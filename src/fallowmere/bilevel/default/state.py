@@ -1,34 +1,87 @@
-"""The keys of the server state, which a view and a private state share."""
+"""The typed forms of the server's state, a view, a model and a bank's private state."""
 
-from fallowmere.bilevel.arrays import get_scalar
-from fallowmere.bilevel.problem import AUXILIARY, ENCODER, HEAD, WEIGHTING, Arrays
+from dataclasses import dataclass, field
 
-INNER_BLOCKS = (HEAD, AUXILIARY)
-# The shared blocks that take local steps and whose directions are variance-reduced. The embedding takes one
-# step a round at the server, because local steps on it memorize a bank's few frauds.
-DENSE_BLOCKS = {"global": (ENCODER, WEIGHTING, *INNER_BLOCKS), "local": (ENCODER, WEIGHTING)}
+import numpy as np
 
-# Groups of blocks.
-DIRECTION = "direction"  # At the server, the last cohort's mean direction. At a bank, its own last one.
-AVERAGE = "average"  # The moving average of the points that a cohort has found not to have diverged.
-RESIDUAL = "residual"  # At a bank with a private head: its inner blocks minus the view's fixed ones.
+from fallowmere.bilevel.default.census import Census
+from fallowmere.bilevel.default.curvature import CurvatureState
+from fallowmere.bilevel.default.momentum import MomentumState
+from fallowmere.bilevel.default.monitor import MonitorState
+from fallowmere.bilevel.default.stopping import StoppingState
+from fallowmere.bilevel.default.weighting import WeightingState
+from fallowmere.bilevel.problem import Arrays, Vector
 
-MOMENTUM = "momentum"
-SINGULAR_SCALES = "singular_scales"  # The running mean singular value of each encoder matrix's momentum.
-
-# Scalars.
-ROUND = "round"
-FIRST_VALID_ROUND = "first_valid_round"  # What banks cached in earlier rounds predates a rollback.
-STEP_SCALE = "step_scale"  # Multiplies all step sizes; below 1 after a rollback or a warm start.
-MEAN_IMPORTANCE = "mean_importance"  # The running mean of the banks' importance.
-CURVATURE = "curvature"  # An estimate of the largest eigenvalue of H_yy g.
-USED_BATCHES = "used_batches"  # The local steps of all contributions so far.
-DISTINCT_BATCHES = "distinct_batches"  # The batches that all distinct examples used so far would fill.
-UNCORRECTED_ROUNDS = "uncorrected_rounds"  # The rounds, weighted by stale caches and by the cohort scale.
-CONTRIBUTION_COUNT = "contribution_count"  # At a bank.
+# The segments of an upload, besides those of the matrices, the tables and the monitor.
+WEIGHTING_DIRECTION = "weighting"
+PRIOR_DIRECTION, CENSUS, VALIDATION = "prior_direction", "example_count", "validation"
+HISTORY = "history"  # The group of the state that has the history of each table.
+HEAD_PRECISION = "head_precision"  # In a model.
 
 
-def get_mean_decay(state: Arrays) -> float:
-    """Return the decay with which a moving average becomes the plain mean over all rounds."""
-    round_count = get_scalar(state, ROUND)
-    return round_count / (round_count + 1)
+@dataclass(frozen=True)
+class PrivatePrior:
+    """The prior of a bank's private parameters; see `RoundContext`."""
+
+    offset_means: Vector
+    head_precision: float
+
+
+@dataclass(frozen=True)
+class ServerState:
+    """Everything that the next round needs, besides the tables and their histories.
+
+    Attributes:
+        warm_rounds: The rounds of training that the initial parameters count as.
+        block_sizes: The sizes of ENCODER and HEAD, which complete the model's `Structure`.
+        point: The dense matrices of the three sequences; see `DenseLayout`.
+        step_size: The last step as a multiple of the Newton step.
+        direction: The whitened STORM estimate of the banks' mean direction.
+        average: The moving average of `point`.
+        precisions: The prior precision of each row of the matrices.
+    """
+
+    round: int
+    warm_rounds: int
+    block_sizes: Vector
+    point: Vector
+    step_size: float
+    direction: Vector
+    average: Vector
+    precisions: Vector
+    curvature: CurvatureState
+    weighting: WeightingState
+    private_prior: PrivatePrior
+    initial_offset_means: Vector
+    momentum: MomentumState
+    stopping: StoppingState
+    census: Census
+    monitor: MonitorState
+
+
+@dataclass(frozen=True)
+class View:
+    """What a bank downloads besides the tables.
+
+    `local_step` is the sum of its step sizes, and `local_radius` limits the distance that the steps cover.
+    """
+
+    round: int
+    block_sizes: Vector
+    point: Vector
+    direction: Vector
+    whiteners: Vector
+    weighting: Vector
+    private_prior: PrivatePrior
+    local_step: float
+    local_radius: float
+
+
+@dataclass(frozen=True)
+class PrivateState:
+    """What a bank keeps from its last contribution. `inner` is `Objective.private`."""
+
+    round: int = -1
+    validation_loss: float = 0.0
+    direction: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
+    inner: Arrays = field(default_factory=dict)

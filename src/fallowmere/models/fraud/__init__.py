@@ -1,5 +1,5 @@
 """The built-in fraud model, in NumPy."""
 
-from fallowmere.models.fraud.model import FraudModel, create_fraud_model
+from fallowmere.models.fraud.model import FraudModel, ModelSize, create_fraud_model, restore_fraud_model
 
-__all__ = ["FraudModel", "create_fraud_model"]
+__all__ = ["FraudModel", "ModelSize", "create_fraud_model", "restore_fraud_model"]

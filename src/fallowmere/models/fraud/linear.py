@@ -7,43 +7,42 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fallowmere.bilevel.problem import Vector
-from fallowmere.models.fraud import kernels
-from fallowmere.models.fraud.kernels import Indices, Matrix
+from fallowmere.bilevel.problem import Matrix, Vector
+from fallowmere.models.fraud.network import Indices
+
+
+def create_membership(group_count: int, first: Indices | int, second: Indices, scales: Vector) -> Matrix:
+    """Return [group, example] with `scales` at each example's `first` and `second` group, and 0 elsewhere."""
+    membership, examples = np.zeros((group_count, len(second)), np.float32), np.arange(len(second))
+    membership[first, examples], membership[second, examples] = scales
+    return membership
 
 
 @dataclass(frozen=True, slots=True)
 class GroupedLinear:
-    """output[i] = sum over k in (0, 1) of scales[k] * coefficients[groups[i, k]] . [features[i], 1]
+    """output[i] = sum over g of membership[g, i] * coefficients[g] . features[:, i]
 
-    `coefficients` is a flat vector of rows, each one longer than a row of `features`.
+    `coefficients` is a flat vector with one row for each group.
     """
 
     features: Matrix
-    groups: Indices
-    scales: Vector
+    membership: Matrix
 
     def __getitem__(self, examples: slice) -> "GroupedLinear":
-        return GroupedLinear(self.features[examples], self.groups[examples], self.scales)
+        return GroupedLinear(self.features[:, examples], self.membership[:, examples])
 
     def apply(self, coefficients: Vector) -> Vector:
         """Return the output for each example."""
-        outputs = np.empty(len(self.features), np.float32)
-        kernels.apply_grouped(self.features, self._unpack(coefficients), self.groups, self.scales, outputs)
+        outputs: Vector = np.einsum("gi,gi->i", self._unpack(coefficients) @ self.features, self.membership)
         return outputs
 
-    def add_coefficient_gradient(self, output_gradient: Vector, gradient: Vector) -> Vector:
-        """Add the coefficients' gradient of `output_gradient . output` to `gradient`, and return it."""
-        kernels.add_coefficient_gradient(
-            self.features, output_gradient, self.groups, self.scales, self._unpack(gradient)
-        )
-        return gradient
+    def compute_coefficient_gradient(self, output_gradient: Vector) -> Vector:
+        """Return the coefficients' gradient of `output_gradient . output`."""
+        return ((self.membership * output_gradient) @ self.features.T).ravel()
 
-    def add_feature_gradient(self, coefficients: Vector, output_gradient: Vector, gradient: Matrix) -> None:
-        """Add the features' gradient of `output_gradient . output` to the first rows of `gradient`."""
-        kernels.add_feature_gradient(
-            self._unpack(coefficients), output_gradient, self.groups, self.scales, gradient
-        )
+    def compute_feature_gradient(self, coefficients: Vector, output_gradient: Vector) -> Matrix:
+        """Return the gradient of `output_gradient . output` for the features, without their row of ones."""
+        return self._unpack(coefficients).T[:-1] @ (self.membership * output_gradient)
 
     def _unpack(self, coefficients: Vector) -> Matrix:
-        return coefficients.reshape(-1, self.features.shape[1] + 1)
+        return coefficients.reshape(-1, len(self.features))

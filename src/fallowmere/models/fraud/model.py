@@ -1,21 +1,30 @@
 """The built-in fraud model in its two sizes."""
 
 import math
-from dataclasses import dataclass, replace
-from typing import Literal
+from dataclasses import dataclass
+from typing import Literal, TypeAlias
 
+import msgspec
 import numpy as np
 
+from fallowmere.bilevel.default.structure import Structure, Table
 from fallowmere.bilevel.problem import (
     AUXILIARY,
+    CORRECTION,
+    EFFECTS,
     EMBEDDING,
     ENCODER,
     HEAD,
     HEAD_PRIOR,
     INITIAL_HEAD,
+    NEWTON_HEAD,
+    NOISE,
+    OFFSET_MEANS,
     OFFSETS,
+    SOURCE_WEIGHTS,
     WEIGHTING,
     Arrays,
+    Matrix,
     Vector,
 )
 from fallowmere.data.bank import BankData
@@ -23,17 +32,31 @@ from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
-from fallowmere.models.fraud.kernels import Matrix
-from fallowmere.models.fraud.linear import GroupedLinear
+from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, UNCENTERED, EncodedRows
+from fallowmere.models.fraud.inner import initialize_offset_means
 from fallowmere.models.fraud.network import Network
+from fallowmere.models.fraud.problem import FraudProblem, list_chunks
 from fallowmere.models.fraud.sample import FraudSample
+from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT
 from fallowmere.models.fraud.weights import WEIGHTING_ROWS, ExampleWeights, get_weighting_indices
-from fallowmere.models.stratified import POSITIVE_SHARE, BatchLayout, StratifiedProblem, apply_sigmoid
+from fallowmere.models.stratified import POSITIVE_SHARE, BatchLayout, apply_sigmoid
+
+ModelSize: TypeAlias = Literal["small", "full"]
 
 FULL_ENCODER_SIZE = 5_000_000
 FULL_HEAD_SIZE = 200_000
+HIDDEN_WIDTHS = (64, 64, 64)
+MAX_DIRECT_COUNT = 48
+VERSION_ONE_DIMENSIONS = Dimensions(
+    embedding_rows=16384, embedding_width=4, knot_count=0, hidden_widths=(128, 64), segment_rows=31
+)
+VERSION_ONE_FULL_WIDTHS = (256, 256)
+MAX_KNOT_COUNT, MAX_RAMP_COUNT = 8, 128
+TABLES = {EFFECTS: Table(1, 1024, 6000, 5.0, 0.5), EMBEDDING: Table(4, 192, 1000, 100.0, 2.0)}
+SEGMENT_PRECISION = 300.0
 # Norms of a head's feature coefficients. A larger one learns faster, and overfits a small consortium sooner.
 PRIOR_NORM, INITIAL_HEAD_NORM = 1.0, 2.0
+NEWTON_HEAD_NORM = 3.0
 
 
 @dataclass(frozen=True)
@@ -43,72 +66,93 @@ class FraudModel:
     network: Network
 
     @property
-    def dimensions(self) -> Dimensions:
-        """The sizes that the schema does not determine."""
-        network = self.network
-        return Dimensions(
-            embedding_rows=network.embedding_rows,
-            embedding_width=network.embedding_width,
-            knot_count=0,
-            hidden_widths=network.hidden_widths,
-            segment_rows=network.segment_rows,
-        )
-
-    @property
     def block_sizes(self) -> dict[str, int]:
         """The size of each block."""
-        head_size = (1 + self.network.segment_rows) * self.network.head_width
+        dimensions, width = self.network.dimensions, self.network.head_width
         return {
             ENCODER: self.network.encoder_size,
-            EMBEDDING: self.network.embedding_rows * self.network.embedding_width,
-            WEIGHTING: WEIGHTING_ROWS * self.network.head_width,
+            EMBEDDING: dimensions.embedding_rows * dimensions.embedding_width,
+            WEIGHTING: WEIGHTING_ROWS * width,
             OFFSETS: WEIGHTING_ROWS,
-            HEAD: head_size,
-            AUXILIARY: head_size,
+            HEAD: (1 + dimensions.segment_rows) * width,
+            AUXILIARY: (1 + dimensions.segment_rows) * width,
+            EFFECTS: dimensions.embedding_rows,
+            NOISE: MAX_SOURCE_COUNT * (width - 1),
+            CORRECTION: (width - 1) + (DENSE_HEAD_ROWS - 1),
+            SOURCE_WEIGHTS: MAX_SOURCE_COUNT,
+            OFFSET_MEANS: initialize_offset_means().size,
         }
 
     @property
     def encoder_shapes(self) -> list[tuple[int, int]]:
         """The shape of each dense layer, with its bias as the last row."""
-        return [(input_width + 1, output_width) for input_width, output_width in self.network.layer_shapes]
+        return self.network.layer_shapes
+
+    @property
+    def structure(self) -> Structure:
+        """The default algorithm's division of the blocks. The shared bias is left to calibration."""
+        width = self.network.head_width
+        return Structure(
+            matrices={
+                ENCODER: self.encoder_shapes,
+                HEAD: [(1, width), (DENSE_HEAD_ROWS - 1, width)],
+                NOISE: [(MAX_SOURCE_COUNT, width - 1)],
+                AUXILIARY: [(1, width - 1)],
+                CORRECTION: [(1, width - 1), (1, DENSE_HEAD_ROWS - 1)],
+            },
+            tables=TABLES | {HEAD: Table(width, 16, 32, SEGMENT_PRECISION, 1.0)},
+            weighting_block=SOURCE_WEIGHTS,
+            create_optional_blocks=self._create_optional_blocks,
+        )
 
     def initialize(self, rng: np.random.Generator) -> Arrays:
         """Return random dense layers and zeros elsewhere, so that an unseen category has no effect."""
         parameters = {name: np.zeros(size, np.float32) for name, size in self.block_sizes.items()}
         return parameters | {
             ENCODER: self.network.initialize_encoder(rng),
-            HEAD_PRIOR: self._create_head(PRIOR_NORM),
-            INITIAL_HEAD: self._create_head(INITIAL_HEAD_NORM),
+            **self._create_optional_blocks(),
+            HEAD_PRIOR: self._create_head(PRIOR_NORM, -PRIOR_NORM),
+            INITIAL_HEAD: self._create_head(INITIAL_HEAD_NORM, -INITIAL_HEAD_NORM),
+            NEWTON_HEAD: self._create_head(NEWTON_HEAD_NORM),
         }
 
-    def _create_head(self, norm: float) -> Vector:
-        """Return a head at the batches' base rate in which features alternately raise and lower the logit."""
-        feature_count = self.network.head_width - 1
+    def _create_optional_blocks(self) -> Arrays:
+        zeros = {
+            name: np.zeros(self.block_sizes[name], np.float32)
+            for name in (EFFECTS, NOISE, CORRECTION, SOURCE_WEIGHTS)
+        }
+        return zeros | {OFFSET_MEANS: initialize_offset_means()}
+
+    def _create_head(self, *norms: float) -> Vector:
+        """Return a head at the batches' base rate whose coefficients repeat `norms`, scaled."""
+        feature_count = self.network.dimensions.hidden_widths[-1]
         head = np.zeros(self.block_sizes[HEAD], np.float32)
-        head[:feature_count] = np.resize([norm, -norm], feature_count) / math.sqrt(feature_count)
+        head[:feature_count] = np.resize(norms, feature_count) / math.sqrt(feature_count)
         return self.shift_logits(head, math.log(POSITIVE_SHARE / (1 - POSITIVE_SHARE)))
 
-    def create_problem(self, bank: BankData) -> StratifiedProblem:
+    def create_problem(self, bank: BankData) -> FraudProblem:
         """Return the bilevel problem on one bank's data."""
-        return StratifiedProblem(self, bank)
+        return FraudProblem(self, bank, self.network)
 
     def score(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the fraud probability of each row."""
         return apply_sigmoid(self.compute_logits(parameters, rows))
 
     def compute_features(self, parameters: Arrays, rows: Rows) -> Matrix:
-        """Return the encoder's output for `rows`, given full blocks."""
+        """Return the features of `rows` as [feature, row] with a last row of ones, given full blocks."""
         self._check_sizes(parameters, rows)
         indices = self.network.get_embedding_indices(rows)
         return self.network.run_forward(
             parameters[ENCODER], parameters[EMBEDDING], rows.numeric, indices
-        ).values[-1]
+        ).features
 
     def compute_logits(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the logit of each of `rows`, given full blocks."""
-        features = self.compute_features(parameters, rows)
-        head = GroupedLinear(features, self.network.get_head_indices(rows), self.network.head_scales)
-        return head.apply(parameters[HEAD])
+        self._check_sizes(parameters, rows)
+        encoded = EncodedRows(self.network, rows, parameters)
+        return np.concatenate(
+            [encoded.run_forward(parameters, chunk, UNCENTERED).logits for chunk in list_chunks(len(rows))]
+        )
 
     def shift_logits(self, head: Vector, shift: float) -> Vector:
         """Return `head` with its shared bias raised so that every logit is greater by `shift`."""
@@ -129,7 +173,7 @@ class FraudModel:
         return ExampleWeights(parameters, features, get_weighting_indices(rows)).values
 
     def _check_sizes(self, parameters: Arrays, rows: Rows) -> None:
-        """The compiled kernels do not check their indices, and `parameters` may come from a file."""
+        """Raise `InputError` unless `parameters`, which may come from a file, and `rows` fit the network."""
         for name, size in self.block_sizes.items():
             if name in parameters and parameters[name].size != size:
                 raise InputError(f"model block {name!r} has {parameters[name].size} values, expected {size}")
@@ -138,27 +182,37 @@ class FraudModel:
             raise InputError(f"rows have {widths} numeric and categorical values, expected {expected}")
 
 
-def create_fraud_model(size: Literal["small", "full"], schema: Schema) -> FraudModel:
-    """Return the model for the columns of `schema`.
+def create_fraud_model(size: ModelSize, schema: Schema) -> FraudModel:
+    """Return the model for the columns of `schema`. A wide schema gets fewer inputs for each column."""
+    column_count = len(schema.numeric)
+    knot_count = min(MAX_KNOT_COUNT, MAX_RAMP_COUNT // max(column_count, 1))
+    small = msgspec.structs.replace(
+        VERSION_ONE_DIMENSIONS,
+        hidden_widths=HIDDEN_WIDTHS,
+        knot_count=knot_count if knot_count > 1 else 0,
+        direct_count=column_count if column_count <= MAX_DIRECT_COUNT else 0,
+    )
+    return _create_model(size, schema, small, category_size=small.embedding_width + 1)
 
-    `full` has 5M encoder and 200k head parameters for any schema: the embedding table takes what the
-    dense layers leave.
-    """
-    small = Network(
-        numeric_width=schema.numeric_width,
-        categorical_count=len(schema.categorical),
-        embedding_rows=16384,
-        embedding_width=4,
-        hidden_widths=(128, 64),
-        segment_rows=31,
-    )
-    if size == "small":
-        return FraudModel(small)
-    full = replace(small, hidden_widths=(256, 256))
-    return FraudModel(
-        replace(
-            full,
-            embedding_rows=max((FULL_ENCODER_SIZE - full.encoder_size) // full.embedding_width, 16384),
-            segment_rows=FULL_HEAD_SIZE // full.head_width - 1,
+
+def restore_fraud_model(size: ModelSize, schema: Schema, dimensions: Dimensions | None) -> FraudModel:
+    """Return the model of stored parameters. Those of format version 1 have no `dimensions`."""
+    if dimensions is not None:
+        return FraudModel(Network(schema.numeric_width, len(schema.categorical), dimensions))
+    small = VERSION_ONE_DIMENSIONS
+    if size == "full":
+        small = msgspec.structs.replace(small, hidden_widths=VERSION_ONE_FULL_WIDTHS)
+    return _create_model(size, schema, small, category_size=small.embedding_width)
+
+
+def _create_model(size: ModelSize, schema: Schema, dimensions: Dimensions, category_size: int) -> FraudModel:
+    """`full` enlarges the tables to 5M encoder and 200k head parameters."""
+    if size == "full":
+        network = restore_fraud_model(size, schema, dimensions).network
+        row_count = (FULL_ENCODER_SIZE - network.encoder_size) // category_size
+        dimensions = msgspec.structs.replace(
+            dimensions,
+            embedding_rows=max(row_count, dimensions.embedding_rows),
+            segment_rows=FULL_HEAD_SIZE // network.head_width - 1,
         )
-    )
+    return restore_fraud_model(size, schema, dimensions)

@@ -21,31 +21,18 @@ from fallowmere.bilevel.problem import (
     WEIGHTING,
     ActiveRows,
     Arrays,
+    Matrix,
     Mixture,
     Support,
     Vector,
 )
 from fallowmere.data.rows import Rows
-from fallowmere.models.fraud.kernels import Indices, Matrix
-from fallowmere.models.fraud.linear import GroupedLinear
-from fallowmere.models.fraud.network import Activations, Network
+from fallowmere.models.fraud.linear import GroupedLinear, create_membership
+from fallowmere.models.fraud.network import Activations, Network, compact_indices
 from fallowmere.models.fraud.weights import WEIGHTING_ROWS, ExampleWeights, get_weighting_indices
 from fallowmere.models.stratified import BatchLayout, apply_sigmoid
 
 RIDGE = 1e-3
-
-
-def compact_indices(indices: Indices, row_count: int, fixed_count: int = 0) -> tuple[Indices, Indices]:
-    """Return the distinct values of `indices` in order, and the rank among them of each of `indices`.
-
-    The first `fixed_count` rows always count as present, so they keep their indices.
-    """
-    is_active = np.zeros(row_count, np.bool_)
-    is_active[:fixed_count] = is_active[indices] = True
-    active = np.flatnonzero(is_active)
-    ranks = np.empty(row_count, np.intp)
-    ranks[active] = np.arange(len(active))
-    return active, ranks[indices]
 
 
 @dataclass(frozen=True)
@@ -65,10 +52,10 @@ class FraudSample:
     def __init__(self, network: Network, rows: Rows, layout: BatchLayout) -> None:
         self._network, self._rows, self._layout = network, rows, layout
         embedding_rows, self._embedding_indices = compact_indices(
-            network.get_embedding_indices(rows), network.embedding_rows
+            network.get_embedding_indices(rows), network.dimensions.embedding_rows
         )
         head_rows, self._head_indices = compact_indices(
-            network.get_head_indices(rows), 1 + network.segment_rows
+            network.get_head_indices(rows), 1 + network.dimensions.segment_rows, 1
         )
         weighting_rows, self._weighting_indices = compact_indices(
             get_weighting_indices(rows), WEIGHTING_ROWS, 2
@@ -76,7 +63,7 @@ class FraudSample:
         head = ActiveRows(head_rows, network.head_width)
         self.support = Support(
             {
-                EMBEDDING: ActiveRows(embedding_rows, network.embedding_width),
+                EMBEDDING: ActiveRows(embedding_rows, network.dimensions.embedding_width),
                 WEIGHTING: ActiveRows(weighting_rows, network.head_width),
                 OFFSETS: ActiveRows(weighting_rows, 1),
                 HEAD: head,
@@ -105,14 +92,15 @@ class FraudSample:
         along_auxiliary = np.float32(-mixture.indirect) * train_gradient
         encoder_terms = (point[HEAD], along_head), (point[AUXILIARY], along_auxiliary)
         encoder_gradient, embedded_gradient = self._run_backward(point, forward, *encoder_terms)
-        embedded_gradient[count:] *= mixture.trusted_embedding_share
+        embedded_gradient[:, count:] *= mixture.trusted_embedding_share
         auxiliary_gradient = np.concatenate([curvature, -trusted_gradient])
         return {
             ENCODER: encoder_gradient,
             EMBEDDING: self._accumulate_embedding_gradient(point, forward, embedded_gradient),
             **weights.compute_gradients(-residuals[:count] * tangents),
-            HEAD: train_head.add_coefficient_gradient(train_gradient, RIDGE * point[HEAD]),
-            AUXILIARY: forward.head.add_coefficient_gradient(auxiliary_gradient, RIDGE * point[AUXILIARY]),
+            HEAD: train_head.compute_coefficient_gradient(train_gradient) + RIDGE * point[HEAD],
+            AUXILIARY: forward.head.compute_coefficient_gradient(auxiliary_gradient)
+            + RIDGE * point[AUXILIARY],
         }
 
     def compute_train_gradient(self, point: Arrays, batch_index: int) -> Arrays:
@@ -134,16 +122,18 @@ class FraudSample:
         batch_start = batch_index * len(self._layout.coefficients)
         rows = slice(batch_start + start, batch_start + end)
         activations = self._network.run_forward(
-            point[ENCODER], point[EMBEDDING], self._rows.numeric[rows], self._embedding_indices[rows]
+            point[ENCODER], point[EMBEDDING], self._rows.numeric[rows], self._embedding_indices[:, rows]
         )
-        head = GroupedLinear(activations.values[-1], self._head_indices[rows], self._network.head_scales)
+        group_count = len(point[HEAD]) // self._network.head_width
+        membership = create_membership(group_count, 0, self._head_indices[rows], self._network.head_scales)
+        head = GroupedLinear(activations.features, membership)
         probabilities = apply_sigmoid(head.apply(point[HEAD]))
         return _Forward(rows, activations, head, probabilities, probabilities - self._rows.label[rows])
 
     def _compute_weights(self, point: Arrays, forward: _Forward) -> ExampleWeights:
         count = self._layout.train_count
         groups = self._weighting_indices[forward.rows][:count]
-        return ExampleWeights(point, forward.head.features[:count], groups)
+        return ExampleWeights(point, forward.head.features[:, :count], groups)
 
     def _compute_gradient(self, point: Arrays, forward: _Forward, coefficients: Vector) -> Arrays:
         logit_gradient = coefficients * forward.residuals
@@ -153,18 +143,22 @@ class FraudSample:
         return {
             ENCODER: encoder_gradient,
             EMBEDDING: self._accumulate_embedding_gradient(point, forward, embedded_gradient),
-            HEAD: forward.head.add_coefficient_gradient(logit_gradient, np.zeros_like(point[HEAD])),
+            HEAD: forward.head.compute_coefficient_gradient(logit_gradient),
         }
 
     def _run_backward(
         self, point: Arrays, forward: _Forward, *terms: tuple[Vector, Vector]
     ) -> tuple[Vector, Matrix]:
         """Return `Network.run_backward` for a sum of terms (head coefficients, gradient of their logits)."""
-        feature_gradient = np.zeros(forward.head.features.shape, np.float32)
+        feature_gradient = np.zeros_like(forward.head.features[:-1])
         for coefficients, logit_gradient in terms:
-            forward.head.add_feature_gradient(coefficients, logit_gradient, feature_gradient)
+            rows = slice(len(logit_gradient))
+            feature_gradient[:, rows] += forward.head[rows].compute_feature_gradient(
+                coefficients, logit_gradient
+            )
         return self._network.run_backward(point[ENCODER], forward.activations, feature_gradient)
 
     def _accumulate_embedding_gradient(self, point: Arrays, forward: _Forward, embedded: Matrix) -> Vector:
-        indices = self._embedding_indices[forward.rows]
-        return self._network.accumulate_embedding_gradient(embedded, indices, len(point[EMBEDDING]))
+        indices = self._embedding_indices[:, forward.rows]
+        row_count = len(point[EMBEDDING]) // self._network.dimensions.embedding_width
+        return self._network.sum_embedding_gradient(embedded, indices, row_count).T.ravel()

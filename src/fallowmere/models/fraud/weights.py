@@ -1,4 +1,4 @@
-"""The weight of a noisy example. This is the only part of the model that reads `source`.
+"""The weight of a noisy example in the baselines.
 
     logit  = (weighting[label] + weighting[label, source]) . [features / |features|, 1]
              + offsets[label, source]
@@ -9,10 +9,10 @@ The features are constants here: the encoder receives no gradient through the we
 
 import numpy as np
 
-from fallowmere.bilevel.problem import OFFSETS, WEIGHTING, Arrays, Vector
+from fallowmere.bilevel.problem import OFFSETS, WEIGHTING, Arrays, Matrix, Vector
 from fallowmere.data.rows import Rows
-from fallowmere.models.fraud.kernels import Indices, Matrix
-from fallowmere.models.fraud.linear import GroupedLinear
+from fallowmere.models.fraud.linear import GroupedLinear, create_membership
+from fallowmere.models.fraud.network import Indices
 from fallowmere.models.stratified import apply_sigmoid
 
 SOURCE_COUNT = 64  # Sources are ranked by frequency, so up to this many have a row of their own.
@@ -31,8 +31,14 @@ class ExampleWeights:
 
     def __init__(self, point: Arrays, features: Matrix, groups: Indices) -> None:
         self._point, self._labels, self._sources = point, groups[:, 0], groups[:, 1]
-        norms = np.sqrt(np.einsum("ij,ij->i", features, features) + np.float32(1e-12))
-        self._linear = GroupedLinear(features * (1 / norms)[:, None], groups, _SCALES)
+        normalized = features / np.sqrt(
+            np.einsum("ji,ji->i", features[:-1], features[:-1]) + np.float32(1e-12)
+        )
+        normalized[-1] = 1
+        group_count = len(point[WEIGHTING]) // len(features)
+        self._linear = GroupedLinear(
+            normalized, create_membership(group_count, self._labels, self._sources, _SCALES)
+        )
         logits = self._linear.apply(point[WEIGHTING]) + point[OFFSETS][self._sources]
         self._confidence = apply_sigmoid(logits)
         self.values = self._confidence / self._compute_class_means(self._confidence)
@@ -41,10 +47,9 @@ class ExampleWeights:
         """Return the gradient of `value_gradient . values` for WEIGHTING and OFFSETS."""
         centered = value_gradient - self._compute_class_means(self.values * value_gradient)
         logit_gradient = centered * self.values * (1 - self._confidence)
-        weighting = np.zeros(len(self._point[WEIGHTING]), np.float32)
         offsets = np.bincount(self._sources, logit_gradient, len(self._point[OFFSETS]))
         return {
-            WEIGHTING: self._linear.add_coefficient_gradient(logit_gradient, weighting),
+            WEIGHTING: self._linear.compute_coefficient_gradient(logit_gradient),
             OFFSETS: offsets.astype(np.float32),
         }
 

@@ -1,0 +1,183 @@
+"""Estimates each matrix's Fisher information as a Kronecker product, from the banks' minibatch directions.
+
+The covariance of a log-likelihood's gradient is its Fisher information. With W the current whiteners and
+G~ = W_left G W_right' a whitened minibatch direction, a bank uploads L = E[G~ G~'] and R = E[G~' G~], and
+
+    F = (inverse(W_left) L inverse(W_left)') x (inverse(W_right) R inverse(W_right)') / trace(L)
+    W = inverse(cholesky(factor + damping * mean eigenvalue * I))
+
+This is one flip-flop iteration for a matrix normal distribution (Dutilleul, 1999). It gives the
+preconditioner of K-FAC (Martens and Grosse, 2015) without access to a model's activations.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fallowmere.bilevel.default.kronecker import (
+    Factors,
+    compute_second_moments,
+    compute_trace,
+    count_triangle_values,
+    create_identity,
+    pack_triangles,
+    unpack_symmetric,
+    unpack_triangles,
+)
+from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
+from fallowmere.bilevel.optimizers import update_average
+from fallowmere.bilevel.problem import Arrays, Matrix, Vector
+from fallowmere.bilevel.segments import Dense, round_to_bfloat16
+
+DIRECTION, MOMENTS = "direction", "moments"
+DIRECTION_BITS, MOMENT_BITS = 4, 6
+MAX_UNQUANTIZED_SIZE = 2048
+NORM_MARGIN, FIRST_NORM_MARGIN = 4.0, 10.0  # Norm limits, as multiples of the predicted norms.
+MEAN_SHARE = 0.1  # What stays of the mean direction in the moments, for problems without sampling noise.
+INITIAL_TRACE = 30.0
+MIN_TRACE = 1e-6  # Keeps the whiteners finite for a matrix without any gradient.
+FACTOR_DECAY = 0.4
+FIRST_SPARSE_REFRESH, REFRESH_INTERVAL = 9, 3
+
+
+@dataclass(frozen=True)
+class CurvatureState:
+    """Packed triangles of the factors and the whiteners, and the predicted norms of each matrix's uploads."""
+
+    factors: Vector
+    whiteners: Vector
+    direction_norms: Vector
+    moment_norms: Vector
+
+
+@dataclass(frozen=True)
+class Basis:
+    """A linear map on the dense vector that acts on each matrix separately."""
+
+    layout: DenseLayout
+    factors: Sequence[Factors]
+
+    @classmethod
+    def unpack(cls, layout: DenseLayout, whiteners: Vector) -> "Basis":
+        """Return the map from a direction to its whitened form."""
+        return cls(layout, unpack_triangles(whiteners, layout.shapes))
+
+    def multiply(self, vector: Vector) -> Vector:
+        """Return the image of `vector`."""
+        pairs = zip(self.factors, self.layout.split_matrices(vector), strict=True)
+        return join_arrays([factors.multiply(matrix) for factors, matrix in pairs])
+
+    def transpose(self) -> "Basis":
+        """Return the transposed map. That of the whiteners turns a whitened direction into a Newton step."""
+        return Basis(self.layout, [factors.transpose() for factors in self.factors])
+
+    def invert(self) -> "Basis":
+        """Return the inverse map."""
+        return Basis(self.layout, [factors.transform(np.linalg.inv) for factors in self.factors])
+
+
+def is_refresh_round(round_index: int) -> bool:
+    """Return whether banks upload second moments. The curvature changes slowly after the first rounds."""
+    return round_index < FIRST_SPARSE_REFRESH or round_index % REFRESH_INTERVAL == 0
+
+
+def declare_segments(layout: DenseLayout, state: CurvatureState, round_index: int) -> dict[str, Dense]:
+    """Return each matrix's upload segments, with norm limits that follow from the curvature."""
+    margin = NORM_MARGIN if round_index else FIRST_NORM_MARGIN
+    segments = {}
+    for index, shape in enumerate(layout.shapes):
+        parts = [(DIRECTION, math.prod(shape), DIRECTION_BITS, margin * state.direction_norms[index])]
+        if is_refresh_round(round_index):
+            parts.append(
+                (MOMENTS, count_triangle_values(shape), MOMENT_BITS, margin**2 * state.moment_norms[index])
+            )
+        for name, size, bits, norm_limit in parts:
+            is_quantized = round_index > 0 and size > MAX_UNQUANTIZED_SIZE
+            segments[f"{name}/{index}"] = Dense(size, bits if is_quantized else 16, float(norm_limit))
+    return segments
+
+
+def create_segments(
+    layout: DenseLayout, direction: Vector, batch_directions: Sequence[Vector], round_index: int
+) -> Arrays:
+    """Return a bank's whitened `direction` and, if due, the covariance of the mean of `batch_directions`."""
+    segments = {
+        f"{DIRECTION}/{index}": matrix.ravel()
+        for index, matrix in enumerate(layout.split_matrices(direction))
+    }
+    if is_refresh_round(round_index):
+        centered = np.array(batch_directions)
+        centered -= (1 - MEAN_SHARE) * centered.mean(axis=0)
+        for index, matrices in enumerate(zip(*map(layout.split_matrices, centered), strict=True)):
+            moments = pack_triangles([compute_second_moments(matrices)])
+            segments[f"{MOMENTS}/{index}"] = moments / np.float32(
+                len(matrices) * max(len(matrices) - 1, MEAN_SHARE**2)
+            )
+    return segments
+
+
+def join_segments(layout: DenseLayout, segments: Arrays, name: str) -> Vector:
+    """Return all matrices' DIRECTION or MOMENTS as one vector."""
+    return join_arrays([segments[f"{name}/{index}"] for index in range(len(layout.shapes))])
+
+
+def initialize_curvature(layout: DenseLayout, damping: float) -> CurvatureState:
+    """Return isotropic factors, which only the first round's uploads use."""
+    factors = [_normalize_factors(create_identity(shape), INITIAL_TRACE) for shape in layout.shapes]
+    return _create_state(layout, pack_triangles(factors), damping)
+
+
+def update_curvature(
+    state: CurvatureState, inverse: Basis, mean_moments: Vector, round_index: int, damping: float
+) -> CurvatureState:
+    """Return the state after a round of `mean_moments`. `inverse` undoes the whiteners of `state`."""
+    layout, measured = inverse.layout, []
+    for moments, basis in zip(unpack_symmetric(mean_moments, layout.shapes), inverse.factors, strict=True):
+        factors = moments.change_basis(basis)
+        trace = math.prod(map(compute_trace, factors)) / max(compute_trace(moments.left), 1e-30)
+        measured.append(_normalize_factors(factors, max(trace, MIN_TRACE)))
+    average = update_average(state.factors, pack_triangles(measured), FACTOR_DECAY if round_index else 0)
+    return _create_state(layout, average, damping)
+
+
+def add_damping(factor: Matrix, damping: float) -> Matrix:
+    """Return `factor` plus `damping` times its mean eigenvalue on the diagonal."""
+    block_count, block_size, _ = factor.shape
+    shift = damping * compute_trace(factor) / (block_count * block_size)
+    return factor + np.float32(shift) * np.eye(block_size, dtype=np.float32)
+
+
+def _normalize_factors(factors: Factors, trace: float) -> Factors:
+    """Return factors whose product has this `trace`, all of which is in the left one."""
+
+    def normalize(factor: Matrix) -> Matrix:
+        if compute_trace(factor) < 1e-30:
+            factor = np.zeros_like(factor) + np.eye(factor.shape[1], dtype=np.float32)
+        return factor / np.float32(compute_trace(factor))
+
+    return Factors(np.float32(trace) * normalize(factors.left), normalize(factors.right))
+
+
+def _compute_whitener(factor: Matrix, damping: float) -> Matrix:
+    try:
+        root = np.linalg.cholesky(add_damping(factor, damping))
+    except np.linalg.LinAlgError:  # Quantization or a dishonest bank has made an eigenvalue negative.
+        values, vectors = np.linalg.eigh(factor)
+        root = np.linalg.cholesky(add_damping(vectors * np.abs(values)[:, None] @ vectors.mT, damping))
+    return round_to_bfloat16(np.linalg.inv(root).astype(np.float32))
+
+
+def _create_state(layout: DenseLayout, packed_factors: Vector, damping: float) -> CurvatureState:
+    whiteners, moments = [], []
+    for factors in unpack_symmetric(packed_factors, layout.shapes):
+        whiteners.append(factors.transform(lambda factor: _compute_whitener(factor, damping)))
+        left, right = factors.change_basis(whiteners[-1])
+        moments.append(Factors(left * compute_trace(right), right * compute_trace(left)))
+    return CurvatureState(
+        packed_factors,
+        pack_triangles(whiteners),
+        direction_norms=np.sqrt([abs(compute_trace(pair.left)) for pair in moments], dtype=np.float32),
+        moment_norms=np.array([np.linalg.norm(pack_triangles([pair])) for pair in moments], np.float32),
+    )

@@ -1,0 +1,102 @@
+"""A Gaussian prior on the dense matrices, whose precisions maximize the evidence, and its Newton step.
+
+Each row of a matrix has its own precision; in a dense layer, a row belongs to an input. With N examples
+and the Fisher information F of one, the posterior precision is H = N F + diag(precisions), and
+
+    step        = inverse(H) (N gradient + precisions * weights)
+    determined  = the row's sum of diag(N F inverse(H)), its number of well-determined weights
+    precision  <- determined / |row|^2
+
+This is automatic relevance determination (MacKay, 1994) with a Kronecker-factored Laplace approximation
+that is updated during training (Immer et al., 2021).
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fallowmere.bilevel.default.curvature import add_damping
+from fallowmere.bilevel.default.kronecker import Factors, group_rows, unpack_symmetric
+from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
+from fallowmere.bilevel.problem import AUXILIARY, CORRECTION, HEAD, NOISE, Matrix, Vector
+
+INITIAL_PRECISION = 10.0
+MIN_PRECISION, MAX_PRECISION = 1e-2, 1e6
+MAX_PRECISION_RATIO = 2.0  # The most by which one update multiplies or divides a precision.
+POOLED_COUNT = 0.5  # Each row also gets this many determined weights of its matrix's mean square.
+# A linear output can trade its scale against that of the features. A least precision fixes the split.
+MIN_BLOCK_PRECISIONS = {HEAD: 30.0, NOISE: 30.0}
+FIXED_BLOCKS = (AUXILIARY, CORRECTION)  # Their evidence is not that of the noisy rows.
+
+
+class _Spectrum(NamedTuple):
+    """N F in units of the prior: `vectors diag(values) vectors'`, where `values` has the padded shape."""
+
+    vectors: Factors
+    values: Matrix
+
+
+def _decompose(factors: Factors, variances: Vector) -> _Spectrum:
+    scales = group_rows(np.sqrt(variances)[:, None], *factors.left.shape[:2])
+    left, right = np.linalg.eigh(scales * factors.left * scales.mT), np.linalg.eigh(factors.right)
+    values = np.outer(np.abs(left.eigenvalues), np.abs(right.eigenvalues))
+    return _Spectrum(Factors(left.eigenvectors, right.eigenvectors), values)
+
+
+def initialize_precisions(layout: DenseLayout) -> Vector:
+    """Return the precision of each row before any evidence."""
+    return np.full(sum(rows for rows, _ in layout.shapes), INITIAL_PRECISION, np.float32)
+
+
+def compute_prior_gradient(layout: DenseLayout, penalties: Vector, point: Vector) -> Vector:
+    """Return the gradient of the negative log-prior over N. `penalties` are the precisions over N."""
+    pairs = zip(layout.split_rows(penalties), layout.split_matrices(point), strict=True)
+    return join_arrays([penalty[:, None] * weights for penalty, weights in pairs])
+
+
+def solve_newton_step(
+    layout: DenseLayout, factors: Vector, penalties: Vector, gradient: Vector, damping: float
+) -> Vector:
+    """Return `inverse(H / N) gradient` for the damped `factors`."""
+    steps = []
+    for pair, penalty, direction in zip(
+        unpack_symmetric(factors, layout.shapes),
+        layout.split_rows(penalties),
+        layout.split_matrices(gradient),
+        strict=True,
+    ):
+        vectors, values = _decompose(
+            pair.transform(lambda factor: add_damping(factor, damping)), np.reciprocal(penalty)
+        )
+        roots, (row_count, column_count) = np.sqrt(penalty)[:, None], direction.shape
+        scaled = np.zeros_like(values)
+        scaled[:row_count, :column_count] = direction / roots
+        solution = vectors.multiply(vectors.transpose().multiply(scaled) / (values + 1))
+        steps.append(np.divide(solution[:row_count, :column_count], roots))
+    return join_arrays(steps)
+
+
+def update_precisions(
+    precisions: Vector, layout: DenseLayout, factors: Vector, point: Vector, example_count: float
+) -> Vector:
+    """Return `precisions` after one fixed-point iteration on the evidence."""
+    results = []
+    for name, pair, current, weights in zip(
+        layout.block_names,
+        unpack_symmetric(factors, layout.shapes),
+        layout.split_rows(precisions),
+        layout.split_matrices(point),
+        strict=True,
+    ):
+        if name in FIXED_BLOCKS:
+            results.append(current)
+            continue
+        vectors, values = _decompose(pair, np.float32(example_count) / current)
+        shares = (values / (values + 1)).sum(axis=1).reshape(*vectors.left.shape[:2], 1)
+        determined = (np.square(vectors.left) @ shares).ravel()[: len(weights)]
+        squared_norms = np.square(weights).sum(axis=1)
+        mean_square = (squared_norms.sum() + 1e-12) / (determined.sum() + 1e-6)
+        optimum = (determined + POOLED_COUNT) / (squared_norms + POOLED_COUNT * mean_square)
+        optimum = np.maximum(optimum, MIN_BLOCK_PRECISIONS.get(name, 0))
+        results.append(optimum.clip(current / MAX_PRECISION_RATIO, current * MAX_PRECISION_RATIO))
+    return join_arrays(results).clip(MIN_PRECISION, MAX_PRECISION)

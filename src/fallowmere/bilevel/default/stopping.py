@@ -1,0 +1,64 @@
+"""Keeps the best model by the loss on held-out noisy rows, and decides when training has converged.
+
+Cohorts differ from round to round, so a bank reports only the change of its loss since the previous round.
+The sum of the mean changes is a validation curve. It drifts by chance as banks are replaced, so the best loss
+is relaxed in proportion to the share of banks that report no change.
+"""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fallowmere.bilevel.problem import Vector
+from fallowmere.bilevel.segments import Dense
+
+SEGMENT = Dense(2, 32, 4.0)
+VALIDATION_SHARE = 0.08  # The share of the noisy rows that no round trains on.
+MAX_VALIDATION_EXAMPLES = 128
+TOLERANCE = 0.3  # A difference counts if it exceeds this number over the root of the held-out examples.
+DRIFT_PER_REPLACEMENT = 0.03
+SMOOTHING_DECAY = 0.7
+
+
+@dataclass(frozen=True)
+class StoppingState:
+    """The validation curve in nats for each example, and the model to deliver.
+
+    Attributes:
+        loss, smoothed_loss, best_loss: The curve, its moving average, and that average's lowest value.
+        best_round, best_point: The last round that was not significantly worse than `best_loss`.
+    """
+
+    best_point: Vector
+    loss: float = 0.0
+    smoothed_loss: float = 0.0
+    best_loss: float = 0.0
+    best_round: int = 0
+
+
+def report_loss(loss: float, previous_loss: float | None) -> Vector:
+    """Return a bank's upload, given results of `Objective.compute_validation_loss`."""
+    return np.array([0, 0] if previous_loss is None else [loss - previous_loss, 1], np.float32)
+
+
+def update_stopping(
+    state: StoppingState,
+    total: Vector,
+    contributor_count: int,
+    bank_example_count: float,
+    point: Vector,
+    round_index: int,
+) -> StoppingState:
+    """Return the state after a round whose sum of `report_loss` is `total`."""
+    change, report_count = total.tolist()
+    root = math.sqrt(min(VALIDATION_SHARE * bank_example_count, MAX_VALIDATION_EXAMPLES))
+    loss = state.loss + change / max(report_count, 1) / root
+    smoothed_loss = loss + SMOOTHING_DECAY * (state.smoothed_loss - loss)
+    drift = DRIFT_PER_REPLACEMENT * max(1 - report_count / contributor_count, 0)
+    state = replace(
+        state, loss=loss, smoothed_loss=smoothed_loss, best_loss=min(state.best_loss + drift, smoothed_loss)
+    )
+    if smoothed_loss > state.best_loss + TOLERANCE / root / math.sqrt(contributor_count):
+        return state
+    return replace(state, best_point=point, best_round=round_index)

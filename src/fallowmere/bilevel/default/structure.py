@@ -1,0 +1,96 @@
+"""How the default algorithm divides a model's blocks into dense matrices and tables."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import accumulate, pairwise
+from typing import TypeAlias
+
+import numpy as np
+
+from fallowmere.bilevel.problem import EMBEDDING, WEIGHTING, Arrays, Matrix, Vector
+
+Shape: TypeAlias = tuple[int, int]
+
+
+@dataclass(frozen=True)
+class Table:
+    """A block of which a round reads few rows.
+
+    Attributes:
+        upload_rows, view_rows: The most rows in one upload, and in one round's change of the view.
+        precision: The precision of the zero-mean Gaussian prior on each value.
+        step: The multiple of a row's Newton step that enters its running mean.
+    """
+
+    width: int
+    upload_rows: int
+    view_rows: int
+    precision: float
+    step: float
+
+
+@dataclass(frozen=True)
+class Structure:
+    """What a model says about its blocks. The defaults suit any model.
+
+    Attributes:
+        matrices: The row-major matrices at the start of each block. Without an entry, ENCODER, HEAD and
+            AUXILIARY are each one row.
+        tables: The blocks that are updated by row. A block may also start with matrices.
+        weighting_block: The block that follows the hypergradient alone.
+        create_optional_blocks: Returns the initial values of the blocks that format version 1 lacks.
+    """
+
+    matrices: Mapping[str, Sequence[Shape]] = field(default_factory=dict)
+    tables: Mapping[str, Table] = field(default_factory=lambda: {EMBEDDING: Table(1, 4096, 8192, 10, 0.5)})
+    weighting_block: str = WEIGHTING
+    create_optional_blocks: Callable[[], Arrays] = dict
+
+
+def split_vector(vector: Vector, sizes: Sequence[int]) -> list[Vector]:
+    """Return consecutive views of `vector` with these `sizes`."""
+    return [vector[start:end] for start, end in pairwise(accumulate(sizes, initial=0))]
+
+
+def join_arrays(arrays: Sequence[Vector]) -> Vector:
+    """Return the values of `arrays` in row-major order, as one float32 vector."""
+    return np.concatenate([array.ravel() for array in arrays], dtype=np.float32)
+
+
+@dataclass(frozen=True)
+class DenseLayout:
+    """The matrices of all shared blocks, which are stored one after another in a flat vector."""
+
+    blocks: Mapping[str, Sequence[Shape]]
+
+    @property
+    def shapes(self) -> list[Shape]:
+        """The shape of each matrix."""
+        return [shape for shapes in self.blocks.values() for shape in shapes]
+
+    @property
+    def block_names(self) -> list[str]:
+        """The block of each matrix."""
+        return [name for name, shapes in self.blocks.items() for _ in shapes]
+
+    @property
+    def block_sizes(self) -> dict[str, int]:
+        """The number of dense values in each block."""
+        return {name: sum(rows * columns for rows, columns in shapes) for name, shapes in self.blocks.items()}
+
+    def split_blocks(self, vector: Vector) -> Arrays:
+        """Return a view of each block's part of `vector`."""
+        return dict(zip(self.blocks, split_vector(vector, list(self.block_sizes.values())), strict=True))
+
+    def join_blocks(self, blocks: Arrays) -> Vector:
+        """Return the dense parts of `blocks` as one vector."""
+        return join_arrays([blocks[name][:size] for name, size in self.block_sizes.items()])
+
+    def split_matrices(self, vector: Vector) -> list[Matrix]:
+        """Return a view of each matrix in `vector`."""
+        parts = split_vector(vector, [rows * columns for rows, columns in self.shapes])
+        return [part.reshape(shape) for part, shape in zip(parts, self.shapes, strict=True)]
+
+    def split_rows(self, vector: Vector) -> list[Vector]:
+        """Return each matrix's part of a `vector` that has one value for each row."""
+        return split_vector(vector, [rows for rows, _ in self.shapes])

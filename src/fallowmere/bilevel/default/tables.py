@@ -1,0 +1,55 @@
+"""The lazy update of a table: each row is a curvature-weighted running mean of its Newton targets.
+
+With g and c a row's summed gradient and curvature in this round, and k its decay since its last update:
+
+    h <- k h + c
+    w <- w - (step * g + (1 - k) P w) / (h + P),    P = step * precision * passes
+
+So w = sum(c w - step * g) / (sum(c) + P) over a window that grows with the run. `passes` is how often the
+window has read each distinct example, since a repeated example adds no evidence. A round costs only its rows.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.bilevel.default.structure import Table
+from fallowmere.bilevel.problem import Matrix, Vector
+from fallowmere.bilevel.segments import RowValues
+
+HISTORY_WIDTH = 2  # A row's h, and the round of its last update.
+WINDOW_OFFSET, WINDOW_POWER = 3, 2  # A round's weight is (round + offset)^power.
+MAX_CHANGE = 0.4
+MAX_ROW_CURVATURE = 1.0
+UPLOAD_NORM_LIMIT = 24.0
+
+
+def initialize_history(table: Table, values: Vector, warm_rounds: int) -> Vector:
+    """Return the history of a table. Rows that an earlier run has trained start with some evidence."""
+    history = np.zeros((values.size // table.width, HISTORY_WIDTH), np.float32)
+    if warm_rounds:
+        history[values.reshape(-1, table.width).any(axis=1)] = table.precision, warm_rounds
+    return history.ravel()
+
+
+def create_table_upload(indices: NDArray[np.intp], gradients: Matrix, curvatures: Vector) -> RowValues:
+    """Return each row's gradient and curvature. Frequent rows are scaled down, which bounds the norm."""
+    scales = MAX_ROW_CURVATURE / np.maximum(curvatures, MAX_ROW_CURVATURE)
+    return RowValues(indices, np.column_stack([gradients, curvatures]) * scales[:, None])
+
+
+def update_table(
+    table: Table, values: Vector, history: Vector, total: RowValues, round_index: int, round_passes: float
+) -> tuple[RowValues, RowValues]:
+    """Return the changed rows of `values` and of `history`. A round reads `round_passes` of the examples."""
+    rows = values.reshape(-1, table.width).take(total.indices, axis=0)
+    curvatures, last_rounds = history.reshape(-1, HISTORY_WIDTH).take(total.indices, axis=0).T
+    window_end = round_index + 1 + WINDOW_OFFSET
+    decays = ((last_rounds + WINDOW_OFFSET) / window_end) ** WINDOW_POWER
+    prior = table.step * table.precision * max(1, round_passes * window_end / WINDOW_POWER) + 1e-9
+    curvatures = decays * curvatures + np.maximum(total.values[:, -1], 0)
+    steps = table.step * total.values[:, :-1] + (prior * (1 - decays))[:, None] * rows
+    steps /= (curvatures + prior)[:, None]
+    return (
+        RowValues(total.indices, rows - steps.clip(-MAX_CHANGE, MAX_CHANGE)),
+        RowValues(total.indices, np.column_stack([curvatures, np.full_like(curvatures, round_index + 1)])),
+    )

@@ -1,0 +1,108 @@
+"""The forward and backward passes of the whole model over rows, with compact copies of the tables."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from fallowmere.bilevel.problem import (
+    EFFECTS,
+    EMBEDDING,
+    ENCODER,
+    HEAD,
+    Arrays,
+    Matrix,
+    Vector,
+)
+from fallowmere.data.rows import Rows
+from fallowmere.models.fraud.linear import GroupedLinear, create_membership
+from fallowmere.models.fraud.network import Activations, Indices, Network, compact_indices
+
+DENSE_HEAD_ROWS = 12  # The shared row and those of the most frequent segments. The others form a table.
+UNCENTERED = np.zeros(0, np.float32)
+
+
+class Outputs(NamedTuple):
+    """The forward pass over a batch. `logits` are those of the shared head, whose rows are `coefficients`."""
+
+    activations: Activations
+    embedding_indices: Indices
+    head: GroupedLinear
+    coefficients: Vector
+    logits: Vector
+    feature_means: Vector
+
+    @property
+    def features(self) -> Matrix:
+        """The centered features and a row of ones."""
+        return self.head.features
+
+    def get_correction_inputs(self, start: int) -> Matrix:
+        """Return what CORRECTION multiplies from row `start` on: features and segment indicators."""
+        return np.vstack([self.features[:-1, start:], self.head.membership[1:DENSE_HEAD_ROWS, start:] > 0])
+
+
+class EncodedRows:
+    """Rows, and compact copies of the table rows that they read."""
+
+    def __init__(self, network: Network, rows: Rows, tables: Arrays) -> None:
+        dimensions = network.dimensions
+        self._network, self._numeric, self.labels = network, rows.numeric, rows.label
+        categories, self._embedding_indices = compact_indices(
+            network.get_embedding_indices(rows), dimensions.embedding_rows
+        )
+        head_rows, self._head_indices = compact_indices(
+            network.get_head_indices(rows), 1 + dimensions.segment_rows, DENSE_HEAD_ROWS
+        )
+        self.table_rows: Mapping[str, Indices] = {
+            EMBEDDING: categories,
+            EFFECTS: categories,
+            HEAD: head_rows[DENSE_HEAD_ROWS:],
+        }
+        self._embedding = tables[EMBEDDING].reshape(dimensions.embedding_rows, -1).take(categories, axis=0)
+        self._effects = (
+            tables[EFFECTS].take(categories) if EFFECTS in tables else np.zeros(len(categories), np.float32)
+        )
+        self._head = tables[HEAD].reshape(-1, network.head_width).take(head_rows, axis=0)
+
+    def run_forward(self, point: Arrays, batch: slice, feature_means: Vector) -> Outputs:
+        """Run the network on `batch`. `point` has ENCODER and the first values of HEAD."""
+        network, indices = self._network, np.ascontiguousarray(self._embedding_indices[:, batch])
+        activations = network.run_forward(point[ENCODER], self._embedding, self._numeric[batch], indices)
+        membership = create_membership(len(self._head), 0, self._head_indices[batch], network.head_scales)
+        coefficients = self._head.flatten()
+        dense = slice(DENSE_HEAD_ROWS * network.head_width)
+        coefficients[dense] = point[HEAD][dense]
+        head = GroupedLinear(activations.features, membership)
+        logits = head.apply(coefficients) + self._effects.take(indices).sum(axis=0)
+        if feature_means.size:
+            self.center_outputs(point, logits, head.features, feature_means)
+        return Outputs(activations, indices, head, coefficients, logits, feature_means)
+
+    def center_outputs(self, point: Arrays, logits: Vector, features: Matrix, means: Vector) -> None:
+        """Subtract `means` from `features`, and the shared head row's output for `means` from `logits`."""
+        logits -= self.compute_shared_logit(point, means)
+        features[:-1] -= means[:, None]
+
+    def compute_shared_logit(self, point: Arrays, features: Vector) -> float:
+        """Return the output of the head's shared row for one vector of `features`."""
+        return float(
+            self._network.head_scales[0] * (point[HEAD][: len(features) + 1] @ np.append(features, 1))
+        )
+
+    def run_backward(
+        self, point: Arrays, outputs: Outputs, logit_gradient: Vector, feature_gradient: Matrix
+    ) -> tuple[Vector, dict[str, Matrix]]:
+        """Return the gradient of ENCODER, and that of each table's `table_rows` as [width, row]."""
+        network, indices, row_count = self._network, outputs.embedding_indices, len(self._embedding)
+        encoder_gradient, embedded = network.run_backward(
+            point[ENCODER], outputs.activations, feature_gradient
+        )
+        effects = np.bincount(indices.ravel(), np.tile(logit_gradient, len(indices)), row_count)
+        head = outputs.head.compute_coefficient_gradient(logit_gradient).reshape(self._head.shape)[1:].T
+        head[:-1] += outputs.feature_means[:, None] * head[-1]  # The segments' rows read uncentered features.
+        return encoder_gradient, {
+            EMBEDDING: network.sum_embedding_gradient(embedded, indices, row_count),
+            EFFECTS: effects.astype(np.float32)[None],
+            HEAD: head,
+        }

@@ -1,0 +1,138 @@
+"""Fits a bank's private parameters to the features of its sample."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.problem import (
+    HEAD,
+    NOISE,
+    OFFSETS,
+    Arrays,
+    Matrix,
+    Vector,
+)
+from fallowmere.models.fraud.encoded_rows import UNCENTERED, EncodedRows, Outputs
+from fallowmere.models.fraud.inner import InnerProblem, Prior, create_prior, get_offset_indices
+from fallowmere.models.fraud.likelihood import Observations, compute_odds
+from fallowmere.models.fraud.network import Indices
+from fallowmere.models.fraud.sampling import LEGITIMATE_MASS, NoisyRows
+
+
+class Solution(NamedTuple):
+    """The posterior mode of private parameters, with their prior and the rows' Fisher information."""
+
+    parameters: Vector
+    prior: Prior
+    information: Matrix
+
+    def compute_covariance(self, row_factor: float) -> Matrix:
+        """Return the posterior covariance for `row_factor` times as many rows."""
+        precision = row_factor * self.information.astype(np.float64) + np.diag(self.prior.precision)
+        return np.linalg.inv(precision).astype(np.float32)
+
+
+@dataclass(frozen=True)
+class PrivateFit:
+    """The result of `fit_private`.
+
+    Attributes:
+        solutions: OFFSETS under the shared head and, with private heads, HEAD.
+        feature_means: The weighted mean of the features, on which they are centered.
+        curvature_means: The curvature-weighted mean of the centered features.
+        hessian: The Fisher information of the feature coefficients, given a free bias.
+        precision: The estimated share of true frauds among the sampled fraud labels.
+    """
+
+    solutions: dict[str, Solution]
+    sources: Indices
+    feature_means: Vector
+    curvature_means: Vector
+    hessian: Matrix
+    precision: float
+
+    @property
+    def own(self) -> Solution:
+        """The solution with which the bank scores."""
+        return self.solutions.get(HEAD, self.solutions[OFFSETS])
+
+    def split_parameters(self, parameters: Vector) -> list[Vector]:
+        """Return the coefficients, of which the bias is the last, the intercepts f, and the intercepts l."""
+        end = len(parameters) - len(self.sources)
+        return np.split(parameters, [end - len(self.sources) - 1, end])
+
+    def compute_fraud_logits(self, outputs: Outputs, parameters: Vector) -> Vector:
+        """Return the log-odds of fraud among rows whose classes are balanced like the noisy sample's."""
+        coefficients, intercepts, _ = self.split_parameters(parameters)
+        shift = np.logaddexp.reduce(intercepts[1:]) if len(self.sources) else -math.log(LEGITIMATE_MASS)
+        return outputs.logits + coefficients @ outputs.features[-len(coefficients) :] + np.float32(shift)
+
+    def compute_prior_direction(self, context: RoundContext) -> Vector:
+        """Return a score test of the head's precision, then the intercepts' differences from their means."""
+        indices, differences = get_offset_indices(self.sources), self.own.parameters - self.own.prior.mean
+        count, precision = len(differences) - len(indices), context.head_precision
+        direction = np.zeros(1 + context.offset_means.size, np.float32)
+        direction[1 + indices] = differences[count:]
+        direction[2] = 0  # f_0 follows the fraud rate, which must stay private.
+        determined = np.eye(count) - precision * self.own.compute_covariance(1)[:count, :count]
+        excess = determined.trace() - precision * differences[:count] @ differences[:count]
+        direction[0] = excess / math.sqrt(8 * np.square(determined).sum() + 1e-6)
+        return direction.clip(-2, 2)
+
+
+def create_inner_problem(
+    sample: NoisyRows, batches: Sequence[slice], logits: Vector, features: Matrix, point: Arrays
+) -> InnerProblem:
+    """Return the problem on `batches` of `sample`, whose outputs come first in `logits` and `features`."""
+    outcomes = np.concatenate([sample.outcomes[batch] for batch in batches])
+    features = features[:, : len(outcomes)]
+    noise = point[NOISE].reshape(-1, len(features) - 1)[sample.sources]
+    observations = Observations(
+        indicators=(np.arange(1 + len(sample.sources))[:, None] == outcomes).astype(np.float32),
+        weights=np.concatenate([sample.weights[batch] for batch in batches]),
+        false_positive_odds=compute_odds(noise @ features[:-1]),
+    )
+    return InnerProblem(observations, logits[: len(outcomes)], features)
+
+
+def fit_private(
+    rows: EncodedRows,
+    sample: NoisyRows,
+    batches: Sequence[slice],
+    point: Arrays,
+    context: RoundContext,
+    max_iteration_count: int,
+) -> PrivateFit:
+    """Fit the private parameters on `batches` of `sample`, whose rows come first in `rows`."""
+    outputs = (rows.run_forward(point, batch, UNCENTERED) for batch in batches)
+    logits, features = map(
+        np.hstack, zip(*((output.logits, output.features) for output in outputs), strict=True)
+    )
+    weights = np.concatenate([sample.weights[batch] for batch in batches]) + np.float32(1e-9)
+    feature_means = features[:-1] @ weights / (weights.sum() + np.float32(1e-30))
+    rows.center_outputs(point, logits, features, feature_means)
+    problem = create_inner_problem(sample, batches, logits, features, point)
+    prior = create_prior(sample, context.offset_means)
+    parameters, information, likelihood = problem.fit(prior, prior.mean, max_iteration_count)
+    solutions = {OFFSETS: Solution(parameters, prior, information)}
+    if context.head == "local":
+        prior = prior.add_features(len(feature_means), context.head_precision)
+        start = np.pad(parameters, (len(feature_means), 0))
+        parameters, information, likelihood = problem.fit(prior, start, max_iteration_count)
+        solutions[HEAD] = Solution(parameters, prior, information)
+    scaled = features * np.sqrt(likelihood.logit_curvatures)
+    moments = scaled @ scaled.T
+    curvature_means = moments[-1, :-1] / (moments[-1, -1] + np.float32(1e-9))
+    masses = weights * (1 - problem.observations.indicators[0])
+    return PrivateFit(
+        solutions,
+        sample.sources,
+        feature_means,
+        curvature_means,
+        hessian=moments[:-1, :-1] - np.outer(curvature_means, moments[-1, :-1]),
+        precision=float((masses @ likelihood.fraud_probabilities + 1) / (masses.sum() + 1.5)),
+    )

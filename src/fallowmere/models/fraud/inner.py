@@ -1,0 +1,93 @@
+"""A bank's private parameters, fitted by Fisher scoring: its head's difference from the shared one, and
+the intercepts of `fallowmere.models.fraud.likelihood`.
+
+The vector is [feature coefficients, bias, f_0, f_1..f_S, l_1..l_S]. With a global head it starts at the bias.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fallowmere.bilevel.problem import Matrix, Vector
+from fallowmere.models.fraud.likelihood import Likelihood, Observations
+from fallowmere.models.fraud.network import Indices
+from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows
+
+# Initial means and prior precisions of the bias, f_0, each f_s and each l_s.
+INITIAL_OFFSETS = (-0.5, -1.0, 0.0, -1.2)
+OFFSET_PRECISIONS = (0.25, 8.0, 4.0, 2.0)
+MAX_LOGIT_CHANGE = 1.5  # The limit on one iteration's change of an intercept, and of the frauds' logits.
+TOLERANCE = 0.5  # The fit stops once an iteration is expected to lower the loss by less.
+
+
+def initialize_offset_means() -> Vector:
+    """Return the OFFSET_MEANS block."""
+    return np.repeat(np.array(INITIAL_OFFSETS, np.float32), [1, 1, MAX_SOURCE_COUNT, MAX_SOURCE_COUNT])
+
+
+def get_offset_indices(sources: Indices) -> Indices:
+    """Return the index in OFFSET_MEANS of the bias and of each intercept of a bank with these `sources`."""
+    return np.concatenate([[0, 1], 2 + sources, 2 + MAX_SOURCE_COUNT + sources])
+
+
+@dataclass(frozen=True)
+class Prior:
+    """Independent Gaussians on the private parameters."""
+
+    mean: Vector
+    precision: Vector
+
+    def add_features(self, count: int, precision: float) -> "Prior":
+        """Return the prior with `count` feature coefficients in front."""
+        return Prior(
+            np.pad(self.mean, (count, 0)), np.pad(self.precision, (count, 0), constant_values=precision)
+        )
+
+    def compute_gradient(self, parameters: Vector) -> Vector:
+        """Return the gradient of the negative log-density."""
+        return self.precision * (parameters - self.mean)
+
+
+def create_prior(sample: NoisyRows, offset_means: Vector) -> Prior:
+    """Return the prior of the bias and the intercepts. `offset_means` is relative to the log-odds."""
+    missed = np.log(np.exp(sample.log_odds).sum() + 1e-6)
+    anchors = np.concatenate([[0, missed], sample.log_masses, sample.log_masses], dtype=np.float32)
+    counts = [1, 1, len(sample.sources), len(sample.sources)]
+    precision = np.repeat(np.array(OFFSET_PRECISIONS, np.float32), counts)
+    return Prior(anchors + offset_means[get_offset_indices(sample.sources)], precision)
+
+
+@dataclass(frozen=True)
+class InnerProblem:
+    """Rows with fixed features. The private parameters add `coefficients . features` to `logits`."""
+
+    observations: Observations
+    logits: Vector
+    features: Matrix
+
+    def select_features(self, parameters: Vector) -> Matrix:
+        """Return the features for which `parameters` has coefficients: all, or only the row of ones."""
+        return self.features[2 * len(self.observations.indicators) - 1 - len(parameters) :]
+
+    def evaluate(self, parameters: Vector) -> Likelihood:
+        """Return the likelihood at `parameters`."""
+        features = self.select_features(parameters)
+        logits = self.logits + parameters[: len(features)].dot(features)
+        return Likelihood(self.observations, logits, parameters[len(features) :])
+
+    def fit(self, prior: Prior, start: Vector, max_iteration_count: int) -> tuple[Vector, Matrix, Likelihood]:
+        """Return the posterior mode, and the Fisher information and the likelihood before the last step."""
+        parameters, features = start, self.select_features(start)
+        masses = self.observations.weights * (1 - self.observations.indicators[0])
+        masses /= masses.sum() + np.float32(1e-9)
+        for _ in range(max_iteration_count):
+            likelihood = self.evaluate(parameters)
+            information = likelihood.compute_information(features)
+            gradient = likelihood.compute_gradient(features) + prior.compute_gradient(parameters)
+            step = np.linalg.solve(information + np.diag(prior.precision), gradient).astype(np.float32)
+            coefficients, intercepts = np.split(step, [len(features)])
+            change = max(np.sqrt(masses @ np.square(coefficients @ features)), np.abs(intercepts).max())
+            parameters = parameters - step * np.float32(MAX_LOGIT_CHANGE / max(change, MAX_LOGIT_CHANGE))
+            if gradient @ step / 2 < TOLERANCE:
+                break
+        return parameters, information, likelihood

@@ -1,0 +1,107 @@
+"""The likelihood of the recorded labels, given the fraud logit and a model of each source's errors.
+
+A noisy row has one of 1 + S outcomes: labelled legitimate (0), or labelled fraud by source s. Its true class
+is latent. With z the fraud logit and b_s a source's false-positive logit, the joint probabilities are
+proportional to
+
+                   outcome 0          outcome s
+    legitimate     1                  exp(b_s + l_s)
+    fraud          exp(z + f_0)       exp(z + f_s)
+
+The intercepts f and l are private to a bank. They also absorb the rates at which the outcomes are sampled
+(Prentice and Pyke, 1979). The source is part of the outcome, so it may depend on the label.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from fallowmere.bilevel.problem import Matrix, Vector
+
+MAX_LOGIT = 25.0
+
+
+def compute_odds(logits: Matrix) -> Matrix:
+    """Return `exp(logits)` within a range whose products neither overflow nor vanish."""
+    odds: Matrix = np.exp(logits.clip(-MAX_LOGIT, MAX_LOGIT))
+    return odds
+
+
+@dataclass(frozen=True)
+class Observations:
+    """Rows as the likelihood sees them.
+
+    Attributes:
+        indicators: [outcome, row], 1 at the recorded outcome.
+        weights: Each row's coefficient in the loss.
+        false_positive_odds: [source, row], exp(b).
+    """
+
+    indicators: Matrix
+    weights: Vector
+    false_positive_odds: Matrix
+
+
+class Likelihood:
+    """The weighted negative log-likelihood and its derivatives. `intercepts` is [f_0, f_1..f_S, l_1..l_S]."""
+
+    def __init__(self, observations: Observations, fraud_logits: Vector, intercepts: Vector) -> None:
+        self._indicators, self._weights = observations.indicators, observations.weights
+        scales, count = compute_odds(intercepts)[:, None], len(self._indicators)
+        self._joint = np.empty((2 * count, len(fraud_logits)), np.float32)
+        self._fraud, self._legitimate = self._joint[:count], self._joint[count:]
+        np.multiply(scales[:count], compute_odds(fraud_logits), out=self._fraud)
+        np.multiply(scales[count:], observations.false_positive_odds, out=self._legitimate[1:])
+        self._legitimate[0] = 1
+        self._joint *= 1 / self._joint.sum(axis=0)
+        self._joint += np.float32(1e-15)  # Subnormal products would be slow.
+        self._outcomes = self._fraud + self._legitimate
+        self._posteriors = self._fraud / self._outcomes
+        self._prior: Vector = self._fraud.sum(axis=0)
+        self.fraud_probabilities: Vector = np.einsum("ci,ci->i", self._posteriors, self._indicators)
+        self.logit_gradient: Vector = self._weights * (self._prior - self.fraud_probabilities)
+
+    def compute_loss(self) -> float:
+        """Return the weighted negative log-likelihood."""
+        return -float(self._weights @ np.log(np.einsum("ci,ci->i", self._outcomes, self._indicators)))
+
+    @cached_property
+    def false_positive_gradient(self) -> Matrix:
+        """The gradient for b, as [source, row]."""
+        return self._weights * (self._legitimate[1:] - self._indicators[1:] * (1 - self.fraud_probabilities))
+
+    def compute_gradient(self, features: Matrix) -> Vector:
+        """Return the gradient for the coefficients of `features` in z, then for the intercepts."""
+        fraud = self._fraud @ self._weights - self._indicators @ (self._weights * self.fraud_probabilities)
+        return np.concatenate(
+            [features @ self.logit_gradient, fraud, self.false_positive_gradient.sum(axis=1)]
+        )
+
+    @cached_property
+    def _scores(self) -> Matrix:
+        """The derivative of each outcome's log-probability by z."""
+        return self._posteriors - self._prior
+
+    @cached_property
+    def logit_curvatures(self) -> Vector:
+        """Each row's Fisher information for z."""
+        information: Vector = np.einsum("ci,ci->i", self._outcomes * self._scores, self._scores)
+        return self._weights * information
+
+    def compute_information(self, features: Matrix) -> Matrix:
+        """Return the Fisher information for the parameters of `compute_gradient`."""
+        count, weighted = len(self._indicators), self._joint * self._weights
+        scaled = features * np.sqrt(self.logit_curvatures)
+        cross = features @ (weighted.reshape(2, count, -1) * self._scores).reshape(2 * count, -1).T
+        latent = np.diag(np.einsum("ci,ci->c", weighted[count:], self._posteriors))
+        intercepts = np.diag(weighted.sum(axis=1)) - weighted @ self._joint.T
+        intercepts -= np.block([[latent, -latent], [-latent, latent]])
+        information = np.block([[scaled @ scaled.T, cross], [cross.T, intercepts]])
+        reference = len(features) + count  # The legitimate row with outcome 0 has no intercept.
+        return np.delete(np.delete(information, reference, axis=0), reference, axis=1)
+
+    def differentiate_by_rates(self, tangents: Vector) -> Vector:
+        """Return the derivative of `logit_gradient . tangents` by each source's log sampling rate."""
+        changes = (self._outcomes[1:] - self._indicators[1:]) * self._scores[1:]
+        return changes @ (self._weights * tangents)

@@ -1,0 +1,207 @@
+"""The built-in model's objective for the default algorithm.
+
+    g = negative log-likelihood of the noisy labels, on rows drawn at the rates of the source weights
+    f = class-balanced cross-entropy on the trusted rows
+
+Features are centered on the bank's mean, so that a step of the server does not shift the private intercepts.
+Hessians are replaced by Fisher informations. All encoder terms share one backward pass.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fallowmere.bilevel.default.objective import Directions, RoundContext
+from fallowmere.bilevel.problem import (
+    AUXILIARY,
+    CORRECTION,
+    ENCODER,
+    HEAD,
+    NOISE,
+    OFFSETS,
+    Arrays,
+    HeldOutScores,
+    Matrix,
+    Vector,
+)
+from fallowmere.data.bank import BankData
+from fallowmere.data.rows import Rows, concatenate_rows
+from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
+from fallowmere.models.fraud.fit import create_inner_problem, fit_private
+from fallowmere.models.fraud.inner import InnerProblem
+from fallowmere.models.fraud.likelihood import Likelihood
+from fallowmere.models.fraud.network import Network
+from fallowmere.models.fraud.sampling import draw_training_rows, draw_validation_rows
+from fallowmere.models.fraud.trusted import TrustedSample
+from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_secret_seed, score_logits
+
+FIT_EXAMPLE_COUNT = 600  # The private parameters are first fitted on batches with this many examples.
+FIT_ITERATIONS = 6
+AUXILIARY_DAMPING = 0.3  # The share of its mean eigenvalue that is added to H_yy g.
+INDIRECT_SHARE = 0.25  # The share of the hypergradient's Hessian term that the encoder follows.
+
+
+class _Batch(NamedTuple):
+    """One minibatch at one point. `tangents` are the derivatives of the noisy rows' logits along v."""
+
+    outputs: Outputs
+    problem: InnerProblem
+    likelihood: Likelihood
+    trusted_gradient: Vector
+    correction_inputs: Matrix
+    auxiliary: Vector
+    tangents: Vector
+
+
+class FraudObjective:
+    """Implements `fallowmere.bilevel.default.objective.Objective`.
+
+    Batch k has every `batch_count`-th row from row k on: noisy rows, then trusted ones. `private` holds
+    OFFSETS, the intercepts under the shared head. With a private head it also holds HEAD and AUXILIARY.
+    """
+
+    def __init__(
+        self, network: Network, bank: BankData, point: Arrays, context: RoundContext, rng: np.random.Generator
+    ) -> None:
+        self._network, self._bank, self._context = network, bank, context
+        self._noisy = noisy = draw_training_rows(bank.train, context, rng)
+        self._trusted = trusted = TrustedSample(bank.trusted, rng)
+        self._rows = EncodedRows(network, concatenate_rows([noisy.rows, trusted.rows]), context.tables)
+        self.example_count = max(
+            noisy.example_count + context.options.trusted_weight * trusted.fraud_count, 1
+        )
+        self.total_example_count = float(bank.train.positive_count + bank.trusted.positive_count)
+        self.secret_seed = compute_secret_seed(bank)
+        self.table_rows = self._rows.table_rows
+        # v solves H_yy(g) v = grad_y(f) / trusted_scale, so that its noise is the same at every bank.
+        self._trusted_scale = math.sqrt((trusted.fraud_count + 1) / self.example_count)
+
+        count = context.batch_count
+        fit_count = min(math.ceil(count * FIT_EXAMPLE_COUNT / self.example_count), count)
+        batches = [slice(index, len(noisy.rows), count) for index in range(count - fit_count, count)]
+        self._fit = fit = fit_private(self._rows, noisy, batches, point, context, FIT_ITERATIONS)
+        self.private = {name: solution.parameters.copy() for name, solution in fit.solutions.items()}
+        self.prior_direction = fit.compute_prior_direction(context)
+        self._inverses = {
+            name: solution.compute_covariance(count / fit_count) for name, solution in fit.solutions.items()
+        }
+        hessian = count / fit_count * fit.hessian
+        self._auxiliary_ridge = float(AUXILIARY_DAMPING * hessian.trace() / len(hessian) + 1)
+        if context.head == "local":
+            self.private[AUXILIARY] = np.zeros(len(hessian), np.float32)
+            identity = np.eye(len(hessian), dtype=np.float32)
+            self._inverses[AUXILIARY] = np.linalg.inv(hessian + self._auxiliary_ridge * identity).astype(
+                np.float32
+            )
+
+    def compute_directions(self, point: Arrays, batch_index: int) -> Directions:
+        """Return the directions at the dense parts `point` and at `private`."""
+        batch = self._evaluate_batch(point, batch_index)
+        encoder, tables = self._run_backward(point, batch)
+        features, sources = batch.problem.features[:-1], self._noisy.sources
+        # The shared head's direction does not depend on the private head, which would otherwise be uploaded.
+        shared = batch.problem.evaluate(self.private[OFFSETS]) if HEAD in self.private else batch.likelihood
+        head = np.zeros_like(point[HEAD]).reshape(-1, self._network.head_width)
+        head[0, :-1] = self._network.head_scales[0] * (features @ shared.logit_gradient)
+        head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
+        noise, weighting = np.zeros_like(point[NOISE]), np.zeros_like(self._context.weighting)
+        noise.reshape(-1, len(features))[sources] = batch.likelihood.false_positive_gradient @ features.T
+        weighting[sources] = -batch.likelihood.differentiate_by_rates(batch.tangents)
+        dense = {
+            ENCODER: encoder,
+            HEAD: head.ravel(),
+            NOISE: noise,
+            CORRECTION: batch.correction_inputs @ batch.trusted_gradient / self._trusted_scale,
+            AUXILIARY: self._compute_auxiliary_direction(batch),
+        }
+        likelihoods = {OFFSETS: shared, HEAD: batch.likelihood}
+        steps = {
+            name: self._compute_step(name, batch.problem, likelihoods[name]) for name in self._fit.solutions
+        }
+        if AUXILIARY in self.private:  # It starts at 0, and is a running mean of the batches' solutions.
+            step_size = np.float32(self._context.batch_count / (batch_index + 2))
+            steps[AUXILIARY] = step_size * (self._inverses[AUXILIARY] @ dense[AUXILIARY])
+        for direction in (*dense.values(), *tables.values(), weighting):
+            direction *= self._context.batch_count / math.sqrt(self.example_count)
+        return Directions(dense, tables, weighting, steps)
+
+    def score_held_out(self, point: Arrays) -> HeldOutScores:
+        """Evaluate `point` and `private` on the held-out trusted rows."""
+        rows = self._bank.held_out.read(MAX_HELD_OUT_ROWS)
+        return score_logits(
+            self._fit.compute_fraud_logits(self._run_forward(point, rows), self._own), rows.label
+        )
+
+    def compute_validation_loss(self, point: Arrays) -> float:
+        """Return the loss on a fixed sample of the held-out noisy rows."""
+        sample = draw_validation_rows(self._bank.train)
+        outputs = self._run_forward(point, sample.rows)
+        problem = create_inner_problem(sample, [slice(None)], outputs.logits, outputs.features, point)
+        shifts = np.tile(sample.log_masses - self._noisy.log_masses, 2)
+        likelihood = problem.evaluate(self._own + np.pad(shifts, (len(self._own) - len(shifts), 0)))
+        return (likelihood.compute_loss() - sample.compute_null_loss()) / math.sqrt(sample.example_count + 1)
+
+    @property
+    def _own(self) -> Vector:
+        return self.private.get(HEAD, self.private[OFFSETS])
+
+    def _run_forward(self, point: Arrays, rows: Rows) -> Outputs:
+        encoded = EncodedRows(self._network, rows, self._context.tables)
+        return encoded.run_forward(point, slice(None), self._fit.feature_means)
+
+    def _evaluate_batch(self, point: Arrays, batch_index: int) -> _Batch:
+        rows = slice(batch_index, None, self._context.batch_count)
+        outputs = self._rows.run_forward(point, rows, self._fit.feature_means)
+        problem = create_inner_problem(self._noisy, [rows], outputs.logits, outputs.features, point)
+        count = len(problem.logits)
+        inputs = outputs.get_correction_inputs(count)
+        logits = self._fit.compute_fraud_logits(outputs, self._own)[count:] + point[CORRECTION] @ inputs
+        gradient = self._trusted.compute_gradient(
+            logits, self._rows.labels[rows][count:], self._fit.precision
+        )
+        auxiliary = (point | self.private)[AUXILIARY]
+        tangents = auxiliary @ problem.features[:-1] - auxiliary @ self._fit.curvature_means
+        return _Batch(outputs, problem, problem.evaluate(self._own), gradient, inputs, auxiliary, tangents)
+
+    def _compute_auxiliary_direction(self, batch: _Batch) -> Vector:
+        terms = np.concatenate(
+            [
+                batch.likelihood.logit_curvatures * batch.tangents,
+                -batch.trusted_gradient / self._trusted_scale,
+            ]
+        )
+        direction: Vector = batch.outputs.features[:-1] @ terms - terms.sum() * self._fit.curvature_means
+        direction += self._auxiliary_ridge / self._context.batch_count * batch.auxiliary
+        return direction
+
+    def _run_backward(self, point: Arrays, batch: _Batch) -> tuple[Vector, dict[str, Matrix]]:
+        """Return `train_weight * grad_x g + trusted_weight * (grad_x f - INDIRECT_SHARE * H_xy(g) v)`."""
+        options, likelihood, outputs = self._context.options, batch.likelihood, batch.outputs
+        indirect = -INDIRECT_SHARE * options.trusted_weight * self._trusted_scale
+        noisy = (
+            options.train_weight * likelihood.logit_gradient
+            + indirect * likelihood.logit_curvatures * batch.tangents
+        )
+        logit_gradient = np.concatenate([noisy, options.trusted_weight * batch.trusted_gradient])
+        width, weights = len(batch.auxiliary), batch.problem.observations.weights
+        heads = outputs.coefficients.reshape(-1, width + 1)[:, :-1]
+        if HEAD in self.private:
+            heads[0] += self._own[:width] / self._network.head_scales[0]
+        # The features' gradient is a sum of outer products. The last one is that of the centering.
+        noise = options.train_weight * point[NOISE].reshape(-1, width)[self._noisy.sources]
+        vectors = np.vstack([heads, noise, indirect * batch.auxiliary, batch.auxiliary])
+        factors = np.zeros((len(vectors), len(logit_gradient)), np.float32)
+        factors[: len(heads)] = outputs.head.membership * logit_gradient
+        factors[len(heads) : -2, : len(noisy)] = likelihood.false_positive_gradient
+        factors[-2, : len(noisy)] = likelihood.logit_gradient
+        vectors[-1] = -factors.sum(axis=1) @ vectors
+        factors[-1, : len(noisy)] = weights / (weights.sum() + 1e-9)
+        return self._rows.run_backward(point, outputs, logit_gradient, vectors.T @ factors)
+
+    def _compute_step(self, name: str, problem: InnerProblem, likelihood: Likelihood) -> Vector:
+        """Return one batch's part of a Newton step on the round's loss."""
+        parameters = self.private[name]
+        gradient = likelihood.compute_gradient(problem.select_features(parameters))
+        gradient += self._fit.solutions[name].prior.compute_gradient(parameters) / self._context.batch_count
+        return self._inverses[name] @ gradient

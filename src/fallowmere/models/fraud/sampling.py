@@ -1,0 +1,116 @@
+"""Draws a bank's rows for the likelihood. The source weights set the rate at which fraud labels are drawn."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.default.stopping import MAX_VALIDATION_EXAMPLES, VALIDATION_SHARE
+from fallowmere.bilevel.problem import Vector
+from fallowmere.data.bank import StratifiedRows
+from fallowmere.data.rows import Rows, concatenate_rows
+from fallowmere.models.fraud.network import Indices
+from fallowmere.models.stratified import apply_sigmoid
+
+INFO = 1
+MAX_SOURCE_COUNT = 32  # Sources are ranked, so up to this many have parameters of their own.
+LEGITIMATE_MASS = 10.0  # The total weight of the legitimate labels over that of the fraud labels.
+MAX_LEGITIMATE_RATIO, MIN_LEGITIMATE_ROWS = 32, 1000
+VALIDATION_LEGITIMATE_RATIO = 8
+HASHED_COLUMN_COUNT = 16
+
+
+@dataclass(frozen=True)
+class NoisyRows:
+    """A case-control sample: the fraud labels, then the legitimate ones.
+
+    Attributes:
+        sources: The source of each outcome from 1 on.
+        outcomes: 0 for a legitimate label, otherwise 1 plus the index in `sources`.
+        weights: Each row's coefficient in the loss. Those of the fraud labels sum to `example_count`.
+        example_count: The effective number of fraud labels (Kish, 1965).
+        log_masses: For each source, the logarithm of its total weight over that of the legitimate labels.
+        log_odds: The same in the bank's table.
+    """
+
+    rows: Rows
+    sources: Indices
+    outcomes: Indices
+    weights: Vector
+    example_count: float
+    log_masses: Vector
+    log_odds: Vector
+
+    def compute_null_loss(self) -> float:
+        """Return the loss of a model that reads no features."""
+        log_probabilities = np.pad(self.log_masses, (1, 0)) - math.log1p(1 / LEGITIMATE_MASS)
+        return -float(self.weights @ log_probabilities[self.outcomes])
+
+
+def compute_source_rates(context: RoundContext) -> Vector:
+    """Return the relative rate at which each source's fraud labels are drawn."""
+    fraud, legitimate = np.split(context.offset_means[2:], 2)
+    return (0.03 + apply_sigmoid(context.weighting)) * apply_sigmoid(fraud - legitimate - 2) ** INFO
+
+
+def is_validation_row(rows: Rows) -> NDArray[np.bool_]:
+    """Return which of `rows` are held out. That depends on a hash of a row's features alone."""
+    words = np.hstack([rows.numeric[:, :HASHED_COLUMN_COUNT].view(np.uint32), rows.categorical])
+    multipliers = np.random.default_rng(0).integers(2**32, size=words.shape[1], dtype=np.uint32) | 1
+    hashes: NDArray[np.uint32] = (words ^ words >> 15) @ multipliers
+    return hashes < VALIDATION_SHARE * 2**32
+
+
+def draw_training_rows(table: StratifiedRows, context: RoundContext, rng: np.random.Generator) -> NoisyRows:
+    """Return the rows of one round, none of which is held out."""
+    options, rates = context.options, compute_source_rates(context)
+    return draw_noisy_rows(table, rates, options.fraud_rows, options.legitimate_rows, rng, is_held_out=False)
+
+
+def draw_validation_rows(table: StratifiedRows) -> NoisyRows:
+    """Return held-out rows that are the same in every round, whatever the source weights."""
+    count, rates = round(MAX_VALIDATION_EXAMPLES / VALIDATION_SHARE), np.ones(MAX_SOURCE_COUNT, np.float32)
+    rng = np.random.default_rng(0)
+    return draw_noisy_rows(table, rates, count, VALIDATION_LEGITIMATE_RATIO * count, rng, is_held_out=True)
+
+
+def draw_noisy_rows(
+    table: StratifiedRows,
+    source_rates: Vector,
+    fraud_count: int,
+    legitimate_count: int,
+    rng: np.random.Generator,
+    is_held_out: bool | None = None,
+) -> NoisyRows:
+    """Draw about `fraud_count` and `legitimate_count` distinct rows, and filter them by `is_held_out`."""
+    strata = [stratum for stratum in table.strata if stratum.label]
+    columns = [
+        (stratum.source % MAX_SOURCE_COUNT, stratum.row_count, stratum.record_count) for stratum in strata
+    ]
+    ranks, row_counts, record_counts = np.array(columns, np.intp).reshape(-1, 3).T
+    shares = row_counts * source_rates[ranks]
+    shares /= shares.sum() or 1
+    counts = np.minimum(np.ceil(fraud_count * shares).astype(np.intp), record_counts)
+    available_count = sum(stratum.record_count for stratum in table.strata if not stratum.label)
+    useful_count = max(MAX_LEGITIMATE_RATIO * int(counts.sum()), MIN_LEGITIMATE_ROWS)
+    legitimate = table.sample(rng, 0, min(legitimate_count, useful_count, available_count))
+    frauds = table.sample_strata(rng, [*counts.tolist(), *[0] * (len(table.strata) - len(strata))])
+    rows = concatenate_rows([frauds, legitimate])
+    groups = np.repeat(np.arange(len(strata) + 1), [*counts, len(legitimate)])
+    if is_held_out is not None:
+        kept = np.flatnonzero(is_validation_row(rows) == is_held_out)
+        rows, groups = rows[kept], groups[kept]
+    scale = 1 / np.sum(shares**2 / counts) if strata and available_count else 0
+    weights = (scale * np.append(shares / counts, LEGITIMATE_MASS / max(len(legitimate), 1)))[groups]
+    sources, indices = np.unique(ranks, return_inverse=True)
+    return NoisyRows(
+        rows,
+        sources,
+        outcomes=np.append(1 + indices, 0)[groups],
+        weights=weights.astype(np.float32),
+        example_count=float(weights @ rows.label),
+        log_masses=np.log(np.bincount(indices, shares) / LEGITIMATE_MASS, dtype=np.float32),
+        log_odds=np.log(np.bincount(indices, row_counts) / (table.negative_count + 1), dtype=np.float32),
+    )

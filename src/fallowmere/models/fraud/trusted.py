@@ -1,0 +1,26 @@
+"""The outer loss: cross-entropy on trusted rows whose classes are balanced like those of the noisy sample."""
+
+import numpy as np
+
+from fallowmere.bilevel.problem import Vector
+from fallowmere.data.bank import StratifiedRows
+from fallowmere.data.rows import Rows
+from fallowmere.models.fraud.sampling import LEGITIMATE_MASS
+from fallowmere.models.stratified import apply_sigmoid
+
+MAX_CLASS_ROW_COUNT = 1000
+
+
+class TrustedSample:
+    """Distinct trusted rows, frauds first. There are none if a class is missing."""
+
+    def __init__(self, table: StratifiedRows, rng: np.random.Generator) -> None:
+        counts = [min(count, MAX_CLASS_ROW_COUNT) for count in (table.positive_count, table.negative_count)]
+        self.rows: Rows = table.sample(rng, *(counts if all(counts) else (0, 0)))
+        self.fraud_count = float(self.rows.label.sum())
+
+    def compute_gradient(self, logits: Vector, labels: Vector, precision: float) -> Vector:
+        """Return the gradient for `logits`. `precision` is the share of frauds among the fraud labels."""
+        weight = LEGITIMATE_MASS / precision * self.fraud_count / max(len(self.rows) - self.fraud_count, 1)
+        weights: Vector = np.where(labels, np.float32(1), np.float32(weight))
+        return weights * (apply_sigmoid(logits) - labels)
