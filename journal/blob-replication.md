@@ -1,5 +1,7 @@
 # Storing the state on a majority
 
+This is the path of blobs over 4 MiB. Smaller ones travel with the write (`one-round-trip-commit.md`).
+
 ## Problem
 
 A full-size state is up to 100 MB, and it must be on two disks between the last upload and the next download. That

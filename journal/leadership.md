@@ -42,6 +42,11 @@ etcd runs with `--unsafe-no-fsync`, as its files are never read again. I expecte
 medians of 63, 37 and 45 ms against 63, 38 and 51 ms with fsync, at 100 kB in alternating runs. It stays so that a
 slow disk cannot delay heartbeats; that effect was not measured.
 
+## Later changes
+
+The Raft leader now moves to the leading replica, because a forwarded proposal costs a second round trip in every commit. A
+failure of that machine therefore needs both elections, which overlap. Silence counts after 1.5 s. `slow-leaders.md` has both.
+
 ## Retrying a write
 
 A write that timed out may be applied later, even after the next one. Comparing only the epoch would let it undo
@@ -51,8 +56,7 @@ fails, and a retry that finds its own token knows that it succeeded.
 ## A leader that is up but useless
 
 Reports come from memory, so a leader whose fsync hangs would answer them forever and commit nothing. A replica
-therefore withdraws once a file operation has taken 20 s. A leader that is merely slow, or that reaches the other
-replicas but no aggregator, is not detected here.
+therefore withdraws once a file operation has taken 20 s. A leader that is merely slow hands over much sooner (`slow-leaders.md`).
 
 ## A resumed leader whose log is ahead of its mirror
 

@@ -56,9 +56,25 @@ start would copy the whole history.
 - **`process.kill()` raced with asyncio's child watcher** when etcd had just died. The 5-replica stress run found it
   through the warning on stderr.
 
+## Limits of etcd that the first release hit
+
+Each of the first three was reproduced on that release, and has a test with a real member.
+
+| Defect | Cause | Change |
+| --- | --- | --- |
+| With 9 MB of ledger in 600 keys, a replica never served again after a restart. | Pages had 1,000 keys, and the gateway of 3.4.16 refuses a response over 4 MiB from its own server. | A page is halved until it fits. A write is limited to 3 MiB, so one key always does. |
+| A revision that the watch skipped was silently missing from the mirror. | Only the last revision of a batch was read. | Revisions must be consecutive. A gap reloads the mirror. |
+| A stand-in for etcd 3.7 refused `--experimental-peer-skip-client-san-verification`. | 3.6 renamed the flag. | The name follows the version. No real 3.7 was available. |
+| A failing start looped forever. | Only an exit of etcd counted as a failed start. | Any five failed seeds in a row end the process with the cause. |
+| The installed package was whatever the solver chose. | | One file with a pinned SHA-256, and no solver. |
+
+The watch has the same size limit when it catches up. Its error arrives as a last message without a line feed, which my
+first fix therefore never parsed. Filling a new generation costs 0.092 s for each MB with one request at a time, and
+0.048 s with three; reading it back costs 0.015 s.
+
 ## The price in availability
 
-If one of three replicas is down and a second restarts, commits stop, even if its disk is intact: from inside,
+If one of three replicas is down and a second machine reboots (`restart-witness.md` covers a restart of the process alone), commits stop, even if its disk is intact: from inside,
 that looks exactly like the failure above. `--force-recovery` is the way out, and it is off by default because in
 that failure it loses rounds. To check that the larger quorum is what saves the data, I reduced it to a plain
 majority and ran that failure with real processes: the new leader continued from round 0 of 11, and the checker

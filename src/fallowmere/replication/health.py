@@ -28,6 +28,9 @@ STALL_TOLERANCE_SECONDS = 1.0
 PROBE_TRIAL_COUNT = 3
 PROBE_WORK_SECONDS = 0.015
 MAX_LINK_PROBE_BYTES = 512 << 10
+# TCP spreads a transfer that fills its congestion window over half a round trip, however fast the link is.
+# A larger first trial opens the window.
+WARM_UP_SIZE_FACTOR = 4
 # A shorter time is within the noise of a round trip, which scaling to a large round would multiply.
 MIN_LINK_PROBE_SECONDS = 0.005
 MAX_DISK_PROBE_BYTES = 4 << 20
@@ -147,16 +150,17 @@ class HealthMonitor:
     async def _probe_links(self, size: int, timeout_seconds: float) -> float:
         """Return the time, beyond a round trip, in which `size` bytes reach the fastest majority."""
 
-        async def send_probe(name: str) -> None:
+        async def send_probe(name: str, byte_count: int) -> None:
             async with self._peers.open_transfer(name) as peer:
-                await peer.receive_probe(split_chunks(bytes(size)))
+                await peer.receive_probe(split_chunks(bytes(byte_count)))
 
         async def probe_link(name: str) -> float:
             round_trip = self._peers.get_current_round_trip(name)
+            sizes = itertools.chain([WARM_UP_SIZE_FACTOR * size], itertools.repeat(size))
             limit_seconds = timeout_seconds + _CONNECTION_ROUND_TRIP_COUNT * round_trip
             with suppress(PeerError):
                 return max(
-                    await _time_trials(lambda: send_probe(name), limit_seconds) - round_trip,
+                    await _time_trials(lambda: send_probe(name, next(sizes)), limit_seconds) - round_trip,
                     MIN_LINK_PROBE_SECONDS,
                 )
             return FOLLOWER_TRIAL_TIMEOUT_SECONDS
