@@ -26,8 +26,11 @@ MAX_TERM = (2**31 - 1) // MAX_CONTRIBUTORS
 STEPS = (math.nan, 1.596, 0.9957, 0.586, 0.3352, 0.1881, 0.1041, 0.0569, 0.0308)
 """The spacing of the uniform quantizer with the least squared error on N(0, 1), by bits."""
 
+# The transform of a block is the Kronecker product of this matrix with itself.
+_HADAMARD = reduce(np.kron, [np.array([[1, 1], [1, -1]], np.float32)] * (BLOCK_SIZE.bit_length() // 2))
 
-def generate_sign_words(seed: np.uint64, positions: Any) -> Any:
+
+def generate_sign_words(seed: Any, positions: Any) -> Any:
     """Return the words of the SplitMix64 stream of `seed` at the uint64 `positions`."""
     words = seed + (positions + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
     words = (words ^ (words >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
@@ -81,13 +84,11 @@ def accumulate_blocks(
     change, so calls with disjoint ranges can run at the same time.
     """
     code_count = bits * BLOCK_SIZE // 16
-    for index, seed in enumerate(seeds):
-        blocks, lengths = _decode_codes(
-            codes[index, start * code_count : stop * code_count], bits, seed, start
-        )
-        blocks *= (np.float64(factor) * norms[index, start:stop] / lengths).astype(np.float32)[:, None]
-        terms = np.rint(blocks.clip(-MAX_TERM, MAX_TERM, out=blocks), out=blocks)
-        totals[start * BLOCK_SIZE : stop * BLOCK_SIZE] += terms.astype(np.int32).ravel()
+    blocks, lengths = _decode_codes(codes[:, start * code_count : stop * code_count], bits, seeds, start)
+    blocks *= (np.float64(factor) * norms[:, start:stop].ravel() / lengths).astype(np.float32)[:, None]
+    terms = np.rint(blocks.clip(-MAX_TERM, MAX_TERM, out=blocks), out=blocks).astype(np.int32)
+    for term in terms.reshape(len(seeds), -1):
+        totals[start * BLOCK_SIZE : stop * BLOCK_SIZE] += term
 
 
 def restore_blocks(totals: NDArray[np.int32], shared_seed: int, unit: float, values: Floats) -> None:
@@ -129,17 +130,24 @@ def _transform(blocks: Floats) -> Floats:
     return np.ascontiguousarray(source.reshape(BLOCK_SIZE, -1).T)
 
 
-def _flip_signs(blocks: NDArray[Any], seed: int, first_block: int = 0) -> NDArray[Any]:
-    positions = first_block * BLOCK_SIZE // 64 + np.arange(blocks.size // 64, dtype=np.uint64)
-    flags = np.unpackbits(generate_sign_words(np.uint64(seed), positions).view(np.uint8), bitorder="little")
+def _flip_signs(blocks: Floats, seeds: int | NDArray[np.uint64], first_block: int = 0) -> Floats:
+    """Multiply an equal share of `blocks` by the signs of each of `seeds`, from `first_block` on."""
+    column = np.array(seeds, np.uint64).reshape(-1, 1)
+    start = first_block * BLOCK_SIZE // 64
+    positions = np.arange(start, start + blocks.size // (64 * len(column)), dtype=np.uint64)
+    flags = np.unpackbits(generate_sign_words(column, positions).view(np.uint8), bitorder="little")
     flipped: NDArray[Any] = blocks * (1 - 2 * flags.view(np.int8)).reshape(blocks.shape)
     return flipped
 
 
-def _decode_codes(codes: Codes, bits: int, seed: int, first_block: int) -> tuple[Floats, NDArray[np.float64]]:
+def _decode_codes(
+    codes: Codes, bits: int, seeds: int | NDArray[np.uint64], first_block: int
+) -> tuple[Floats, NDArray[np.float64]]:
     """Return the unscaled blocks in the shared rotation, and their norms."""
-    planes = np.unpackbits(codes.view(np.uint8), bitorder="little").reshape(-1, bits, BLOCK_SIZE)
-    masks = reduce(lambda high, low: high + high + low, planes.swapaxes(0, 1)[::-1])
-    levels = 2**bits - 1 - 2 * masks.astype(np.float32)
-    energies = _compute_dots(levels, levels)
-    return _flip_signs(_transform(levels), seed, first_block), np.sqrt(BLOCK_SIZE * energies)
+    planes = np.unpackbits(codes.ravel().view(np.uint8), bitorder="little").reshape(-1, bits, BLOCK_SIZE)
+    weights = (1 << np.arange(bits, dtype=np.uint8))[:, None]
+    levels = 2**bits - 1 - np.float32(2) * (planes * weights).sum(axis=1, dtype=np.uint8)
+    # BLAS may reorder a sum, which is exact for integers below 2**24. Only an 8-bit energy can exceed that.
+    energies = _compute_dots(levels, levels) if bits == 8 else np.vecdot(levels, levels).astype(np.float64)
+    blocks = _HADAMARD @ levels.reshape(-1, *_HADAMARD.shape) @ _HADAMARD
+    return _flip_signs(blocks.reshape(levels.shape), seeds, first_block), np.sqrt(BLOCK_SIZE * energies)

@@ -38,8 +38,8 @@ def get_bucket_edge(bucket: int) -> float:
 
 def list_bucket_edges(histogram: NDArray[np.int64]) -> list[float]:
     """Return the bucket edge of each bank in `histogram`, descending, without zeros."""
-    buckets = np.repeat(np.arange(1, BUCKET_COUNT), histogram[1:])[::-1]
-    return [get_bucket_edge(bucket) for bucket in buckets.tolist()]
+    buckets = (np.flatnonzero(histogram[1:])[::-1] + 1).tolist()
+    return [edge for bucket in buckets for edge in [get_bucket_edge(bucket)] * int(histogram[bucket])]
 
 
 @dataclass(frozen=True)

@@ -6,10 +6,12 @@ A snapshot is a delta from the empty state. Nothing here does arithmetic, so all
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.container import ContainerError, NamedArrays, pack_container, unpack_container
@@ -77,7 +79,7 @@ def encode_delta(delta: StateDelta) -> Buffer:
         scaling=delta.scaling,
         indices={name: rows.indices.astype(np.uint32) for name, rows in delta.rows.items()},
         rows={name: rows.values for name, rows in delta.rows.items()},
-        backlogs=delta.backlogs,
+        backlogs={name: _compute_gaps(indices) for name, indices in delta.backlogs.items()},
     )
 
 
@@ -88,7 +90,8 @@ def decode_delta(blob: Buffer) -> StateDelta:
         name: RowValues(groups["indices"][name].astype(np.intp), values)
         for name, values in groups.get("rows", {}).items()
     }
-    return StateDelta(header, groups["algorithm"], rows, groups["scaling"], groups.get("backlogs", {}))
+    backlogs = {name: gaps.cumsum(dtype=np.uint32) for name, gaps in groups.get("backlogs", {}).items()}
+    return StateDelta(header, groups["algorithm"], rows, groups["scaling"], backlogs)
 
 
 def compact_chain(chain: Iterable[Buffer]) -> Buffer:
@@ -124,3 +127,9 @@ def compact_chain(chain: Iterable[Buffer]) -> Buffer:
     return encode_delta(
         StateDelta(header, dict(sorted(arrays.items())), written_rows, scaling, delta.backlogs)
     )
+
+
+def _compute_gaps(indices: NDArray[np.uint32]) -> NDArray[Any]:
+    """Return the differences of the ascending `indices`, in the smallest type that holds them."""
+    gaps = np.diff(indices, prepend=np.uint32(0))
+    return gaps.astype(np.min_scalar_type(gaps.max(initial=0)))

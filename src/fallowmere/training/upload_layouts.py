@@ -66,7 +66,8 @@ def assess_sum(declarations: Declarations, header: StateHeader, total: IntegerSu
         if assessment.norm_limit is not None and _get_declared_limit(declarations[segment.name]) is None:
             norm_limits[segment.name] = assessment.norm_limit
             is_usable &= assessment.is_usable
-        if (row_count := estimate_row_count(row_histograms[segment.name])) is not None:
+        is_measured = isinstance(declarations[segment.name], int)
+        if is_measured and (row_count := estimate_row_count(row_histograms[segment.name])) is not None:
             row_counts[segment.name] = row_count
     return SumAssessment(
         replace(header, norm_limits=norm_limits, row_counts=row_counts), is_usable, clipped_count
