@@ -21,22 +21,21 @@ SCORED_BANK_COUNT = 120
 
 
 def compare_runs(
-    data_directory: Path, round_count: int, settings: TrainingSettings
+    data_directory: Path, cache_directory: Path, round_count: int, settings: TrainingSettings
 ) -> tuple[float, float, int]:
     """Return the mean average precision without and with the vocabulary, and the vocabulary's size."""
     precisions = []
-    with tempfile.TemporaryDirectory() as cache_directory:
-        for encoding in (
-            patch.object(Vocabulary, "encode_hashes", lambda _, hashes: hashes.copy()),
-            nullcontext(),
-        ):
-            with encoding:
-                simulator = Simulator(settings, data_directory, Path(cache_directory))
-                for _ in range(round_count):
-                    simulator.run_round(simulator.draw_cohort(DEFAULT_COHORT_SIZE))
-                precisions.append(
-                    simulator.evaluate(simulator.bank_ids[:SCORED_BANK_COUNT]).mean_average_precision
-                )
+    for encoding in (
+        patch.object(Vocabulary, "encode_hashes", lambda _, hashes: hashes.copy()),
+        nullcontext(),
+    ):
+        with encoding:
+            simulator = Simulator(settings, data_directory, cache_directory)
+            for _ in range(round_count):
+                simulator.run_round(simulator.draw_cohort(DEFAULT_COHORT_SIZE))
+            precisions.append(
+                simulator.evaluate(simulator.bank_ids[:SCORED_BANK_COUNT]).mean_average_precision
+            )
     return *precisions, len(simulator.get_model().scaling.vocabulary.values)
 
 
@@ -48,9 +47,9 @@ def compare_runs(
 def main(data_directories: tuple[Path, ...], model: str, round_count: int, seeds: tuple[int, ...]) -> None:
     def measure_directory(directory: Path) -> list[str]:
         settings = [TrainingSettings(model=model, seed=seed) for seed in seeds]
-        plain, protected, sizes = zip(
-            *map_in_processes(partial(compare_runs, directory, round_count), settings), strict=True
-        )
+        with tempfile.TemporaryDirectory() as cache_directory:
+            compare = partial(compare_runs, directory, Path(cache_directory), round_count)
+            plain, protected, sizes = zip(*map_in_processes(compare, settings), strict=True)
         changes = [after / before - 1 for before, after in zip(plain, protected, strict=True)]
         columns = (plain, ".4f"), (protected, ".4f"), (changes, "+.1%"), (sizes, ",.0f")
         return [directory.name, *(format_range(*column) for column in columns)]

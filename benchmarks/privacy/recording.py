@@ -75,7 +75,7 @@ class RecordedRun:
     def _decode_payloads(self, payloads: list[bytes]) -> Segments:
         decoded, segments = self._sum_payloads(payloads).decode(), {}
         for segment in self._layout.segments:
-            name, values = segment.name.removeprefix("tables/"), decoded[segment.name]
+            name, values = segment.name, decoded[segment.name]
             if not isinstance(values, np.ndarray):
                 values = Tally(values.indices, values.values)
             elif name == EMBEDDING:

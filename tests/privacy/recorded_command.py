@@ -50,14 +50,14 @@ def record_private_states(directory):
     from fallowmere.training.client import ClientTrainer
 
     directory.mkdir()
-    compute_update = ClientTrainer.compute_update
+    train_on_view = ClientTrainer.train_on_view
 
     def compute_and_record(self, *arguments):
-        payload, private_state = compute_update(self, *arguments)
+        payload, private_state = train_on_view(self, *arguments)
         (directory / str(next(_file_numbers))).write_bytes(private_state)
         return payload, private_state
 
-    ClientTrainer.compute_update = compute_and_record
+    ClientTrainer.train_on_view = compute_and_record
 
 
 if __name__ == "__main__":

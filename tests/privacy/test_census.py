@@ -3,10 +3,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from fallowmere.bilevel.problem import EMBEDDING
 from fallowmere.bilevel.segments import RowValues
 from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.errors import InputError
+from fallowmere.privacy.base_tables import decrypt_model, detach_tables
 from fallowmere.privacy.census import (
     MAX_TOKENS_PER_BANK,
     TOKEN_SEGMENT,
@@ -104,3 +106,14 @@ def test_bank_with_another_key_or_none_is_told_so():
 def test_stored_tokens_keep_their_meaning():
     tokens = KEY.encrypt_hashes(np.arange(3, dtype=np.uint32), SALT)
     assert (tokens.tolist(), KEY.fingerprint) == ([614401266, 2629284165, 3680181630], 255574902)
+
+
+def test_export_without_a_vocabulary_keeps_the_row_of_each_shared_value():
+    row_count, table = 50, np.arange(200, dtype=np.float32)
+    parameters, arrays = detach_tables({EMBEDDING: table}, {}, 1, row_count)
+    assert not parameters[EMBEDDING].any()
+    vocabulary = run_census([[7, 1234]] * 2, vocabulary=Vocabulary.from_arrays(arrays | EMPTY.to_arrays()))
+    scaling = replace(create_identity_scaling(create_run().schema), vocabulary=vocabulary)
+    parameters, scaling = decrypt_model(parameters, scaling, KEY)
+    ids = scaling.vocabulary.encode_hashes(np.array([[7], [1234], [8]], np.uint32)).ravel()
+    assert parameters[EMBEDDING].reshape(row_count, -1)[ids, 0].tolist() == [4 * 7, 4 * 34, 0]

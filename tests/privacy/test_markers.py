@@ -12,15 +12,15 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from fallowmere.bilevel.arrays import get_group
-from fallowmere.bilevel.default.state import RESIDUAL
+from fallowmere.bilevel.default.packing import unpack_state
+from fallowmere.bilevel.default.state import PrivateState
 from fallowmere.client.meter import read_meter
 from fallowmere.config import load_node
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.layout import list_banks
 from fallowmere.data.schema import load_schema
 from fallowmere.protocol.settings import BudgetSettings, RetentionSettings, RoundSettings
-from fallowmere.training.blobs import read_private_state
+from fallowmere.training.client import ClientTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
@@ -53,12 +53,14 @@ def list_row_markers():
     return [str(AMOUNT_MARKER).encode(), *binary]
 
 
-def list_head_markers(private_directory, job):
+def list_head_markers(node):
     """Return the most distinctive window of the private part of each head and auxiliary vector of a bank."""
     markers = []
-    for path in private_directory.iterdir():
-        residuals = get_group(RESIDUAL, read_private_state(job, path.read_bytes()))
-        for values in residuals.values():
+    directory = node.bundle_directory
+    trainer = ClientTrainer(node.run.training, node.run.schema, node.name, directory, directory)
+    for path in (directory / "private").iterdir():
+        arrays = trainer.read_private_arrays(path.read_bytes())
+        for values in unpack_state(PrivateState, arrays).inner.values() if arrays else ():
             windows = np.lib.stride_tricks.sliding_window_view(values, HEAD_WINDOW_SIZE)
             window = windows[np.abs(windows).min(axis=1).argmax()]
             if window.all():
@@ -100,7 +102,12 @@ def check_recording_is_complete(deployment, banks):
         streams = [path.read_bytes() for path in deployment.get_bundle(bank).glob("traffic/sent-*")]
         payloads = [path.read_bytes() for path in deployment.get_state_directory(bank).glob("payloads/*")]
         assert len(payloads) == ROUND_COUNT
-        assert all(any(payload in stream for stream in streams) for payload in payloads)
+        frames = b"".join(
+            path.read_bytes() for path in deployment.get_bundle(bank).glob("traffic/websocket-*")
+        )
+        # A payload is sent in chunks, each with a header.
+        assert all(payload[:1000] in frames and payload[-16:] in frames for payload in payloads)
+        assert len(frames) > sum(map(len, payloads))
         overhead = read_meter(deployment.get_state_directory(bank)).total_bytes - sum(map(len, streams))
         assert 0 < overhead < 2000 * len(streams) + 0.01 * sum(map(len, streams))
     assert list(deployment.get_bundle("leaf").glob("traffic/websocket-*"))
@@ -148,9 +155,7 @@ async def test_no_row_category_or_private_head_leaves_a_bank(tmp_path):
         node = load_node(deployment.get_bundle(banks[0]))
         markers["head"] = []
         for bank in banks:
-            head_markers = list_head_markers(
-                deployment.get_bundle(bank) / "private", node.run.get_policy().job
-            )
+            head_markers = list_head_markers(load_node(deployment.get_bundle(bank)))
             assert find_markers(
                 {"head": head_markers}, [deployment.get_state_directory(bank) / "progress.bin"]
             )

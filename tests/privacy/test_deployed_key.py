@@ -1,0 +1,54 @@
+import pyarrow.parquet as pq
+
+from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.data.layout import list_banks
+from fallowmere.data.schema import load_schema
+from fallowmere.errors import INPUT_ERROR_EXIT_CODE
+from fallowmere.protocol.settings import BudgetSettings, RoundSettings
+from tests.support.deployment import Deployment, run_command
+
+
+async def test_only_holders_of_the_banks_own_key_train_and_score(tmp_path):
+    data_directory = tmp_path / "data"
+    generate_data(
+        data_directory, GeneratorSettings(bank_count=3, min_rows=500, trusted_rows=300, test_frauds=1), 1
+    )
+    *holders, outsider = banks = tuple(list_banks(data_directory))
+    (tmp_path / "banks.key").write_text("5a" * 32)
+    with Deployment(tmp_path, coordinator_count=1) as deployment:
+        await deployment.provision(
+            banks=banks,
+            schema=load_schema(data_directory / "schema.json"),
+            rounds=RoundSettings(count=10**6, quorum=2),
+            budget=BudgetSettings(limit_bytes=10**10),
+        )
+        deployment.start_servers()
+        for bank in banks:
+            deployment.copy_bundle(bank)
+        for bank in holders:
+            with (deployment.get_bundle(bank) / "node.toml").open("a") as file:
+                file.write('category_key_path = "../../banks.key"\n')
+            deployment.start_process("client", bank, "--data", data_directory / bank)
+        await deployment.wait_until(lambda: len(deployment.list_commits()) > 3)
+
+        deployment.start_process("client", outsider, "--data", data_directory / outsider)
+        process = deployment.processes.pop(outsider)
+        await deployment.wait_until(lambda: process.poll() is not None)
+        assert process.returncode == INPUT_ERROR_EXIT_CODE
+        assert "all banks need the same key" in (deployment.get_bundle(outsider) / "output.log").read_text()
+
+        async def export_and_predict(name, *options):
+            arguments = "export", deployment.get_bundle(name), "--output", tmp_path / name, *options
+            exit_code, output = await run_command(*arguments)
+            assert exit_code == 0, output
+            table_path = data_directory / holders[0] / "validation.parquet"
+            return await run_command(
+                "predict", tmp_path / name, table_path, "--output", tmp_path / "scores.parquet"
+            )
+
+        exit_code, output = await export_and_predict("coordinator-0")
+        assert exit_code == INPUT_ERROR_EXIT_CODE
+        assert "export from a bank's bundle" in output
+        exit_code, output = await export_and_predict(holders[0], "--data", data_directory / holders[0])
+        assert exit_code == 0, output
+        assert len(pq.read_table(tmp_path / "scores.parquet")) == 300
