@@ -1,0 +1,36 @@
+"""What the leader sends on each link, and how it treats an aggregator's earlier links."""
+
+import asyncio
+
+import pytest
+
+from fallowmere.concurrency import get_loop_time
+from fallowmere.coordinator.epoch import EpochRunner
+from tests.protocol.script import Script
+
+
+def test_stale_link_does_not_mark_a_reconnected_aggregator_down():
+    async def check_links():
+        script = Script()
+        runner, core = EpochRunner(script.leader, None, None, None, None), script.cores["left"]
+        stale_link, link = runner.open_link("left", 1), runner.open_link("left", 1)
+        runner.receive_report(link, core.create_report(0.0))
+        with pytest.raises(ConnectionAbortedError, match="newer link"):
+            runner.receive_report(stale_link, core.create_report(0.0))
+        for closed_link, expected in ((stale_link, ("left",)), (link, ())):
+            runner.close_link(closed_link)
+            assert script.leader.get_status(get_loop_time()).live_aggregators == expected
+
+    asyncio.run(check_links())
+
+
+def test_each_link_gets_an_unchanged_proof_once():
+    async def check_proofs():
+        script = Script()
+        runner = EpochRunner(script.leader, None, None, None, lambda record: b"proof")
+        for _ in range(2):
+            link = runner.open_link("left", 1)
+            runner.receive_report(link, script.cores["left"].create_report(0.0))
+            assert [runner.create_directive(link).proof for _ in range(2)] == [b"proof", b""]
+
+    asyncio.run(check_proofs())
