@@ -64,6 +64,7 @@ async def run_simulation(
 
         save_manifest()
         directory.summary_path.unlink(missing_ok=True)
+        (directory.path / REPORT_FILE_NAME).unlink(missing_ok=True)
         write_atomically(directory.config_path, encode_toml(run))
         result = await _run_launcher(launcher, save_manifest)
         # A large table has its digest only now that its bank has indexed all of it.
