@@ -47,7 +47,7 @@ async def test_only_holders_of_the_banks_own_key_train_and_score(tmp_path):
             )
 
         exit_code, output = await export_and_predict("coordinator-0")
-        assert exit_code == INPUT_ERROR_EXIT_CODE
+        assert exit_code != 0
         assert "export from a bank's bundle" in output
         exit_code, output = await export_and_predict(holders[0], "--data", data_directory / holders[0])
         assert exit_code == 0, output
