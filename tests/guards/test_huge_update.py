@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fallowmere.bilevel.segments import RowValues
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -11,6 +12,14 @@ BANK_COUNT = 16
 ROUND_COUNT = 30
 # The mean fraud rate of the generated test tables, which is what a wrecked model reaches.
 CONSTANT_SCORE_PRECISION = 0.032
+
+
+def scale_segment(values, factor):
+    return (
+        RowValues(values.indices, factor * values.values)
+        if isinstance(values, RowValues)
+        else factor * values
+    )
 
 
 @pytest.fixture(scope="module")
@@ -27,7 +36,9 @@ def train_model(tmp_path_factory):
 
         def compute_scaled_upload(*arguments):
             upload, private = compute_upload(*arguments)
-            return {name: np.float32(factor) * values for name, values in upload.items()}, private
+            return {
+                name: scale_segment(values, np.float32(factor)) for name, values in upload.items()
+            }, private
 
         client._compute_upload = compute_scaled_upload
         for _ in range(ROUND_COUNT):

@@ -255,6 +255,8 @@ def test_bank_can_score_with_the_model_of_a_view(create_simulator, algorithm, he
     model = read_model_blob(client.export_view_model(simulator.get_view()))
     rows = client.open_bank(model.scaling).train.read(100)
     assert model.header.round == 2
+    for name, array in simulator.get_model().parameters.items():
+        assert model.parameters[name].size == array.size
     assert simulator.learner.model.score(client.personalize_model(model, None), rows).min() > 0
 
 

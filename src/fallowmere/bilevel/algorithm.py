@@ -62,7 +62,6 @@ class Algorithm(Protocol):
         """Return one bank's SCORED_BLOCKS, and optionally POSITIVE_RATIO, for `BilevelProblem.calibrate`.
 
         A private head is refitted here, because the encoder has changed since the bank's last round.
-        During a run, `model` is a result of `get_view`.
         """
 
 
@@ -75,6 +74,14 @@ class DownloadDeclarations(Protocol):
 
         In a view, a `SparseRows` array must be the state's array of the same name.
         """
+
+
+@runtime_checkable
+class ViewConversion(Protocol):
+    """Optional for an `Algorithm`. Without it, the model that a bank gets during a run is the view itself."""
+
+    def get_view_model(self, view: Arrays) -> Arrays:
+        """Return the arrays that `get_model` has, for the parameters of `view`."""
 
 
 @runtime_checkable

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import WORK_SHARE, Segments
+from fallowmere.bilevel.algorithm import WORK_SHARE, Segments, ViewConversion
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
@@ -100,7 +100,11 @@ class ClientTrainer:
     def export_view_model(self, view: View) -> Buffer:
         """Return a model blob with the parameters of `view`, whose `arrays` must not be empty."""
         header = ModelHeader(self._settings, self._schema, view.header.round, view.header.dimensions)
-        return pack_model(header, view.arrays, view.scaling, view.table_widths)
+        algorithm = self._learner.resize(header.dimensions).algorithm
+        arrays = (
+            algorithm.get_view_model(view.arrays) if isinstance(algorithm, ViewConversion) else view.arrays
+        )
+        return pack_model(header, arrays, view.scaling, view.table_widths)
 
     def personalize_model(self, model: SharedModel, private_state: bytes | None) -> Arrays:
         """Return the parameters with which this bank scores: its own head, calibrated to its fraud rate.
