@@ -186,13 +186,15 @@ class Fallowmere:
             model[POSITIVE_RATIO] = state[POSITIVE_RATIO]
         return model
 
+    def get_view_model(self, view: Arrays) -> Arrays:
+        """Return the model at the point of `view`."""
+        return self._create_model(unpack_state(View, view), self._settings.select_tables(view))
+
     def personalize(
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
     ) -> Arrays:
         """Return the blocks that scoring reads. A private head is fitted without `private_state`."""
         settings = self._settings
-        if "point" in model:  # A view.
-            model = self._create_model(unpack_state(View, model), settings.select_tables(model))
         if POSITIVE_RATIO in model and settings.head == "global":  # Format version 1.
             return select_blocks(model, (*SCORED_BLOCKS, POSITIVE_RATIO))
         sizes = settings.get_layout(_measure_blocks(model)).block_sizes

@@ -12,7 +12,7 @@ _LOGIT_EDGES = np.linspace(-7, 8.5, 63)
 _BIN_COUNT = len(_LOGIT_EDGES) + 1
 LOSS, HISTOGRAMS = "held_out_loss", "held_out_histograms"
 SEGMENTS = {LOSS: Dense(2, 32, 4.0), HISTOGRAMS: Dense(2 * _BIN_COUNT, 16, 2.0)}
-REFERENCE_FRAUD_RATE = 0.01
+REFERENCE_FRAUD_RATE, REFERENCE_FALSE_POSITIVE_RATE = 0.01, 0.01
 _DECAY = 0.85
 
 
@@ -48,6 +48,10 @@ def update_monitor(state: MonitorState, sums: Arrays) -> tuple[MonitorState, dic
         metrics["held_out_average_precision"] = compute_average_precision(
             (1 - REFERENCE_FRAUD_RATE) * negatives, REFERENCE_FRAUD_RATE * positives
         )
+        false_rates, recalls = (
+            np.cumsum(np.r_[0, counts[::-1]]) / counts.sum() for counts in (negatives, positives)
+        )
+        metrics["held_out_recall"] = float(np.interp(REFERENCE_FALSE_POSITIVE_RATE, false_rates, recalls))
     loss, bank_count = sums[LOSS].tolist()
     if bank_count > 0:
         metrics["outer_loss"] = loss / bank_count

@@ -38,10 +38,11 @@ STEP_SHARES = {CORRECTION: 0.5, NOISE: 0.5}
 CORRECTION_PRECISION = 50.0  # A prior precision over the root of a typical bank's trusted frauds.
 INITIAL_OFFSET_BANKS = 4.0  # In each round, the initial offsets count as much as this many banks.
 WORSE_ROUND_COUNT = 20
+HORIZON_SCALE, HORIZON_POWER = 3.3, 0.3
 FINAL_STEP_SHARE = 0.1
 AVERAGE_POWER = 8  # An iterate's weight in the moving average grows with about this power of its round.
 PRECISION_STEP, OFFSET_STEP = 0.5, 0.7
-MIN_HEAD_PRECISION, MAX_HEAD_PRECISION = 20.0, 1e5
+MIN_HEAD_PRECISION, MAX_HEAD_PRECISION = 40.0, 1e5
 
 
 @dataclass(frozen=True)
@@ -58,9 +59,17 @@ class Round:
         return mean
 
 
+def compute_horizon(settings: Settings, state: ServerState) -> float:
+    """Return the number of rounds after which more training would mostly fit the examples' noise."""
+    return min(
+        HORIZON_SCALE * math.pow(state.census.example_count, HORIZON_POWER), settings.options.max_rounds
+    )
+
+
 def compute_schedule(settings: Settings, state: ServerState) -> float:
-    """Return the factor on all dense steps, which falls linearly. After a warm start it first rises."""
-    schedule = max(1 - state.round / settings.options.max_rounds, FINAL_STEP_SHARE)
+    """Return the factor on all dense steps. It falls linearly until the horizon, and has a finite sum."""
+    progress = state.round / compute_horizon(settings, state)
+    schedule = max(1 - progress, FINAL_STEP_SHARE / max(progress, 1) ** 2)
     return schedule * min((state.round + 1) / (state.warm_rounds + 1), 1)
 
 
@@ -162,7 +171,7 @@ def keep_best_average(state: ServerState, current: Round) -> ServerState:
 
 def has_converged(settings: Settings, state: ServerState) -> bool:
     """Return whether the schedule has ended, or the validation loss has stayed above its best."""
-    return state.round >= min(settings.options.max_rounds, state.stopping.best_round + WORSE_ROUND_COUNT)
+    return state.round >= min(compute_horizon(settings, state), state.stopping.best_round + WORSE_ROUND_COUNT)
 
 
 def whiten_direction(state: ServerState, current: Round) -> ServerState:

@@ -19,6 +19,7 @@ from fallowmere.bilevel.segments import RowValues
 HISTORY_WIDTH = 2  # A row's h, and the round of its last update.
 WINDOW_OFFSET, WINDOW_POWER = 3, 2  # A round's weight is (round + offset)^power.
 MAX_CHANGE = 0.4
+THRESHOLD = 1.0
 MAX_ROW_CURVATURE = 1.0
 UPLOAD_NORM_LIMIT = 24.0
 
@@ -45,11 +46,17 @@ def update_table(
     curvatures, last_rounds = history.reshape(-1, HISTORY_WIDTH).take(total.indices, axis=0).T
     window_end = round_index + 1 + WINDOW_OFFSET
     decays = ((last_rounds + WINDOW_OFFSET) / window_end) ** WINDOW_POWER
-    prior = table.step * table.precision * max(1, round_passes * window_end / WINDOW_POWER) + 1e-9
+    prior_scale = table.step * max(1, round_passes * window_end / WINDOW_POWER) + 1e-9
     curvatures = decays * curvatures + np.maximum(total.values[:, -1], 0)
-    steps = table.step * total.values[:, :-1] + (prior * (1 - decays))[:, None] * rows
-    steps /= (curvatures + prior)[:, None]
+    inverses = 1 / (curvatures + prior_scale * table.precision)
+    shares = prior_scale * (1 - decays) * inverses
+    steps = (table.step * inverses)[:, None] * total.values[:, :-1] + (table.precision * shares)[
+        :, None
+    ] * rows
+    rows -= steps.clip(-MAX_CHANGE, MAX_CHANGE)
+    thresholds = THRESHOLD * shares * np.sqrt(curvatures * table.step / prior_scale)
+    rows *= np.maximum(1 - thresholds / (np.linalg.norm(rows, axis=1) + 1e-20), 0)[:, None]
     return (
-        RowValues(total.indices, rows - steps.clip(-MAX_CHANGE, MAX_CHANGE)),
+        RowValues(total.indices, rows),
         RowValues(total.indices, np.column_stack([curvatures, np.full_like(curvatures, round_index + 1)])),
     )

@@ -19,7 +19,13 @@ from fallowmere.models.fraud.linear import GroupedLinear, create_membership
 from fallowmere.models.fraud.network import Activations, Indices, Network, compact_indices
 
 DENSE_HEAD_ROWS = 12  # The shared row and those of the most frequent segments. The others form a table.
-UNCENTERED = np.zeros(0, np.float32)
+
+
+class Center(NamedTuple):
+    """A bank's mean features, and the mean logit of the shared head."""
+
+    features: Vector
+    logit: float
 
 
 class Outputs(NamedTuple):
@@ -30,7 +36,6 @@ class Outputs(NamedTuple):
     head: GroupedLinear
     coefficients: Vector
     logits: Vector
-    feature_means: Vector
 
     @property
     def features(self) -> Matrix:
@@ -65,7 +70,7 @@ class EncodedRows:
         )
         self._head = tables[HEAD].reshape(-1, network.head_width).take(head_rows, axis=0)
 
-    def run_forward(self, point: Arrays, batch: slice, feature_means: Vector) -> Outputs:
+    def run_forward(self, point: Arrays, batch: slice, center: Center | None = None) -> Outputs:
         """Run the network on `batch`. `point` has ENCODER and the first values of HEAD."""
         network, indices = self._network, np.ascontiguousarray(self._embedding_indices[:, batch])
         activations = network.run_forward(point[ENCODER], self._embedding, self._numeric[batch], indices)
@@ -75,23 +80,18 @@ class EncodedRows:
         coefficients[dense] = point[HEAD][dense]
         head = GroupedLinear(activations.features, membership)
         logits = head.apply(coefficients) + self._effects.take(indices).sum(axis=0)
-        if feature_means.size:
-            self.center_outputs(point, logits, head.features, feature_means)
-        return Outputs(activations, indices, head, coefficients, logits, feature_means)
-
-    def center_outputs(self, point: Arrays, logits: Vector, features: Matrix, means: Vector) -> None:
-        """Subtract `means` from `features`, and the shared head row's output for `means` from `logits`."""
-        logits -= self.compute_shared_logit(point, means)
-        features[:-1] -= means[:, None]
-
-    def compute_shared_logit(self, point: Arrays, features: Vector) -> float:
-        """Return the output of the head's shared row for one vector of `features`."""
-        return float(
-            self._network.head_scales[0] * (point[HEAD][: len(features) + 1] @ np.append(features, 1))
-        )
+        if center is None:
+            return Outputs(activations, indices, head, coefficients, logits)
+        head.features[:-1] -= center.features[:, None]
+        return Outputs(activations, indices, head, coefficients, logits - np.float32(center.logit))
 
     def run_backward(
-        self, point: Arrays, outputs: Outputs, logit_gradient: Vector, feature_gradient: Matrix
+        self,
+        point: Arrays,
+        outputs: Outputs,
+        center: Center,
+        logit_gradient: Vector,
+        feature_gradient: Matrix,
     ) -> tuple[Vector, dict[str, Matrix]]:
         """Return the gradient of ENCODER, and that of each table's `table_rows` as [width, row]."""
         network, indices, row_count = self._network, outputs.embedding_indices, len(self._embedding)
@@ -100,7 +100,7 @@ class EncodedRows:
         )
         effects = np.bincount(indices.ravel(), np.tile(logit_gradient, len(indices)), row_count)
         head = outputs.head.compute_coefficient_gradient(logit_gradient).reshape(self._head.shape)[1:].T
-        head[:-1] += outputs.feature_means[:, None] * head[-1]  # The segments' rows read uncentered features.
+        head[:-1] += center.features[:, None] * head[-1]  # The segments' rows read uncentered features.
         return encoder_gradient, {
             EMBEDDING: network.sum_embedding_gradient(embedded, indices, row_count),
             EFFECTS: effects.astype(np.float32)[None],

@@ -16,7 +16,7 @@ from fallowmere.bilevel.problem import (
     Matrix,
     Vector,
 )
-from fallowmere.models.fraud.encoded_rows import UNCENTERED, EncodedRows, Outputs
+from fallowmere.models.fraud.encoded_rows import Center, EncodedRows, Outputs
 from fallowmere.models.fraud.inner import InnerProblem, Prior, create_prior, get_offset_indices
 from fallowmere.models.fraud.likelihood import Observations, compute_odds
 from fallowmere.models.fraud.network import Indices
@@ -42,7 +42,7 @@ class PrivateFit:
 
     Attributes:
         solutions: OFFSETS under the shared head and, with private heads, HEAD.
-        feature_means: The weighted mean of the features, on which they are centered.
+        center: What is subtracted from the features and the logits.
         curvature_means: The curvature-weighted mean of the centered features.
         hessian: The Fisher information of the feature coefficients, given a free bias.
         precision: The estimated share of true frauds among the sampled fraud labels.
@@ -50,7 +50,7 @@ class PrivateFit:
 
     solutions: dict[str, Solution]
     sources: Indices
-    feature_means: Vector
+    center: Center
     curvature_means: Vector
     hessian: Matrix
     precision: float
@@ -108,13 +108,15 @@ def fit_private(
     max_iteration_count: int,
 ) -> PrivateFit:
     """Fit the private parameters on `batches` of `sample`, whose rows come first in `rows`."""
-    outputs = (rows.run_forward(point, batch, UNCENTERED) for batch in batches)
+    outputs = (rows.run_forward(point, batch) for batch in batches)
     logits, features = map(
         np.hstack, zip(*((output.logits, output.features) for output in outputs), strict=True)
     )
     weights = np.concatenate([sample.weights[batch] for batch in batches]) + np.float32(1e-9)
     feature_means = features[:-1] @ weights / (weights.sum() + np.float32(1e-30))
-    rows.center_outputs(point, logits, features, feature_means)
+    center = Center(feature_means, float(logits @ weights / (weights.sum() + 1e-30)))
+    features[:-1] -= feature_means[:, None]
+    logits -= center.logit
     problem = create_inner_problem(sample, batches, logits, features, point)
     prior = create_prior(sample, context.offset_means)
     parameters, information, likelihood = problem.fit(prior, prior.mean, max_iteration_count)
@@ -131,7 +133,7 @@ def fit_private(
     return PrivateFit(
         solutions,
         sample.sources,
-        feature_means,
+        center,
         curvature_means,
         hessian=moments[:-1, :-1] - np.outer(curvature_means, moments[-1, :-1]),
         precision=float((masses @ likelihood.fraud_probabilities + 1) / (masses.sum() + 1.5)),

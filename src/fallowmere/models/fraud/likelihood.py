@@ -62,6 +62,11 @@ class Likelihood:
         self.fraud_probabilities: Vector = np.einsum("ci,ci->i", self._posteriors, self._indicators)
         self.logit_gradient: Vector = self._weights * (self._prior - self.fraud_probabilities)
 
+    def smooth_logit_gradient(self, share: float, precision: float) -> Vector:
+        """Return `logit_gradient` with a `share` of each fraud label's posterior set to `precision`."""
+        changes = (1 - self._indicators[0]) * (self.fraud_probabilities - precision)
+        return np.add(self.logit_gradient, share * self._weights * changes, dtype=np.float32)
+
     def compute_loss(self) -> float:
         """Return the weighted negative log-likelihood."""
         return -float(self._weights @ np.log(np.einsum("ci,ci->i", self._outcomes, self._indicators)))

@@ -32,7 +32,7 @@ from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
-from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, UNCENTERED, EncodedRows
+from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, EncodedRows
 from fallowmere.models.fraud.inner import initialize_offset_means
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.problem import FraudProblem, list_chunks
@@ -151,7 +151,7 @@ class FraudModel:
         self._check_sizes(parameters, rows)
         encoded = EncodedRows(self.network, rows, parameters)
         return np.concatenate(
-            [encoded.run_forward(parameters, chunk, UNCENTERED).logits for chunk in list_chunks(len(rows))]
+            [encoded.run_forward(parameters, chunk).logits for chunk in list_chunks(len(rows))]
         )
 
     def shift_logits(self, head: Vector, shift: float) -> Vector:

@@ -38,6 +38,7 @@ from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_secret_seed,
 
 FIT_EXAMPLE_COUNT = 600  # The private parameters are first fitted on batches with this many examples.
 FIT_ITERATIONS = 6
+SMOOTH = 0.0
 AUXILIARY_DAMPING = 0.3  # The share of its mean eigenvalue that is added to H_yy g.
 INDIRECT_SHARE = 0.25  # The share of the hypergradient's Hessian term that the encoder follows.
 
@@ -103,7 +104,7 @@ class FraudObjective:
         # The shared head's direction does not depend on the private head, which would otherwise be uploaded.
         shared = batch.problem.evaluate(self.private[OFFSETS]) if HEAD in self.private else batch.likelihood
         head = np.zeros_like(point[HEAD]).reshape(-1, self._network.head_width)
-        head[0, :-1] = self._network.head_scales[0] * (features @ shared.logit_gradient)
+        head[0, :-1] = self._network.head_scales[0] * (features @ self._smooth_gradient(shared))
         head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
         noise, weighting = np.zeros_like(point[NOISE]), np.zeros_like(self._context.weighting)
         noise.reshape(-1, len(features))[sources] = batch.likelihood.false_positive_gradient @ features.T
@@ -146,13 +147,16 @@ class FraudObjective:
     def _own(self) -> Vector:
         return self.private.get(HEAD, self.private[OFFSETS])
 
+    def _smooth_gradient(self, likelihood: Likelihood) -> Vector:
+        return likelihood.smooth_logit_gradient(SMOOTH, self._fit.precision)
+
     def _run_forward(self, point: Arrays, rows: Rows) -> Outputs:
         encoded = EncodedRows(self._network, rows, self._context.tables)
-        return encoded.run_forward(point, slice(None), self._fit.feature_means)
+        return encoded.run_forward(point, slice(None), self._fit.center)
 
     def _evaluate_batch(self, point: Arrays, batch_index: int) -> _Batch:
         rows = slice(batch_index, None, self._context.batch_count)
-        outputs = self._rows.run_forward(point, rows, self._fit.feature_means)
+        outputs = self._rows.run_forward(point, rows, self._fit.center)
         problem = create_inner_problem(self._noisy, [rows], outputs.logits, outputs.features, point)
         count = len(problem.logits)
         inputs = outputs.get_correction_inputs(count)
@@ -180,11 +184,13 @@ class FraudObjective:
         options, likelihood, outputs = self._context.options, batch.likelihood, batch.outputs
         indirect = -INDIRECT_SHARE * options.trusted_weight * self._trusted_scale
         noisy = (
-            options.train_weight * likelihood.logit_gradient
+            options.train_weight * self._smooth_gradient(likelihood)
             + indirect * likelihood.logit_curvatures * batch.tangents
         )
         logit_gradient = np.concatenate([noisy, options.trusted_weight * batch.trusted_gradient])
         width, weights = len(batch.auxiliary), batch.problem.observations.weights
+        shares = weights / (weights.sum() + 1e-9)
+        logit_gradient[: len(noisy)] -= logit_gradient.sum() * shares
         heads = outputs.coefficients.reshape(-1, width + 1)[:, :-1]
         if HEAD in self.private:
             heads[0] += self._own[:width] / self._network.head_scales[0]
@@ -196,8 +202,8 @@ class FraudObjective:
         factors[len(heads) : -2, : len(noisy)] = likelihood.false_positive_gradient
         factors[-2, : len(noisy)] = likelihood.logit_gradient
         vectors[-1] = -factors.sum(axis=1) @ vectors
-        factors[-1, : len(noisy)] = weights / (weights.sum() + 1e-9)
-        return self._rows.run_backward(point, outputs, logit_gradient, vectors.T @ factors)
+        factors[-1, : len(noisy)] = shares
+        return self._rows.run_backward(point, outputs, self._fit.center, logit_gradient, vectors.T @ factors)
 
     def _compute_step(self, name: str, problem: InnerProblem, likelihood: Likelihood) -> Vector:
         """Return one batch's part of a Newton step on the round's loss."""

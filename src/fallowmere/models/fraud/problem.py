@@ -42,9 +42,8 @@ class FraudProblem(StratifiedProblem):
         self, point: Arrays, context: RoundContext, rng: np.random.Generator
     ) -> tuple[NoisyRows, EncodedRows, PrivateFit]:
         """Fit the private parameters on many more rows than a round has."""
-        sample = draw_noisy_rows(
-            self.bank.train, compute_source_rates(context), *FINAL_ROW_COUNTS[context.head], rng
-        )
+        counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
+        sample = draw_noisy_rows(train, compute_source_rates(train, context, counts[0]), *counts, rng)
         rows = EncodedRows(self.network, sample.rows, context.tables)
         return (
             sample,
@@ -54,15 +53,11 @@ class FraudProblem(StratifiedProblem):
 
     def fit_head(self, point: Arrays, context: RoundContext, rng: np.random.Generator) -> Arrays:
         """Return the bank's feature coefficients, and the POSITIVE_RATIO that gives the fitted fraud rate."""
-        sample, rows, fit = self.fit_final(point, context, rng)
+        sample, _, fit = self.fit_final(point, context, rng)
         coefficients, intercepts, _ = fit.split_parameters(fit.own.parameters)
-        correction, biases = np.split(point[CORRECTION], [len(fit.feature_means)])
+        correction, biases = np.split(point[CORRECTION], [len(fit.center.features)])
         difference = correction + np.pad(coefficients[:-1], (0, self.network.head_width - coefficients.size))
-        shift = (
-            coefficients[-1]
-            - difference @ fit.feature_means
-            - rows.compute_shared_logit(point, fit.feature_means)
-        )
+        shift = coefficients[-1] - difference @ fit.center.features - fit.center.logit
         shift += np.logaddexp.reduce(intercepts + np.pad(sample.log_odds - sample.log_masses, (1, 0)))
         head = point[HEAD].reshape(-1, self.network.head_width).copy()
         head[0, :-1] += difference / self.network.head_scales[0]

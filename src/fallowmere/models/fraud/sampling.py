@@ -19,6 +19,8 @@ MAX_SOURCE_COUNT = 32  # Sources are ranked, so up to this many have parameters 
 LEGITIMATE_MASS = 10.0  # The total weight of the legitimate labels over that of the fraud labels.
 MAX_LEGITIMATE_RATIO, MIN_LEGITIMATE_ROWS = 32, 1000
 VALIDATION_LEGITIMATE_RATIO = 8
+MIN_SOURCE_WEIGHT = 0.03
+HALF_INFORMATION_LOGIT = 2
 HASHED_COLUMN_COUNT = 16
 
 
@@ -49,10 +51,15 @@ class NoisyRows:
         return -float(self.weights @ log_probabilities[self.outcomes])
 
 
-def compute_source_rates(context: RoundContext) -> Vector:
-    """Return the relative rate at which each source's fraud labels are drawn."""
+def compute_source_rates(table: StratifiedRows, context: RoundContext, fraud_count: int) -> Vector:
+    """Return the relative rate of each source's fraud labels in a sample of `fraud_count`.
+
+    A sample that cannot hold all of them prefers precise sources, whose rows have more information.
+    """
     fraud, legitimate = np.split(context.offset_means[2:], 2)
-    return (0.03 + apply_sigmoid(context.weighting)) * apply_sigmoid(fraud - legitimate - 2) ** INFO
+    omitted_share = max(1 - fraud_count / max(table.positive_count, 1), 0)
+    information = apply_sigmoid(fraud - legitimate - HALF_INFORMATION_LOGIT) ** (INFO * omitted_share)
+    return np.multiply(MIN_SOURCE_WEIGHT + apply_sigmoid(context.weighting), information, dtype=np.float32)
 
 
 def is_validation_row(rows: Rows) -> NDArray[np.bool_]:
@@ -65,7 +72,7 @@ def is_validation_row(rows: Rows) -> NDArray[np.bool_]:
 
 def draw_training_rows(table: StratifiedRows, context: RoundContext, rng: np.random.Generator) -> NoisyRows:
     """Return the rows of one round, none of which is held out."""
-    options, rates = context.options, compute_source_rates(context)
+    options, rates = context.options, compute_source_rates(table, context, context.options.fraud_rows)
     return draw_noisy_rows(table, rates, options.fraud_rows, options.legitimate_rows, rng, is_held_out=False)
 
 
