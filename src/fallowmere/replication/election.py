@@ -37,7 +37,7 @@ def get_claim_rank(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_c
     def get_order(report: ReplicaReport) -> tuple[bool, int, int, bool, str]:
         return (
             all(other.successor != report.name for other in (own, *peers)),
-            sum(bool(list_slower_parts(report.health.timings, other.health.timings)) for other in serving),
+            _count_faster(report, serving),
             count_more_central(report, serving),
             not report.is_etcd_leader,
             report.name,
@@ -84,12 +84,12 @@ def choose_successor(
     serving, central = select_serving(own, peers), list_central_candidates(own, peers)
     for report in sorted(serving[1:], key=lambda report: (count_more_central(report, serving), report.name)):
         result = report.probe_result
-        if result is None or result.request != probe.request or _is_unfit(report, result, probe):
+        if result is None or result.request != probe.request or _is_unfit(report, result, probe, serving):
             continue
         if parts := list_slower_parts(confirmed, result.timings):
             own_seconds, other_seconds = getattr(confirmed, parts[0]), getattr(result.timings, parts[0])
             return report.name, f"{parts[0]} takes {own_seconds:.3f} s here and {other_seconds:.3f} s there"
-        if report in central:
+        if report in central and not list_slower_parts(result.timings, probe.timings):
             return report.name, "its round trips to the other replicas are shorter"
     return None
 
@@ -110,9 +110,17 @@ def select_serving(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[R
     ]
 
 
-def _is_unfit(report: ReplicaReport, result: ProbeResult, leader_probe: ProbeResult) -> bool:
+def _is_unfit(
+    report: ReplicaReport, result: ProbeResult, leader_probe: ProbeResult, serving: Sequence[ReplicaReport]
+) -> bool:
     is_lagging = report.head_round < leader_probe.request.round - MAX_CANDIDATE_LAG_ROUNDS
-    return is_lagging or bool(list_slower_parts(result.timings, leader_probe.timings))
+    # Two followers probe the same link. Only the time to receive a round shows which end is slow.
+    is_slow = list_slower_parts(result.timings._replace(transfer=0.0), leader_probe.timings)
+    return is_lagging or bool(is_slow) or _count_faster(report, serving) > 0
+
+
+def _count_faster(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> int:
+    return sum(bool(list_slower_parts(report.health.timings, other.health.timings)) for other in reports)
 
 
 def _is_more_central(report: ReplicaReport, other: ReplicaReport, reports: Sequence[ReplicaReport]) -> bool:
