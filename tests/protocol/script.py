@@ -100,7 +100,8 @@ class Script:
 
     def send_report(self, name):
         core = self.cores[name]
-        core.close_batch(core.list_contributions(), self.now)
+        if self.now >= core.get_batch_deadline(self.now):
+            core.close_batch()
         self.leader.receive_report(name, get_serial(name), core.create_report(self.now), self.now)
 
     def send_directive(self, name):

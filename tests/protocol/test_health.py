@@ -117,3 +117,12 @@ def test_aggregator_with_a_full_disk_gets_no_grant_until_it_recovers():
     script.cores["left"].failure = None
     script.run_round()
     assert script.run_round() == "abcd"
+
+
+def test_round_without_any_upload_is_topped_up():
+    script = start_round("abcdef")
+    run_timed_rounds(script, dict.fromkeys("abcdef", 0.2), 10)
+    script.advance(1.9)
+    assert len(script.get_assigned_banks()) == 3
+    script.advance(0.3)
+    assert script.get_assigned_banks() == "abcdef"

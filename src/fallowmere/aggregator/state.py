@@ -4,7 +4,9 @@ import asyncio
 import math
 import secrets
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from fallowmere.aggregator.accumulator import Accumulator, probe_spool
@@ -12,16 +14,21 @@ from fallowmere.aggregator.status import AggregatorStatus
 from fallowmere.aggregator.upstream import Upstream
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
 from fallowmere.events import log_event
+from fallowmere.hashing import Buffer
 from fallowmere.protocol.aggregator import AggregatorCore
+from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS
 from fallowmere.protocol.messages import BankState, Directive
-from fallowmere.protocol.records import CommitRecord, Contribution
+from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tree import is_sum_pushed
 from fallowmere.transport.identity import Identity, Role
 
 BANK_STATE_TIMEOUT_SECONDS = 2.0
+# Smaller payloads are added in the event loop. A thread would wait for the GIL after each of hundreds of
+# NumPy calls, which takes several times as long as the calls (journal/round-path.md).
+MAX_INLINE_PAYLOAD_BYTES = 200_000
 # After a failed write, the spool is probed at this interval, with room for this many payloads.
 PROBE_INTERVAL_SECONDS = 5.0
 PROBE_PAYLOAD_COUNT = 8
@@ -45,8 +52,10 @@ class AggregatorState:
         self.directive_time = get_loop_time()
         self.batch_sum = b""
         self._spool_directory = spool_directory
+        self._decoder = ThreadPoolExecutor(max_workers=1, thread_name_prefix="decoder")
         self._directives = Signal()
         self._metered_bytes = 0
+        self._is_sum_pushed = False
         self._accumulator: Accumulator | None = None
 
     async def run(self) -> None:
@@ -72,6 +81,7 @@ class AggregatorState:
             if self._accumulator is not None:
                 asyncio.get_running_loop().run_in_executor(None, self._accumulator.close)
             self._accumulator = self._create_accumulator(head)
+            self._is_sum_pushed = is_sum_pushed(head.layout, self.core.policy.cohort_size)
         self._directives.notify()
         self._announce_change()
 
@@ -97,6 +107,16 @@ class AggregatorState:
         raise RefusalError(
             Reason.UNAVAILABLE, f"no leader answered in {BANK_STATE_TIMEOUT_SECONDS:g} seconds"
         )
+
+    async def add_payload(self, offer: Offer, payload: Buffer) -> None:
+        """Validate `payload` and add it to the open round's sum, or raise `RefusalError` or `OSError`."""
+        accumulator = self.get_accumulator(offer.round)
+        # In the thread, the second step waits behind later uploads, so a burst is added in batches.
+        for step in (partial(accumulator.store_payload, offer, payload), accumulator.add_pending_payloads):
+            if offer.size <= MAX_INLINE_PAYLOAD_BYTES:
+                step()
+            else:
+                await asyncio.get_running_loop().run_in_executor(self._decoder, step)
 
     def get_accumulator(self, round_number: int) -> Accumulator:
         """Return the sum of round `round_number`, which must be open."""
@@ -131,23 +151,14 @@ class AggregatorState:
 
     async def _close_batches(self) -> None:
         while True:
-            change, now, head = self.changes.next_change, get_loop_time(), self.core.head
-            is_pushed = head is not None and is_sum_pushed(head.layout, self.core.policy.cohort_size)
-            deadline = self.core.get_batch_deadline(now) if is_pushed else math.inf
+            change, now = self.changes.next_change, get_loop_time()
+            deadline = self.core.get_batch_deadline(now) if self._is_sum_pushed else math.inf
             if now < deadline:
                 await wait_for_event(change, min(deadline - now, HEARTBEAT_SECONDS))
             else:
-                # The accumulator refuses if the round is committed meanwhile.
-                with suppress(RefusalError):
-                    await self._close_batch(self.core.list_contributions())
-
-    async def _close_batch(self, batch: tuple[Contribution, ...]) -> None:
-        accumulator = self._accumulator
-        assert accumulator is not None
-        encoded = await asyncio.to_thread(accumulator.encode_sum, batch)
-        if accumulator is self._accumulator and self.core.close_batch(batch, get_loop_time()):
-            self.batch_sum = encoded
-            self.changes.notify()
+                assert self._accumulator is not None
+                self.batch_sum = self._accumulator.encode_sum(self.core.close_batch())
+                self.changes.notify()
 
     async def _probe_failed_spool(self) -> None:
         while True:

@@ -1,6 +1,5 @@
 """Adds the partial sums of a sealed round."""
 
-import asyncio
 from collections.abc import Mapping, Sequence
 
 import aiohttp
@@ -20,14 +19,10 @@ async def collect_total(
     layout: UploadLayout,
 ) -> IntegerSum:
     """Return the total of `pushed_sums` and of the answers to `requests`, or raise `SumUnavailableError`."""
-    total = await fetch_total(session, urls, requests, layout)
-    await asyncio.to_thread(_add_pushed_sums, total, pushed_sums)
-    return total
-
-
-def _add_pushed_sums(total: IntegerSum, pushed_sums: PushedSums) -> None:
+    total = await fetch_total(session, urls, requests, layout) if requests else IntegerSum(layout)
     for request, encoded in pushed_sums:
         try:
             total.add_bytes(encoded, len(request.contributions))
         except PayloadError as error:
             raise SumUnavailableError(request.aggregator, error) from error
+    return total

@@ -162,12 +162,10 @@ class AggregatorCore:
         """Return the contributions that are held for the open round."""
         return tuple(self._contributions.values())
 
-    def close_batch(self, batch: tuple[Contribution, ...], now: float) -> bool:
-        """Report `batch`, whose sum is encoded, unless new grants have moved the deadline meanwhile."""
-        is_due = now >= self.get_batch_deadline(now)
-        if is_due:
-            self.batch = batch
-        return is_due
+    def close_batch(self) -> tuple[Contribution, ...]:
+        """Report the held contributions as the batch, and return them."""
+        self.batch = self.list_contributions()
+        return self.batch
 
     def open_query(self, bank: str) -> int:
         """Ask the leader for the state of `bank`, and return the id of the query."""
@@ -280,7 +278,7 @@ class AggregatorCore:
             self._close_unused_grant(grant.bank)
             return
         self._wait_deadlines[grant.bank] = now + grant.wait_seconds
-        self._timer = self._timer or CollectionTimer(now)
+        self._timer = self._timer or CollectionTimer(now, self.policy.has_spare_banks)
         self.batch = None
 
     def _find_working_banks(self, now: float) -> frozenset[str]:

@@ -14,7 +14,8 @@ from fallowmere.protocol.settings import MAX_COHORT_SIZE, Policy
 DELIVERY_DECAY = 0.75
 # Limits the selected banks to 5/3 of the cohort size, whatever keeps the others from delivering.
 MIN_DELIVERY_RATE = 0.6
-# A bank that missed its latest round is awaited for this multiple of the time that it took, within a limit.
+MAX_RETAINED_STRAGGLER_RATIO = 0.2
+# A bank that missed two rounds is awaited for this multiple of the time that it took, within a limit.
 WORK_TIME_ALLOWANCE = 1.2
 # That limit in an ordinary round, as a multiple of the typical time to the quorum.
 ORDINARY_WAIT_FACTOR = 1.5
@@ -83,6 +84,14 @@ class CohortPlanner:
         """Return whether `bank` needs an extended round."""
         return bank in self._slow_banks
 
+    def find_replaced_banks(self, stragglers: Collection[str], contributor_count: int) -> set[str]:
+        """Return those of the latest round's `stragglers` that the next round does not select.
+
+        A few that miss one round are usually done by its commit, and keep their tenure. Many are dropouts.
+        """
+        is_few = len(stragglers) <= math.ceil(MAX_RETAINED_STRAGGLER_RATIO * contributor_count)
+        return {bank for bank in stragglers if not is_few or self._missed_counts[bank] > 1}
+
     def select_first_banks(self, round_number: int, is_available: Predicate) -> list[str]:
         """Return the banks with which round `round_number` starts."""
         banks = self._selector.select_cohort(self.selection_count, self._exclude_slow_banks(is_available))
@@ -122,7 +131,7 @@ class CohortPlanner:
 
     def get_wait_seconds(self, bank: str, round_number: int) -> float:
         """Return how long round `round_number` waits for `bank`, or 0 to leave that to the cutoff."""
-        if not self._missed_counts[bank]:
+        if self._missed_counts[bank] < 2 and not self.is_slow(bank):
             return 0.0
         is_extended = self.is_slow(bank) and _is_extended_round(round_number)
         limit_seconds = self._extended_wait_seconds if is_extended else self._ordinary_wait_seconds

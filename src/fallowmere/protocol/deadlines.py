@@ -11,13 +11,16 @@ from dataclasses import dataclass
 # After the quorum, wait for the next upload for this fraction of the time that the quorum took.
 GRACE_FRACTION = 0.25
 MIN_GRACE_SECONDS = 0.05
-# The grace shrinks in proportion once the stragglers are fewer than this share of the contributors.
-FULL_GRACE_SHARE = 0.4
+# With spare banks, the grace grows from 0 to its full length between these ratios of stragglers to uploads.
+NO_GRACE_RATIO, FULL_GRACE_RATIO = 0.06, 0.4
 # Uploads that keep arriving extend the wait to at most this many grace periods.
 MAX_GRACE_PERIOD_COUNT = 2
 MIN_TOP_UP_SECONDS = 0.25
 # Stands for the time to the quorum until one round has been measured.
 INITIAL_TOP_UP_SECONDS = 1.0
+# A round without any upload is topped up after this multiple of the typical time to the quorum.
+SILENCE_FACTOR = 4
+MIN_SILENCE_SECONDS = 2.0
 _RECENT_SAMPLE_COUNT = 9
 
 
@@ -27,6 +30,11 @@ class RecentDurations:
     def __init__(self) -> None:
         self.median_seconds = 0.0
         self._samples: deque[float] = deque(maxlen=_RECENT_SAMPLE_COUNT)
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether the median has its full number of samples."""
+        return len(self._samples) == _RECENT_SAMPLE_COUNT
 
     def add_sample(self, seconds: float) -> None:
         """Note that the step took `seconds`."""
@@ -43,6 +51,7 @@ class CollectionTimer:
     """
 
     started_at: float
+    has_spare_banks: bool
     quorum_seconds: float | None = None
     _contribution_count: int = 0
     _progress_at: float = math.inf
@@ -63,16 +72,20 @@ class CollectionTimer:
             return math.inf
         grace_seconds = max(GRACE_FRACTION * self.quorum_seconds, MIN_GRACE_SECONDS)
         latest = self.started_at + self.quorum_seconds + MAX_GRACE_PERIOD_COUNT * grace_seconds
-        straggler_weight = min(straggler_count / (FULL_GRACE_SHARE * self._contribution_count), 1)
-        return min(self._progress_at + straggler_weight * grace_seconds, latest)
+        if self.has_spare_banks:
+            excess_ratio = straggler_count / self._contribution_count - NO_GRACE_RATIO
+            grace_seconds *= min(max(excess_ratio / (FULL_GRACE_RATIO - NO_GRACE_RATIO), 0), 1)
+        return min(self._progress_at + grace_seconds, latest)
 
-    def get_top_up_time(self, typical_quorum_seconds: float) -> float:
-        """Return when arrivals count as having stopped short of the quorum.
+    def get_top_up_time(self, quorum_durations: RecentDurations) -> float:
+        """Return when arrivals count as having stopped short of the quorum, or as never having begun.
 
-        Without any arrival there is no evidence of how long the work takes, and selecting more banks could
-        overload a shared machine, so the result is infinity.
+        The first rounds can take far longer than their predecessors, and selecting more banks could overload
+        a shared machine. So until the durations are settled, only an arrival starts this timeout.
         """
-        typical_seconds = typical_quorum_seconds or INITIAL_TOP_UP_SECONDS
+        typical_seconds = quorum_durations.median_seconds or INITIAL_TOP_UP_SECONDS
+        if self._progress_at == math.inf and quorum_durations.is_settled:
+            return self.started_at + max(SILENCE_FACTOR * typical_seconds, MIN_SILENCE_SECONDS)
         return self._progress_at + max(
             self._progress_at - self.started_at, typical_seconds, MIN_TOP_UP_SECONDS
         )

@@ -255,7 +255,8 @@ class Leader:
         grants: tuple[Grant, ...] = ()
         if layout is not None:
             tally, upload_bytes = self._tally_banks(now), get_request_bound(layout.payload_size)
-            is_available = self._create_availability_test(tally, tally.working, upload_bytes, now)
+            replaced_banks = self._planner.find_replaced_banks(tally.working, len(tally.held))
+            is_available = self._create_availability_test(tally, replaced_banks, upload_bytes, now)
             if _has_available_banks(tally, is_available, self._policy.quorum):
                 banks = self._planner.select_first_banks(self.round + 1, is_available)
                 grants = self._create_grants(banks, tally, self.round + 1, 0, upload_bytes)
@@ -454,7 +455,7 @@ class Leader:
         """Seal, abort or issue grants, in this order of priority, if any of them is due."""
         state, tally, quorum = self._open, self._tally_banks(now), self._policy.quorum
         if state.timer is None and (tally.held or self._list_round_grants()):
-            state.timer = CollectionTimer(now)
+            state.timer = CollectionTimer(now, self._policy.has_spare_banks)
         is_timed_out = False
         if timer := state.timer:
             timer.observe_count(len(tally.held), quorum, now)
@@ -462,7 +463,7 @@ class Leader:
             if len(tally.held) >= quorum:
                 self._close_round(tally, timer, is_timed_out, now)
                 return
-            if self._has_passed(timer.get_top_up_time(self._planner.quorum_durations.median_seconds), now):
+            if self._has_passed(timer.get_top_up_time(self._planner.quorum_durations), now):
                 timer.record_top_up(now)
                 state.overdue_sequence = self._ledger.sequence
         state.closing_at = None

@@ -110,6 +110,11 @@ class Policy(Struct, frozen=True, kw_only=True):
     budget_bytes: int
     window_seconds: float
 
+    @property
+    def has_spare_banks(self) -> bool:
+        """Whether more banks can be selected to make up for stragglers."""
+        return self.bank_count > self.cohort_size
+
     def get_grant_lifetime(self, attempt: int) -> float:
         """Return the seconds for which a grant of `attempt` is valid: about until it would be stale."""
         return self.get_timeout(attempt) * (self.staleness_limit + 1)
