@@ -20,7 +20,7 @@ from fallowmere.transport.routes import SESSION_PATH
 from fallowmere.transport.server import serve
 from tests.support.bundles import HOST, create_run, get_member_credentials
 
-NAMES = rank_aggregators("bank-a", {"east": None, "west": None}, ["east", "west"])
+NAMES = rank_aggregators("bank-a", {"east": None, "west": None}, {})
 HEARTBEAT_SECONDS = 0.05
 
 
@@ -107,11 +107,12 @@ async def test_outage_of_the_leader_costs_one_handshake_with_each_aggregator(clu
 
 def test_near_aggregators_share_the_banks_and_precede_far_ones():
     round_trips = {"root": 0.040, "east": 0.041, "west": 0.048, "overseas": 0.150, "far": 0.090}
-    leaves = round_trips.keys() - {"root"}
-    orders = [rank_aggregators(f"bank-{index}", round_trips, leaves) for index in range(200)]
-    assert {tuple(order[2:]) for order in orders} == {("root", "far", "overseas")}
-    assert 80 < sum(order[0] == "east" for order in orders) < 120
-    assert rank_aggregators("bank", round_trips | {"root": 0.01}, leaves)[0] == "root"
+    parents = {"east": "root", "west": "root"}
+    orders = [rank_aggregators(f"bank-{index}", round_trips, parents) for index in range(300)]
+    assert {tuple(order[3:]) for order in orders} == {("far", "overseas")}
+    assert all(75 < sum(order[0] == name for order in orders) < 125 for name in ("root", "east", "west"))
+    assert rank_aggregators("bank", round_trips, {"east": "root"})[2] == "root"
+    assert rank_aggregators("bank", round_trips | {"root": 0.01}, {"east": "root"})[0] == "root"
 
 
 def test_timeout_follows_late_bytes_and_recovers():
@@ -120,5 +121,5 @@ def test_timeout_follows_late_bytes_and_recovers():
     silences.observe_silence(3.0, 0.4)
     assert silences.get_timeout(0.4) > 2 * 3.0
     for _ in range(100):
-        silences.observe_heartbeat()
+        silences.observe_message()
     assert silences.get_timeout(0.4) == pytest.approx(initial_timeout, abs=0.01)

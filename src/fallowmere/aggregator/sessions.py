@@ -10,6 +10,7 @@ from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.aggregator.uploads import UploadReceiver, receive_request
 from fallowmere.concurrency import open_task_group, wait_for_event
+from fallowmere.events import log_event
 from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol import bank_session as actions
 from fallowmere.protocol.bank_session import BankSession, SessionAction
@@ -25,6 +26,9 @@ IDLE_HEARTBEATS_PER_SECOND = 120
 MAX_HEARTBEAT_SECONDS = 4.0
 # After this long without a leader, plus two of its heartbeat intervals, a bank is told to try elsewhere.
 ISOLATION_SECONDS = 1.2
+# Prefetches leave the link to a round's assignments for this fraction of the previous round's duration.
+PREFETCH_DELAY_FRACTION = 0.15
+MAX_PREFETCH_DELAY_SECONDS = 0.1
 # Enough transfers of the final model to fill the link, and so few that heartbeats do not queue behind them.
 CONCURRENT_MODEL_COUNT = 32
 # A bank that is slower than this continues its download outside that count.
@@ -42,6 +46,8 @@ class BankConnections:
         self.open_connections: set[_Connection] = set()
         self.joined_connections: dict[str, _Connection] = {}
         self.model_transfers = asyncio.Semaphore(CONCURRENT_MODEL_COUNT)
+        self.prefetch_time = 0.0
+        self._head_round, self._head_time = -1, 0.0
         state.directive_listeners.append(self._advance_connections)
 
     async def handle_connection(self, request: web.Request) -> web.StreamResponse:
@@ -55,7 +61,11 @@ class BankConnections:
             connection.close_session()
 
     def _advance_connections(self) -> None:
-        now = time.monotonic()
+        now, head = time.monotonic(), self.state.core.head
+        if head and head.round != self._head_round:
+            log_event("head_received", round=head.round)
+            delay = min(PREFETCH_DELAY_FRACTION * (now - self._head_time), MAX_PREFETCH_DELAY_SECONDS)
+            self.prefetch_time, self._head_round, self._head_time = now + delay, head.round, now
         for connection in self.open_connections:
             connection.advance_session(now)
 
@@ -72,6 +82,7 @@ class _Connection:
         self._session: BankSession | None = None
         self._actions: asyncio.Queue[SessionAction] = asyncio.Queue()
         self._heartbeat = messages.Heartbeat(ACTIVE_HEARTBEAT_SECONDS, is_serving=False)
+        self._sent_at = 0.0
         self._heartbeat_due = asyncio.Event()
 
     async def serve_bank(self) -> web.StreamResponse:
@@ -97,7 +108,13 @@ class _Connection:
 
     def advance_session(self, now: float) -> None:
         if session := self._session:
-            for action in session.advance(now):
+            match due_actions := session.advance(now):
+                case [actions.SendOutcome() as outcome, actions.SendAssignment() as assignment] if (
+                    outcome.round == assignment.round
+                ):
+                    # Both would carry the same proof.
+                    due_actions = [assignment]
+            for action in due_actions:
                 self._actions.put_nowait(action)
             if self._heartbeat.interval_seconds > ACTIVE_HEARTBEAT_SECONDS and session.is_active:
                 self._heartbeat_due.set()
@@ -176,18 +193,25 @@ class _Connection:
         except RefusalError as error:
             await self._send_refusal(error, is_upload=True)
         else:
-            await send_frame(self._socket, receipt)
+            await self._send_frame(receipt)
 
     async def _send_refusal(self, error: RefusalError, is_upload: bool) -> None:
         record_refusal(self._request, error)
-        await send_frame(self._socket, messages.Refused(error.reason, error.detail, is_upload))
+        await self._send_frame(messages.Refused(error.reason, error.detail, is_upload))
 
     async def _send_heartbeats(self) -> None:
         while True:
             self._heartbeat_due.clear()
-            self._heartbeat = self._create_heartbeat()
-            await send_frame(self._socket, self._heartbeat)
-            await wait_for_event(self._heartbeat_due, self._heartbeat.interval_seconds)
+            previous, self._heartbeat = self._heartbeat, self._create_heartbeat()
+            interval = self._heartbeat.interval_seconds
+            # Any other frame is as good a sign of life.
+            if self._heartbeat != previous or time.monotonic() >= self._sent_at + interval:
+                await self._send_frame(self._heartbeat)
+            await wait_for_event(self._heartbeat_due, self._sent_at + interval - time.monotonic())
+
+    async def _send_frame(self, message: messages.Response) -> None:
+        self._sent_at = time.monotonic()
+        await send_frame(self._socket, message)
 
     def _create_heartbeat(self) -> messages.Heartbeat:
         state, interval = self._state, ACTIVE_HEARTBEAT_SECONDS
@@ -202,17 +226,18 @@ class _Connection:
         return messages.Heartbeat(interval, is_serving=has_leader and not state.core.is_suspended)
 
     async def _perform_actions(self) -> None:
-        socket, get_proof = self._socket, self._server.proofs.get_proof
+        get_proof = self._server.proofs.get_proof
         while True:
             match await self._actions.get():
                 case actions.SendCatchUp(state, pending_round):
                     proof = None if pending_round is None else await get_proof(pending_round)
-                    await send_frame(socket, messages.CatchUp(state.head_round, state.charges, proof))
+                    await self._send_frame(messages.CatchUp(state.head_round, state.charges, proof))
                 case actions.SendOutcome(round_number):
-                    await send_frame(socket, messages.Outcome(await get_proof(round_number)))
+                    await self._send_frame(messages.Outcome(await get_proof(round_number)))
                 case actions.SendCancellation(round_number):
-                    await send_frame(socket, messages.Cancellation(round_number))
+                    await self._send_frame(messages.Cancellation(round_number))
                 case actions.SendPrefetch(round_number, blobs):
+                    await asyncio.sleep(self._server.prefetch_time - time.monotonic())
                     await self._send_notice(blobs, messages.Prefetch(await get_proof(round_number)))
                 case actions.SendAssignment(round_number, blobs, grant, attempt, max_seconds):
                     assignment = messages.Assignment(
@@ -228,8 +253,8 @@ class _Connection:
         for blob in blobs:
             for chunk in split_chunks(blob):
                 await wait_for_turn()
-                await send_frame(self._socket, chunk)
-        await send_frame(self._socket, notice)
+                await self._send_frame(chunk)
+        await self._send_frame(notice)
 
     async def _send_model(self, digest: str, finished: messages.Finished) -> None:
         size = len(await self._state.upstream.get_blob(digest))

@@ -168,11 +168,11 @@ class Channel:
         return answer
 
     def _handle_message(self, message: messages.Response) -> None:
+        if isinstance(message, messages.Chunk):
+            return self._add_chunk(message)
+        self._silences.observe_message()
         match message:
-            case messages.Chunk():
-                return self._add_chunk(message)
             case messages.Heartbeat():
-                self._silences.observe_heartbeat()
                 if message == self._heartbeat:
                     return None
                 self._heartbeat = message

@@ -143,8 +143,8 @@ class Router:
 
     def _rank_endpoints(self) -> list[Endpoint]:
         round_trips = {name: endpoint.round_trip_seconds for name, endpoint in self._endpoints.items()}
-        leaves = {aggregator.name for aggregator in self._node.run.leaf_aggregators}
-        return [self._endpoints[name] for name in rank_aggregators(self._node.name, round_trips, leaves)]
+        names = rank_aggregators(self._node.name, round_trips, self._node.run.parents)
+        return [self._endpoints[name] for name in names]
 
     def _list_unmeasured_endpoints(self) -> list[Endpoint]:
         # A bank with a proxy makes no direct connection.

@@ -79,9 +79,9 @@ class Worker:
             if not self._is_caught_up:
                 raise ProtocolViolationError(f"{type(notice).__name__} was sent before CatchUp")
             statement = self._verifier.verify_proof(notice.proof)
+            if self.progress.pending and self.progress.pending.round == statement.round:
+                self._accept_outcome(channel, statement)
             match notice:
-                case messages.Outcome():
-                    self._accept_outcome(channel, statement)
                 case messages.Prefetch():
                     self._accept_round("view_prefetched", channel, statement, view=statement.view)
                     self._update_view(statement, blobs)

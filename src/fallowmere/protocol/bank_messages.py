@@ -94,7 +94,7 @@ Request = Join | ModelRequest | Offer | Chunk | Decline | PrefetchAck
 
 
 class Heartbeat(_Message, frozen=True):
-    """The next one follows within `interval_seconds`. Unless `is_serving`, the bank should try elsewhere."""
+    """Some frame follows every `interval_seconds`. Unless `is_serving`, the bank should try elsewhere."""
 
     interval_seconds: Annotated[float, Meta(gt=0, le=60)]
     is_serving: bool
@@ -115,7 +115,10 @@ class CatchUp(_Message, frozen=True):
 
 
 class Outcome(_Message, frozen=True):
-    """The round of the bank's pending payload is committed. `proof` says whether it merged the payload."""
+    """The round of the bank's pending payload is committed. `proof` says whether it merged the payload.
+
+    It is left out if an `Assignment` with the same proof follows.
+    """
 
     proof: bytes
 

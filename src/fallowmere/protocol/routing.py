@@ -1,6 +1,7 @@
 """Which aggregator a bank prefers, and when it suspects the current one (journal/bank-routing.md)."""
 
-from collections.abc import Collection, Mapping
+from collections import Counter
+from collections.abc import Mapping
 
 from fallowmere.hashing import compute_digest
 
@@ -14,19 +15,21 @@ LATENESS_DECAY = 0.9
 
 
 def rank_aggregators(
-    bank: str, round_trips: Mapping[str, float | None], leaves: Collection[str]
+    bank: str, round_trips: Mapping[str, float | None], parents: Mapping[str, str | None]
 ) -> list[str]:
-    """Order the aggregators in `round_trips` by distance, then with `leaves` first, then by rendezvous hash.
+    """Order the aggregators in `round_trips` by distance, then by rendezvous hash.
 
-    One whose round trip in seconds is unknown counts as near.
+    One whose round trip in seconds is unknown counts as near. The parent of a single aggregator is that
+    one's standby, and follows the others at its distance.
     """
     shortest = min((seconds for seconds in round_trips.values() if seconds is not None), default=0.0)
     near_seconds = NEAR_FACTOR * shortest + NEAR_MARGIN_SECONDS
+    child_counts = Counter(parents.values())
     return sorted(
         round_trips,
         key=lambda name: (
             max(round_trips[name] or 0.0, near_seconds),
-            name not in leaves,
+            child_counts[name] == 1,
             compute_digest(f"{name}/{bank}".encode()),
         ),
     )
@@ -43,7 +46,7 @@ class SilenceEstimator:
         lateness = min(silence_seconds - interval_seconds, MAX_LATENESS_SECONDS)
         self._peak_lateness = max(self._peak_lateness, lateness)
 
-    def observe_heartbeat(self) -> None:
+    def observe_message(self) -> None:
         """Let earlier lateness count for less."""
         self._peak_lateness *= LATENESS_DECAY
 
