@@ -24,7 +24,7 @@ from fallowmere.serving.explain import explain_labels
 )
 @json_option
 def command(suspect_count: int, as_json: bool, **location: Any) -> None:
-    """Show the learned weight of each of a bank's label sources, and its most suspect labels."""
+    """Show the weight and error rate of each of a bank's label sources, and its most suspect labels."""
     model, bank = load_model(ModelLocation(**location))
     if bank is None:
         raise InputError("explain needs a bank: pass --bank with a RUN_DIR, or a bank's bundle")
@@ -34,8 +34,11 @@ def command(suspect_count: int, as_json: bool, **location: Any) -> None:
         return
     click.echo(f"Label sources of {bank.name} after round {explanation.round} (mean weight 1 for each label)")
     click.echo(
-        format_table(("source", "label", "rows", "weight"), map(msgspec.structs.astuple, explanation.sources))
+        format_table(
+            ("source", "label", "rows", "weight", "share wrong"),
+            map(msgspec.structs.astuple, explanation.sources),
+        )
     )
     click.echo("\nMost suspect labels")
-    header = ("file", "row", "source", "label", "fraud probability")
+    header = ("file", "row", "source", "label", "fraud probability", "probability wrong")
     click.echo(format_table(header, map(msgspec.structs.astuple, explanation.suspects)))

@@ -1,23 +1,27 @@
 """What the model has learned about one bank's labels: the weight of each source, and likely mistakes."""
 
 import heapq
-from collections import Counter
-from collections.abc import Iterator
+from collections import defaultdict
+from itertools import chain
+from operator import attrgetter
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import WEIGHTING, Vector
+from fallowmere.bilevel.problem import SOURCE_WEIGHTS, WEIGHTING, Vector
 from fallowmere.data.columns import encode_categories
 from fallowmere.data.layout import TRAIN, require_table
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.tables import Batch, read_batches
 from fallowmere.models.fraud import FraudModel
+from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, MIN_SOURCE_WEIGHT
 from fallowmere.models.model import Model
+from fallowmere.models.stratified import MAX_CALIBRATION_ROWS, apply_sigmoid
 from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.label_noise import BIN_SCORES, count_scores, fit_label_noise
 from fallowmere.training.blobs import SharedModel
-from fallowmere.training.job import create_model
+from fallowmere.training.job import restore_model
 
 WEIGHT_SAMPLE_SIZE = 20_000
 
@@ -28,26 +32,34 @@ class SourceWeight(msgspec.Struct, frozen=True):
     Attributes:
         weight: Their mean weight in training, where the bank's rows with this label average 1. None if the
             model learns no weights, or if the source is too rare to be in the sample.
+        error_rate: The estimated share of them whose label is wrong.
     """
 
     source: str
     label: int
     row_count: int
     weight: float | None
+    error_rate: float
 
 
 class SuspectLabel(msgspec.Struct, frozen=True):
-    """A training row whose label the model contradicts. `row` counts from 1, as in `check-data`."""
+    """A training row whose label the model contradicts. `row` counts from 1, as in `check-data`.
+
+    Attributes:
+        fraud_probability: The model's score, which reads only the features.
+        error_probability: The probability that the label is wrong, given that score and the source.
+    """
 
     path: str
     row: int
     source: str
     label: int
     fraud_probability: float
+    error_probability: float
 
 
 class Explanation(msgspec.Struct, frozen=True):
-    """The sources by label and descending weight, and the suspects of each label, most suspect first."""
+    """The sources by label and error rate, and the suspects of each label, most suspect first."""
 
     bank: str
     round: int
@@ -58,53 +70,76 @@ class Explanation(msgspec.Struct, frozen=True):
 def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> Explanation:
     """Score all training rows of `bank` in bounded memory, and keep `suspect_count` of each label."""
     schema = model.header.schema
-    architecture = create_model(model.header.settings, schema)
+    architecture = restore_model(model.header.settings, schema, model.header.dimensions)
     parameters = bank.personalize_model(model)
-    row_counts: Counter[tuple[str, int]] = Counter()
-    suspects: dict[int, list[SuspectLabel]] = {1: [], 0: []}
+    groups: defaultdict[tuple[str, int], _Group] = defaultdict(_Group)
     column_names = [*schema.feature_columns, schema.label, schema.source]
     for batch in read_batches(require_table(bank.data_directory, TRAIN), column_names):
         rows = model.scaling.transform_records(encode_batch(batch, schema), schema)
         scores = architecture.score(parameters, rows)
-        values, indices = encode_categories(batch, schema.source)
-        sources = np.array(values, object)[indices]
-        row_counts.update(zip(sources, rows.label.astype(int).tolist(), strict=True))
-        for label, kept in suspects.items():
-            found = _find_suspects(batch, sources, rows.label, scores, label, suspect_count)
-            suspects[label] = heapq.nlargest(suspect_count, [*kept, *found], key=_get_disagreement)
+        sources, source_indices = encode_categories(batch, schema.source)
+        codes = 2 * source_indices + rows.label.astype(int)
+        for code in np.unique(codes).tolist():
+            groups[sources[code // 2], code % 2].add_rows(
+                batch, scores, codes == code, code % 2, suspect_count
+            )
+    trusted = bank.open_data(model).trusted.read(MAX_CALIBRATION_ROWS)
+    noise = fit_label_noise(
+        np.array([group.histogram for group in groups.values()]),
+        np.array([label for _, label in groups], bool),
+        architecture.score(parameters, trusted),
+        trusted.label,
+    )
     weights = _compute_weights(architecture, model, bank)
-    entries = [
-        SourceWeight(source, label, count, weights.get((model.scaling.get_source_rank(source), label)))
-        for (source, label), count in row_counts.items()
-    ]
-    entries.sort(key=lambda entry: (-entry.label, -(entry.weight or 0), entry.source))
-    return Explanation(bank.name, model.header.round, entries, [*suspects[1], *suspects[0]])
+    entries: list[SourceWeight] = []
+    suspects: dict[int, list[SuspectLabel]] = {1: [], 0: []}
+    for index, ((source, label), group) in enumerate(groups.items()):
+        weight = weights.get((model.scaling.get_source_rank(source), label))
+        error_rate = np.average(noise.compute_error_probabilities(index, BIN_SCORES), weights=group.histogram)
+        entries.append(SourceWeight(source, label, int(group.histogram.sum()), weight, float(error_rate)))
+        for score, path, row in group.candidates:
+            probability = float(noise.compute_error_probabilities(index, np.array(score)))
+            suspects[label].append(SuspectLabel(path, row, source, label, score, probability))
+    entries.sort(key=lambda entry: (-entry.label, entry.error_rate, entry.source))
+    top_suspects = (
+        heapq.nlargest(suspect_count, found, attrgetter("error_probability")) for found in suspects.values()
+    )
+    return Explanation(bank.name, model.header.round, entries, list(chain(*top_suspects)))
 
 
-def _get_disagreement(suspect: SuspectLabel) -> float:
-    return -suspect.fraud_probability if suspect.label else suspect.fraud_probability
+class _Group:
+    """The scores of the rows with one source and label, and those of them that contradict it most."""
 
+    def __init__(self) -> None:
+        self.histogram = np.zeros(len(BIN_SCORES), np.intp)
+        self.candidates: list[tuple[float, str, int]] = []
 
-def _find_suspects(
-    batch: Batch, sources: NDArray[np.object_], labels: Vector, scores: Vector, label: int, count: int
-) -> Iterator[SuspectLabel]:
-    indices = np.flatnonzero(labels == label)
-    for index in indices[np.argsort(scores[indices] if label else -scores[indices])[:count]]:
-        yield SuspectLabel(
-            str(batch.path), int(batch.row_numbers[index]), sources[index], label, float(scores[index])
-        )
+    def add_rows(self, batch: Batch, scores: Vector, mask: NDArray[np.bool_], label: int, count: int) -> None:
+        """Add the rows `mask` of `batch`, and keep `count` candidates."""
+        scores, row_numbers = scores[mask], batch.row_numbers[mask]
+        self.histogram += count_scores(scores)
+        for index in np.argsort(scores if label else -scores)[:count]:
+            self.candidates.append((float(scores[index]), str(batch.path), int(row_numbers[index])))
+        self.candidates = sorted(self.candidates, reverse=not label)[:count]
 
 
 def _compute_weights(
     architecture: Model, model: SharedModel, bank: LocalBank
 ) -> dict[tuple[int, int], float]:
     """Return the mean weight in a sample of each class, by source rank and label."""
-    if not isinstance(architecture, FraudModel) or WEIGHTING not in model.parameters:
+    if not isinstance(architecture, FraudModel) or not {WEIGHTING, SOURCE_WEIGHTS} & model.parameters.keys():
         return {}
     train = bank.open_data(model).train
     counts = (min(count, WEIGHT_SAMPLE_SIZE) for count in (train.positive_count, train.negative_count))
     rows = train.sample(np.random.default_rng(0), *counts)
-    weights = architecture.compute_weights(model.parameters | bank.read_private_arrays(model), rows)
+    if SOURCE_WEIGHTS in model.parameters:
+        # The default algorithm weights only the fraud labels.
+        weights, is_fraud = np.ones(len(rows), np.float32), rows.label > 0
+        logits = model.parameters[SOURCE_WEIGHTS][rows.source[is_fraud] % MAX_SOURCE_COUNT]
+        rates = MIN_SOURCE_WEIGHT + apply_sigmoid(logits)
+        weights[is_fraud] = rates * len(rates) / rates.sum()
+    else:
+        weights = architecture.compute_weights(model.parameters | bank.read_private_arrays(model), rows)
     return {
         (rank, label): float(weights[(rows.source == rank) & (rows.label == label)].mean())
         for rank, label in set(zip(rows.source.tolist(), rows.label.astype(int).tolist(), strict=True))
