@@ -163,10 +163,10 @@ def test_killed_nodes_are_restarted_and_a_killed_fork_server_ends_the_run(data_d
         assert list_survivors(descendants) == []
 
 
-def test_demo_passes_its_audit_and_beats_the_baseline(tmp_path):
+def test_demo_passes_its_audit_and_beats_the_baselines(tmp_path):
     result = run_command("demo", "--output", tmp_path)
     assert result.returncode == 0, result.stderr
     assert "All five promises held" in result.stdout
     assert "hours of its budget" in result.stdout
-    ours, baseline = map(float, re.findall(r"^F\D+(0\.\d+) +0\.\d+$", result.stdout, re.MULTILINE))
-    assert ours > baseline
+    ours, fedadam, alone = map(float, re.findall(r"^[EF]\D+(0\.\d+) +0\.\d+$", result.stdout, re.MULTILINE))
+    assert ours > max(fedadam, 1.2 * alone)
