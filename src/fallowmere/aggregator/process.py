@@ -21,6 +21,7 @@ from fallowmere.files import lock_directory
 from fallowmere.memory import tune_server_memory
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
+from fallowmere.transport.refusal_counts import RefusalCounts
 from fallowmere.transport.routes import BLOB_ROUTE, SESSION_PATH, SUMS_PATH
 from fallowmere.transport.server import add_hello_route, serve
 from fallowmere.transport.telemetry import Telemetry
@@ -44,7 +45,8 @@ async def run_aggregator(node: NodeConfig) -> None:
         state = AggregatorState(policy, upstream, node.state_directory)
         proofs = ProofCache(node, policy.job, coordinator_session)
         banks = BankConnections(state, proofs, UploadReceiver(state, decoder))
-        telemetry = Telemetry(state.get_status, list_aggregator_metrics)
+        refusal_counts = RefusalCounts(node.state_directory)
+        telemetry = Telemetry(state.get_status, list_aggregator_metrics, refusal_counts)
 
         app = web.Application()
         add_hello_route(app, node.role, node.name, policy.job)
@@ -64,4 +66,5 @@ async def run_aggregator(node: NodeConfig) -> None:
         )
         async with open_task_group() as group:
             group.create_task(telemetry.watch_event_loop())
+            group.create_task(refusal_counts.save_changes())
             group.create_task(follow_leaders(state, node, proofs, coordinator_session))

@@ -20,6 +20,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from fallowmere.events import log_event
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.transport.identity import Identity, Role
+from fallowmere.transport.refusal_counts import RefusalCounts, RefusalsByPeer
 from fallowmere.transport.routes import METRICS_PATH, STATUS_PATH
 from fallowmere.transport.server import get_peer
 
@@ -30,11 +31,17 @@ Details = TypeVar("Details")
 
 
 class ServerStatus(msgspec.Struct, Generic[Details], frozen=True, kw_only=True):
-    """The answer to `GET /v1/status`. Counts start with the process; `details` depends on the role."""
+    """The answer to `GET /v1/status`. `details` depends on the role.
+
+    Attributes:
+        refusals: By reason, since the start of the process.
+        refusals_by_peer: At an aggregator, since the creation of its state directory.
+    """
 
     uptime_seconds: float
     max_event_loop_lag_seconds: float
     refusals: dict[str, int]
+    refusals_by_peer: RefusalsByPeer = {}
     details: Details
 
 
@@ -47,13 +54,17 @@ class Telemetry(Generic[Details]):
     """Serves `get_details()` to operators: as JSON, and through `list_metrics` to Prometheus."""
 
     def __init__(
-        self, get_details: Callable[[], Details], list_metrics: Callable[[Details], Iterable[Metric]]
+        self,
+        get_details: Callable[[], Details],
+        list_metrics: Callable[[Details], Iterable[Metric]],
+        refusal_counts: RefusalCounts | None = None,
     ) -> None:
         self._get_details = get_details
         self._list_metrics = list_metrics
         self._started_at = time.monotonic()
         self._max_lag_seconds = 0.0
         self._refusals: Counter[str] = Counter()
+        self._refusal_counts = refusal_counts
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
@@ -66,6 +77,8 @@ class Telemetry(Generic[Details]):
     def count_refusal(self, peer: Identity, error: RefusalError) -> None:
         """Count one refused request."""
         self._refusals[error.reason] += 1
+        if self._refusal_counts:
+            self._refusal_counts.add_refusal(peer.name, error.reason)
 
     async def watch_event_loop(self) -> None:
         """Measure how late the event loop wakes up, until cancelled."""
@@ -92,6 +105,7 @@ class Telemetry(Generic[Details]):
             uptime_seconds=time.monotonic() - self._started_at,
             max_event_loop_lag_seconds=self._max_lag_seconds,
             refusals=self._refusals,
+            refusals_by_peer=self._refusal_counts.saved if self._refusal_counts else {},
             details=self._get_details(),
         )
         return web.json_response(body=msgspec.json.encode(status))
