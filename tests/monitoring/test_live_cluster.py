@@ -2,13 +2,14 @@
 
 import asyncio
 import json
+import re
 import shutil
 import signal
 
 import aiohttp
 import pytest
 import pytest_asyncio
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from fallowmere.config import load_node
@@ -27,36 +28,34 @@ TIMEOUT_MILLISECONDS = 120_000
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 
+async def provision_run(deployment, round_count):
+    await deployment.provision(
+        banks=BANKS,
+        schema=load_schema(deployment.directory / "data" / "schema.json"),
+        rounds=RoundSettings(count=round_count, quorum=2),
+        budget=BudgetSettings(window_seconds=20),
+    )
+
+
+def start_bank(deployment, bank):
+    data_directories = sorted(deployment.directory.glob("data/bank-*"))
+    deployment.copy_bundle(bank)
+    deployment.start_process("client", bank, "--data", data_directories[BANKS.index(bank)])
+
+
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def deployment(tmp_path_factory):
     directory = tmp_path_factory.mktemp("live")
     data_directory = directory / "data"
-    await run_command("generate", data_directory, "--banks", 2)
+    await run_command("generate", data_directory, "--banks", 2, "--trusted-rows", 10_000)
     with Deployment(directory, coordinator_count=3) as deployment:
-        await deployment.provision(
-            banks=BANKS,
-            schema=load_schema(data_directory / "schema.json"),
-            rounds=RoundSettings(count=100_000, quorum=2),
-            budget=BudgetSettings(window_seconds=20),
-        )
+        await provision_run(deployment, 100_000)
         deployment.start_servers()
-        for bank, bank_directory in zip(BANKS, sorted(data_directory.glob("bank-*")), strict=False):
-            deployment.copy_bundle(bank)
-            deployment.start_process("client", bank, "--data", bank_directory)
+        for bank in BANKS[:2]:
+            start_bank(deployment, bank)
         await deployment.wait_until(lambda: len(deployment.list_commits()) > 5)
         await deployment.wait_until(deployment.are_replicas_serving)
         yield deployment
-
-
-@pytest_asyncio.fixture(loop_scope="module")
-async def page():
-    executable_path = shutil.which("chromium")
-    if executable_path is None:
-        pytest.skip("chromium is not on PATH")
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=executable_path)
-        yield await browser.new_page()
-        await browser.close()
 
 
 def load_bundle(deployment, name):
@@ -112,7 +111,7 @@ async def test_metrics_are_for_the_operator_only(deployment):
 
 async def test_dashboard_is_read_only_and_refuses_foreign_host_names(deployment):
     async with (
-        serve_dashboard(load_bundle(deployment, "operator"), 0) as url,
+        serve_dashboard(deployment.output_directory, 0) as url,
         aiohttp.ClientSession() as session,
     ):
         async with session.get(url, headers={"Host": "example.org"}) as response:
@@ -128,25 +127,73 @@ async def test_report_needs_no_other_file_and_keeps_names_as_text(deployment, pa
     page.on("request", lambda request: requested_urls.append(request.url))
     await page.goto(report_path.as_uri())
     assert requested_urls == [report_path.as_uri()]
-    await expect(page.locator("section svg")).to_have_count(6)
+    await expect(page.locator("section svg")).to_have_count(4)
     await expect(page.get_by_label("Banks", exact=True)).to_contain_text(MARKUP_BANK)
     await expect(page.locator("img")).to_have_count(0)
 
 
-async def test_dashboard_follows_failures_and_says_what_is_missing(deployment, page):
-    async with serve_dashboard(load_bundle(deployment, "operator"), 0) as url:
-        await page.goto(url)
-        await expect(page.get_by_label("Quality on held-out trusted rows")).to_contain_text(
-            "average precision"
-        )
+async def test_refusal_counts_survive_the_crash_of_an_aggregator(deployment):
+    async def fetch_refusal_count():
         _, status = await fetch_status(deployment)
-        leader_row = page.get_by_label("Servers").get_by_role("row").filter(has_text=status["leader_name"])
-        await expect(leader_row).to_contain_text("leader of epoch")
+        return next(bank["refusals"] for bank in status["banks"] if bank["name"] == "north").get("wrong_role")
 
+    with pytest.raises(RefusalError):
+        await fetch_metrics(deployment, "north", Role.AGGREGATOR, "leaf")
+    async with asyncio.timeout(TIMEOUT_MILLISECONDS / 1000):
+        while not await fetch_refusal_count():
+            continue
+    link_count = len(deployment.list_events("leaf", "leader_followed"))
+    await deployment.stop_process("leaf", signal.SIGKILL)
+    assert await fetch_refusal_count() == 1
+    deployment.start_process("aggregator", "leaf")
+    await deployment.wait_until(lambda: len(deployment.list_events("leaf", "leader_followed")) > link_count)
+    shutil.rmtree(load_bundle(deployment, "operator").state_directory)
+    assert await fetch_refusal_count() == 1
+    _, output = await run_command("status", deployment.output_directory, "--banks")
+    assert re.search(r"north  refused: .*request not allowed for this certificate \(1\)", output)
+
+
+async def test_dashboard_follows_failures_and_the_end_of_the_run(deployment, page):
+    async def expect_text(locator, text):
+        await expect(locator).to_contain_text(text, timeout=TIMEOUT_MILLISECONDS)
+        await page.evaluate("scrollTo(0, 0)")
+        await expect(locator).to_be_in_viewport()
+
+    async def stop_servers():
+        running_servers = deployment.server_roles.keys() & deployment.processes
+        await asyncio.gather(*map(deployment.stop_process, running_servers))
+
+    banner, alerts = page.get_by_role("status"), page.get_by_label("Server alerts")
+    async with serve_dashboard(deployment.output_directory, 0) as url:
+        await page.goto(url)
+        await page.get_by_label("Search banks").fill("north")
+        await expect_text(banner, "Training: round")
+        await expect_text(page.get_by_label("Time left"), "about")
+        await expect_text(page.get_by_label("Conclusion"), "for random scores")
+
+        leader_name = (await fetch_status(deployment))[1]["leader_name"]
         await asyncio.gather(
-            deployment.stop_process(status["leader_name"], signal.SIGKILL), deployment.stop_process("north")
+            *(deployment.stop_process(name, signal.SIGKILL) for name in (leader_name, "north"))
         )
-        await expect(leader_row).to_contain_text("unhealthy", timeout=TIMEOUT_MILLISECONDS)
-        await expect(page.get_by_role("status")).to_contain_text(
-            "waiting for banks", timeout=TIMEOUT_MILLISECONDS
-        )
+        await expect_text(alerts, f"Coordinator {leader_name} is down: it accepts no connection")
+        await expect_text(banner, re.compile(r"Stalled for \d+.*: too few banks"))
+        await expect_text(page.get_by_label("Missing banks"), "north")
+
+        await stop_servers()
+        await expect_text(banner, "No server answers")
+        assert (await fetch_status(deployment))[0] == 1
+
+        round_count = len(deployment.list_commits()) + 3
+        await provision_run(deployment, round_count)
+        deployment.start_servers()
+        start_bank(deployment, "north")
+        await expect_text(banner, f"Finished after {round_count:,} rounds")
+
+        await stop_servers()
+        stopped_servers = page.get_by_label("Servers").get_by_text("stopped", exact=True)
+        await expect(stopped_servers).to_have_count(5, timeout=TIMEOUT_MILLISECONDS)
+        await expect_text(banner, "Finished")
+        await expect(alerts).to_have_count(0)
+        await expect(page.locator("#bank-rows tr:visible")).to_contain_text("north")
+    exit_code, status = await fetch_status(deployment)
+    assert (exit_code, status["state"]) == (0, "finished")

@@ -8,7 +8,6 @@ import click
 from fallowmere.cli._nodes import target_argument
 from fallowmere.concurrency import run_until_terminated
 from fallowmere.monitoring.dashboard import serve_dashboard
-from fallowmere.provisioning.provision import load_operator
 
 
 @click.command()
@@ -17,12 +16,12 @@ from fallowmere.provisioning.provision import load_operator
 def command(target: Path, port: int) -> None:
     """Serve a live, read-only page on the loopback interface.
 
-    TARGET is the operator's bundle, or the RUN_DIR of a running simulation.
+    TARGET is the operator's bundle, or a RUN_DIR.
     """
     run_until_terminated(_serve(target, port))
 
 
 async def _serve(target: Path, port: int) -> None:
-    async with serve_dashboard(load_operator(target), port) as url:
+    async with serve_dashboard(target, port) as url:
         click.echo(f"Serving the dashboard at {url}")
         await asyncio.Event().wait()

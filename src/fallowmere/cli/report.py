@@ -18,9 +18,9 @@ from fallowmere.monitoring.page import REPORT_FILE_NAME, write_report
     help=f"The file to write.  [default: TARGET/{REPORT_FILE_NAME}]",
 )
 def command(target: Path, output_path: Path | None) -> None:
-    """Write a self-contained HTML report with plots.
+    """Write a self-contained HTML report of the run's current state and the model's quality.
 
-    TARGET is a RUN_DIR, or the operator's bundle of a cluster whose servers are running.
+    TARGET is the operator's bundle, or a RUN_DIR.
     """
     output_path = output_path or target / REPORT_FILE_NAME
     write_report(target, output_path)

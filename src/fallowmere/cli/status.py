@@ -1,48 +1,78 @@
 """`fallowmere status`."""
 
 import asyncio
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import click
 
 from fallowmere.cli._nodes import target_argument
 from fallowmere.cli._options import json_option
-from fallowmere.cli._tables import format_json, format_table
-from fallowmere.monitoring.cluster_status import ClusterStatus, open_monitor
-from fallowmere.provisioning.provision import load_operator
+from fallowmere.cli._tables import escape_text, format_json, format_table
+from fallowmere.monitoring.observer import fetch_observation
+from fallowmere.monitoring.overview import MAX_NAMED_BANKS, Overview, create_overview, list_key_figures
+from fallowmere.monitoring.progress import RunState
+from fallowmere.monitoring.refusals import describe_refusal
 
 
 @click.command()
 @target_argument
+@click.option("--banks", "lists_banks", is_flag=True, help="Also list every bank.")
 @json_option
-def command(target: Path, as_json: bool) -> None:
-    """Show the open round and the health of every server.
+def command(target: Path, lists_banks: bool, as_json: bool) -> None:
+    """Show whether the run advances, what it lacks, and how good the model is.
 
-    TARGET is the operator's bundle, or the RUN_DIR of a running simulation. Exits with status 1 if no
-    coordinator leads.
+    TARGET is the operator's bundle, or a RUN_DIR. Exits with status 1 if no coordinator leads and the run
+    has not finished.
     """
-    status = asyncio.run(_fetch_status(target))
-    click.echo(format_json(status) if as_json else _format_status(status))
-    if status.leader is None:
+    overview = create_overview(asyncio.run(fetch_observation(target)))
+    if as_json:
+        click.echo(format_json(overview))
+    else:
+        click.echo("\n".join(map(escape_text, _iterate_summary_lines(overview))))
+        click.echo(f"\n{_format_servers(overview)}")
+        if lists_banks:
+            click.echo(f"\n{_format_banks(overview)}")
+    if overview.leader is None and overview.state is not RunState.FINISHED:
         raise SystemExit(1)
 
 
-async def _fetch_status(target: Path) -> ClusterStatus:
-    async with open_monitor(load_operator(target)) as monitor:
-        return await monitor.fetch_status()
+def _iterate_summary_lines(overview: Overview) -> Iterator[str]:
+    yield from (overview.progress, overview.explanation, *overview.server_alerts)
+    if names := overview.absent_banks:
+        remainder = ", ... (--banks lists all)" if names[MAX_NAMED_BANKS:] else ""
+        yield f"{overview.describe_absence()}: {', '.join(names[:MAX_NAMED_BANKS])}{remainder}"
+    yield from ("", overview.quality.conclusion, overview.quality.explanation, "")
+    for figure in list_key_figures(overview):
+        yield f"{figure.label}: {figure.value} ({figure.note})"
+    if shares := [bank.budget_share for bank in overview.banks if bank.budget_share is not None]:
+        yield f"Budget use: {max(shares):.0%} at the busiest bank"
+    if overview.refusals:
+        yield f"Refusals: {_format_refusals(overview.refusals)}"
 
 
-def _format_status(status: ClusterStatus) -> str:
-    lines = [status.progress]
-    if status.leader:
-        usage = max(status.leader.usage_by_bank.values(), default=0)
-        lines.append(f"The busiest bank has used {usage / status.leader.budget_bytes:.0%} of its budget")
-    if status.refusals:
-        lines.append(
-            "Refusals: " + ", ".join(f"{count} {reason}" for reason, count in status.refusals.items())
-        )
+def _format_refusals(counts: Mapping[str, int]) -> str:
+    return "; ".join(f"{describe_refusal(reason)} ({count:,})" for reason, count in counts.items())
+
+
+def _format_servers(overview: Overview) -> str:
     rows = [
-        (server.name, server.role, "healthy" if server.is_healthy else "unhealthy", server.round, server.note)
-        for server in status.servers
+        (server.name, server.role, overview.describe_health(server), server.round, server.note)
+        for server in overview.servers
     ]
-    return "\n".join([*lines, "", format_table(("server", "role", "health", "round", "note"), rows)])
+    return format_table(("server", "role", "health", "round", "note"), rows)
+
+
+def _format_banks(overview: Overview) -> str:
+    # The name follows the numbers, so that neither its length nor its script can displace them.
+    rows = [
+        (
+            bank.state.label + (", slow" if bank.is_slow else ""),
+            bank.merged_rounds,
+            bank.last_merged_round,
+            None if bank.budget_share is None else round(100 * bank.budget_share),
+            bank.name + (f"  refused: {_format_refusals(bank.refusals)}" if bank.refusals else ""),
+        )
+        for bank in overview.banks
+    ]
+    return format_table(("state", "rounds merged", "last round", "budget %", "bank"), rows)

@@ -1,166 +1,143 @@
-"""Everything that the dashboard and the report show, from a running cluster or from a run directory."""
+"""The conclusions that `status`, the dashboard and the report share."""
 
-import asyncio
 from collections import Counter
-from contextlib import suppress
-from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
 
 import msgspec
 
-from fallowmere.config import RunConfig, load_run
-from fallowmere.events import read_events
-from fallowmere.monitoring.cluster_status import Monitor, ServerHealth
-from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.refusals import RefusalError
-from fallowmere.protocol.settings import is_final_round
-from fallowmere.protocol.window import SlidingWindow
-from fallowmere.replication.commit_log import read_commits
-from fallowmere.run_layout import RunLayout
-from fallowmere.transport.client import CONNECTION_ERRORS
-from fallowmere.transport.identity import Role
+from fallowmere.monitoring.banks import BankRow, list_banks
+from fallowmere.monitoring.forecast import estimate_remaining_seconds, get_round_limit
+from fallowmere.monitoring.formatting import format_duration
+from fallowmere.monitoring.observation import Observation
+from fallowmere.monitoring.progress import RunState, assess_progress
+from fallowmere.monitoring.quality import ModelQuality, assess_quality
+from fallowmere.monitoring.refusals import sum_refusals
+from fallowmere.monitoring.servers import ServerHealth
+from fallowmere.plurals import format_count
+from fallowmere.protocol.status import LeaderStatus
+from fallowmere.training.quality import MAX_FALSE_POSITIVE_RATE
 
-CONCURRENT_RECORD_REQUESTS = 16
+MAX_NAMED_BANKS = 12
 
 
-@dataclass(frozen=True)
-class RoundPoint:
-    """The plotted part of a commit record."""
+class Overview(msgspec.Struct, frozen=True, kw_only=True):
+    """What `fallowmere status --json` prints. docs/monitoring.md describes the fields."""
 
-    round: int
+    format_version: Literal[1] = 1
     time: float
-    aborted_count: int
-    contribution_count: int
-    quorum: int
-    metrics: dict[str, float]
-
-
-@dataclass
-class History:
-    """The committed rounds from round 0, and how many of them each bank contributed to."""
-
-    rounds: list[RoundPoint] = field(default_factory=list)
-    participation: Counter[str] = field(default_factory=Counter)
-
-    def append(self, record: CommitRecord) -> None:
-        """Add the next round."""
-        count = len(record.contributions)
-        self.rounds.append(
-            RoundPoint(record.round, record.time, record.attempt, count, record.quorum, record.metrics)
-        )
-        self.participation.update(contribution.bank for contribution in record.contributions)
-
-
-class FinalQuality(msgspec.Struct, frozen=True):
-    """The fields of `summary.json` that the report shows."""
-
-    mean_average_precision: float | None
-    p10_average_precision: float | None
-    hours: float
-
-
-@dataclass(frozen=True, kw_only=True)
-class Overview:
-    """The content of one page.
-
-    Attributes:
-        bytes_by_bank: On a live page, each bank's usage in the current window; otherwise in its fullest one.
-    """
-
-    run: RunConfig
-    is_live: bool
+    state: RunState
     progress: str
-    history: History
+    explanation: str
+    server_alerts: list[str]
+    quality: ModelQuality
+    committed_rounds: int
+    round_limit: int
+    may_end_early: bool
+    aborted_attempts: int
+    elapsed_seconds: float | None
+    seconds_since_commit: float
+    typical_round_seconds: float
+    remaining_seconds: float | None
+    leader_name: str | None
+    leader: LeaderStatus | None
     servers: list[ServerHealth]
     refusals: dict[str, int]
-    budget_bytes: int
-    bytes_by_bank: dict[str, int]
-    quality: FinalQuality | None = None
+    banks: list[BankRow]
 
     @property
-    def banks(self) -> list[str]:
-        """The configured banks, and those that joined after `run` was read."""
-        return sorted({*self.run.banks, *self.history.participation, *self.bytes_by_bank})
+    def absent_banks(self) -> list[str]:
+        """The names of the banks that the run lacks."""
+        return [bank.name for bank in self.banks if bank.is_absent]
+
+    def describe_absence(self) -> str:
+        """Return the words that introduce `absent_banks`."""
+        predicate = "never contributed" if self.state is RunState.FINISHED else "missing"
+        return f"{len(self.absent_banks):,} of {format_count(len(self.banks), 'bank')} {predicate}"
+
+    def describe_health(self, server: ServerHealth) -> str:
+        """Return one word for `server`. It is `down` or `unhealthy` only if the run needs it."""
+        if server.is_healthy:
+            return "healthy"
+        if self.server_alerts:
+            return "unhealthy" if server.is_reachable else "down"
+        return "idle" if server.is_reachable else "stopped"
 
 
-async def fetch_overview(monitor: Monitor, history: History) -> Overview:
-    """Ask the running cluster, and extend `history` by the rounds committed since the previous call."""
-    status = await monitor.fetch_status()
-    if status.leader_name and status.leader:
-        # The next call continues where a failed one stopped.
-        with suppress(*CONNECTION_ERRORS, RefusalError):
-            while missing := range(len(history.rounds), status.leader.round)[:CONCURRENT_RECORD_REQUESTS]:
-                requests = (monitor.fetch_record(status.leader_name, number) for number in missing)
-                for record in await asyncio.gather(*requests):
-                    history.append(record)
+class KeyFigure(NamedTuple):
+    """A figure on the first screen, and what it is compared with or derived from."""
+
+    label: str
+    value: str
+    note: str
+
+
+def create_overview(observation: Observation) -> Overview:
+    """Interpret `observation`."""
+    progress, leader = assess_progress(observation), observation.leader
+    round_limit = get_round_limit(observation)
+    is_advancing = progress.state in (RunState.TRAINING, RunState.WAITING_FOR_BUDGET)
+    refusals = sum(sum_refusals(observation.refusals.values()).values(), Counter[str]())
     return Overview(
-        run=monitor.run,
-        is_live=True,
-        progress=status.progress,
-        history=history,
-        servers=status.servers,
-        refusals=status.refusals,
-        budget_bytes=status.leader.budget_bytes if status.leader else 0,
-        bytes_by_bank=status.leader.usage_by_bank if status.leader else {},
+        time=observation.time,
+        state=progress.state,
+        progress=progress.headline,
+        explanation=progress.explanation,
+        server_alerts=_list_server_alerts(observation),
+        quality=assess_quality(observation),
+        committed_rounds=observation.committed_rounds,
+        round_limit=round_limit,
+        may_end_early=observation.run.rounds.count is None,
+        aborted_attempts=observation.aborted_attempts,
+        elapsed_seconds=observation.elapsed_seconds,
+        seconds_since_commit=observation.seconds_since_commit,
+        typical_round_seconds=observation.history.typical_round_seconds,
+        remaining_seconds=estimate_remaining_seconds(observation, round_limit) if is_advancing else None,
+        leader_name=observation.leader_name,
+        leader=leader,
+        servers=observation.servers,
+        refusals=dict(refusals.most_common()),
+        banks=list_banks(observation, progress.state),
     )
 
 
-def read_overview(layout: RunLayout) -> Overview:
-    """Read the state directories of a local run."""
-    run = load_run(layout.config_path)
-    logs = {
-        server.name: read_commits(layout.get_state_directory(Role.COORDINATOR, server.name))[0]
-        for server in run.coordinators
-    }
-    history = History()
-    is_finished = False
-    for record in max(logs.values(), key=len):
-        history.append(record)
-        is_finished = is_final_round(run.rounds.count, record.round, record.metrics)
-    head_round = len(history.rounds) - 1
-    refusals = Counter(
-        event["reason"]
-        for server in run.aggregators
-        for event in read_events(layout.get_state_directory(Role.AGGREGATOR, server.name))
-        if event["event"] == "request_refused"
-    )
-    ending = "Finished with" if is_finished else "Stopped after"
-    return Overview(
-        run=run,
-        is_live=False,
-        progress=f"{ending} round {head_round}",
-        history=history,
-        servers=[
-            _describe_stored_replica(layout, name, len(records) - 1, head_round)
-            for name, records in logs.items()
-        ],
-        refusals=refusals,
-        budget_bytes=run.get_policy().budget_bytes,
-        bytes_by_bank={
-            bank: _find_fullest_window(layout, bank, run.budget.window_seconds) for bank in run.banks
-        },
-        quality=_read_quality(layout),
-    )
+def list_key_figures(overview: Overview) -> list[KeyFigure]:
+    """Return those figures of quality and time that are known."""
+    figures = []
+    if measurement := overview.quality.measurement:
+        if measurement.recall is not None:
+            note = f"at {MAX_FALSE_POSITIVE_RATE:.0%} false positives"
+            figures.append(KeyFigure("Frauds caught", f"{measurement.recall:.1%}", note))
+        note = f"random: {measurement.random_average_precision:.3f}"
+        figures.append(KeyFigure("Average precision", f"{measurement.average_precision:.3f}", note))
+    is_finished = overview.state is RunState.FINISHED
+    note = format_count(overview.aborted_attempts, "aborted attempt")
+    if not is_finished:
+        note = f"of {'at most ' if overview.may_end_early else ''}{overview.round_limit:,}; {note}"
+    figures.append(KeyFigure("Rounds", f"{overview.committed_rounds:,}", note))
+    if overview.elapsed_seconds is not None:
+        seconds = overview.typical_round_seconds
+        note = f"a typical round takes {format_duration(seconds)}" if seconds else "since the start"
+        figures.append(KeyFigure("Elapsed", format_duration(overview.elapsed_seconds), note))
+    return figures if is_finished else [*figures, _describe_time_left(overview)]
 
 
-def _find_fullest_window(layout: RunLayout, bank: str, window_seconds: float) -> int:
-    window, fullest_bytes = SlidingWindow(window_seconds), 0
-    for event in read_events(layout.get_state_directory(Role.CLIENT, bank)):
-        if event["event"] == "bytes_sent":
-            window.charge(event["byte_count"], event["time"])
-            fullest_bytes = max(fullest_bytes, window.get_total(event["time"]))
-    return fullest_bytes
+def _describe_time_left(overview: Overview) -> KeyFigure:
+    if overview.remaining_seconds is None:
+        return KeyFigure("Time left", "unknown", "until rounds advance")
+    value = f"{'up to' if overview.may_end_early else 'about'} {format_duration(overview.remaining_seconds)}"
+    return KeyFigure("Time left", value, "with any waits for budget")
 
 
-def _read_quality(layout: RunLayout) -> FinalQuality | None:
-    path = layout.summary_path
-    return msgspec.json.decode(path.read_bytes(), type=FinalQuality) if path.exists() else None
-
-
-def _describe_stored_replica(
-    layout: RunLayout, name: str, stored_round: int, head_round: int
-) -> ServerHealth:
-    events = read_events(layout.get_state_directory(Role.COORDINATOR, name))
-    counts = Counter(event["event"] for event in events)
-    note = f"starts: {counts['process_started']}; terms as leader: {counts['term_started']}"
-    # A follower logs the last commit a moment after the leader, and may have been stopped before.
-    return ServerHealth(name, Role.COORDINATOR, stored_round >= head_round - 1, stored_round, note)
+def _list_server_alerts(observation: Observation) -> list[str]:
+    if observation.has_finished or observation.is_stored:
+        return []
+    alerts = []
+    for server in sorted(observation.servers, key=lambda server: server.is_reachable):
+        if server.is_healthy:
+            continue
+        condition = "unhealthy" if server.is_reachable else "down"
+        alert = f"{server.role.capitalize()} {server.name} is {condition}: {server.note}."
+        if not server.is_reachable and (answer_time := observation.answer_times.get(server.name)):
+            alert += f" Last seen {format_duration(observation.time - answer_time)} ago."
+        alerts.append(alert)
+    return alerts

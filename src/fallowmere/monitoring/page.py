@@ -1,75 +1,64 @@
-"""Renders an overview as one self-contained HTML page without scripts."""
+"""Renders an observation as one self-contained HTML page."""
 
 import asyncio
+import base64
+import hashlib
+from collections import Counter
+from importlib.resources import files
 from pathlib import Path
 
 import jinja2
 
-from fallowmere.config import NODE_FILE_NAME
 from fallowmere.files import write_atomically
-from fallowmere.monitoring.cluster_status import open_monitor
-from fallowmere.monitoring.overview import History, Overview, fetch_overview, read_overview
-from fallowmere.monitoring.plots import draw_plots
+from fallowmere.monitoring.banks import BankState
+from fallowmere.monitoring.formatting import format_duration, format_megabytes, format_time
+from fallowmere.monitoring.observation import Observation
+from fallowmere.monitoring.observer import fetch_observation
+from fallowmere.monitoring.overview import MAX_NAMED_BANKS, create_overview, list_key_figures
+from fallowmere.monitoring.plots import Plot, draw_plots
+from fallowmere.monitoring.refusals import describe_refusal
+from fallowmere.monitoring.stored_run import StoredRun
 from fallowmere.plurals import format_count
-from fallowmere.provisioning.provision import load_operator
 from fallowmere.run_layout import RunLayout
-from fallowmere.transport.identity import Role
 
 REPORT_FILE_NAME = "report.html"
-LISTED_BANK_COUNT = 6
 
+_SCRIPT = files("fallowmere.monitoring").joinpath("templates/page.js").read_text()
 _templates = jinja2.Environment(
-    loader=jinja2.PackageLoader("fallowmere.monitoring", ""),
+    loader=jinja2.PackageLoader("fallowmere.monitoring"),
     autoescape=True,
     undefined=jinja2.StrictUndefined,
     trim_blocks=True,
     lstrip_blocks=True,
 )
+_templates.filters |= {
+    function.__name__: function
+    for function in (describe_refusal, format_count, format_duration, format_megabytes, format_time)
+}
 
 
-def render_page(overview: Overview, refresh_seconds: int | None = None) -> str:
-    """Return the page, which reloads itself if `refresh_seconds` is given."""
-    participation = overview.history.participation
+def render_page(observation: Observation, plots: list[Plot], refresh_seconds: float | None = None) -> str:
+    """Return the page, which updates itself if `refresh_seconds` is given."""
+    overview = create_overview(observation)
+    state_counts = Counter(bank.state for bank in overview.banks)
     return _templates.get_template("page.html.j2").render(
-        format_count=format_count,
+        observation=observation,
         overview=overview,
-        run=overview.run,
+        figures=list_key_figures(overview),
+        state_counts={state: state_counts[state] for state in BankState if state in state_counts},
+        plots=plots,
         refresh_seconds=refresh_seconds,
-        figures=_list_figures(overview),
-        plots=draw_plots(overview),
-        rarest_banks=sorted(overview.banks, key=participation.__getitem__)[:LISTED_BANK_COUNT],
+        max_named_banks=MAX_NAMED_BANKS,
+        script=_SCRIPT,
+        script_digest=base64.b64encode(hashlib.sha256(_SCRIPT.encode()).digest()).decode(),
     )
 
 
 def write_report(target: Path, output_path: Path) -> None:
-    """Write the report of `target`: a local run's directory, or a running cluster's operator bundle."""
-
-    async def fetch_live_overview() -> Overview:
-        async with open_monitor(load_operator(target)) as monitor:
-            return await fetch_overview(monitor, History())
-
+    """Write the report of `target`. Unless that is a finished local run, this runs an event loop."""
     layout = RunLayout(target)
-    is_bundle = (target / NODE_FILE_NAME).exists()
-    is_local_run = layout.get_role_directory(Role.COORDINATOR).is_dir() and not is_bundle
-    overview = read_overview(layout) if is_local_run else asyncio.run(fetch_live_overview())
-    write_atomically(output_path, render_page(overview).encode())
-
-
-def _list_figures(overview: Overview) -> dict[str, str]:
-    rounds = overview.history.rounds
-    figures = {
-        "Committed rounds": str(max(len(rounds) - 1, 0))
-        + (f" of {count}" if (count := overview.run.rounds.count) else ""),
-        "Aborted attempts": str(sum(point.aborted_count for point in rounds)),
-        "Contributing banks": str(len(overview.history.participation)),
-    }
-    if overview.budget_bytes:
-        figures["Highest budget use"] = (
-            f"{max(overview.bytes_by_bank.values(), default=0) / overview.budget_bytes:.0%}"
-        )
-    if quality := overview.quality:
-        figures["Hours"] = f"{quality.hours:.2f}"
-        if quality.mean_average_precision is not None:
-            figures["Mean test AP"] = f"{quality.mean_average_precision:.3f}"
-            figures["10th percentile AP"] = f"{quality.p10_average_precision:.3f}"
-    return figures
+    if layout.summary_path.exists():
+        observation = StoredRun(layout).read_observation()
+    else:
+        observation = asyncio.run(fetch_observation(target))
+    write_atomically(output_path, render_page(observation, draw_plots(observation)).encode())

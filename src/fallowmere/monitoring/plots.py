@@ -1,21 +1,31 @@
-"""The plots of an overview, as inline SVG."""
+"""The plots of an observation, as inline SVG."""
 
 import io
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 
-import matplotlib
+import matplotlib.style
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, MaxNLocator
 
-from fallowmere.monitoring.overview import Overview
+from fallowmere.bilevel.default.monitor import REFERENCE_FRAUD_RATE
+from fallowmere.monitoring.observation import Observation
+from fallowmere.monitoring.quality import PRECISION_METRIC
 
-QUALITY_METRIC = "held_out_average_precision"
 LOSS_METRIC = "outer_loss"
 _SMOOTHING = 0.2
-_BLUE, _PALE_BLUE, _RED = "#1f5fa8", "#a9c4e4", "#b3261e"
+_BLUE, _PALE_BLUE, _RED, _GREY, _PALE_GREY = "#1f5fa8", "#a9c4e4", "#b3261e", "#566274", "#e6eaf0"
+_STYLE = {
+    "svg.fonttype": "none",
+    "font.size": 10,
+    "legend.frameon": False,
+    "axes.spines.top": False,
+    "axes.spines.right": False,
+    "axes.axisbelow": True,
+    **dict.fromkeys(("axes.edgecolor", "axes.labelcolor", "text.color", "xtick.color", "ytick.color"), _GREY),
+}
 
 
 @dataclass(frozen=True)
@@ -26,61 +36,76 @@ class Plot:
     svg: str
 
 
-def draw_plots(overview: Overview) -> list[Plot]:
-    """Return every plot of the page."""
-    budget_title = f"Budget use in {'the current window' if overview.is_live else 'the fullest window'}"
-    return [
-        _draw_plot(
-            "Quality on held-out trusted rows", lambda axes: _plot_metric(axes, overview, QUALITY_METRIC)
+def draw_plots(observation: Observation) -> list[Plot]:
+    """Return every plot for which `observation` has data."""
+    history = observation.history
+    has_bank_quality = bool(observation.result and observation.result.banks)
+    has_loss = history.find_metric(LOSS_METRIC) is not None
+    candidates = [
+        ("Spread over banks", _plot_spread, has_bank_quality),
+        (
+            "Quality on held-out trusted rows",
+            _plot_quality,
+            history.find_metric(PRECISION_METRIC) is not None,
         ),
-        _draw_plot("Loss on trusted rows", lambda axes: _plot_metric(axes, overview, LOSS_METRIC)),
-        _draw_plot("Round time and aborts", lambda axes: _plot_round_times(axes, overview)),
-        _draw_plot("Contributions in each round", lambda axes: _plot_contributions(axes, overview)),
-        _draw_plot("Participation of each bank", lambda axes: _plot_participation(axes, overview)),
-        _draw_plot(budget_title, lambda axes: _plot_budget(axes, overview)),
+        ("Loss on trusted rows", _plot_loss, has_loss and not has_bank_quality),
+        ("Round time and aborts", _plot_round_times, history.committed_rounds > 0),
+        ("Banks in each round", _plot_contributions, history.committed_rounds > 0),
     ]
+    return [Plot(title, _draw_svg(plot, observation)) for title, plot, has_data in candidates if has_data]
 
 
-def _draw_plot(title: str, plot: Callable[[Axes], None]) -> Plot:
-    with matplotlib.rc_context({"svg.fonttype": "none", "font.size": 9, "legend.frameon": False}):
-        figure = Figure(figsize=(4.8, 2.6))
-        figure.subplots_adjust(left=0.14, right=0.98, top=0.95, bottom=0.17)
-        axes = figure.add_subplot()
-        axes.spines[["top", "right"]].set_visible(False)
-        axes.xaxis.set_major_locator(MaxNLocator(nbins=6, integer=True))
-        plot(axes)
+def _draw_svg(plot: Callable[[Axes, Observation], None], observation: Observation) -> str:
+    with matplotlib.style.context(_STYLE):
+        figure = Figure(figsize=(4.0, 2.6))
+        figure.subplots_adjust(left=0.17, right=0.96, top=0.88, bottom=0.18)
+        axes = figure.add_subplot(xlabel="round")
+        axes.grid(axis="y", color=_PALE_GREY)
+        axes.xaxis.set_major_locator(MaxNLocator(nbins=5, integer=True, min_n_ticks=1))
+        plot(axes, observation)
         if axes.get_legend_handles_labels()[0]:
-            axes.legend()
+            axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=2, borderaxespad=0, columnspacing=1)
         output = io.StringIO()
         figure.savefig(output, format="svg", metadata=dict.fromkeys(("Creator", "Date", "Format", "Type")))
     document = output.getvalue()
-    return Plot(title, document[document.index("<svg") :])
+    return document[document.index("<svg") :]
 
 
-def _plot_metric(axes: Axes, overview: Overview, name: str) -> None:
-    points = [point for point in overview.history.rounds if name in point.metrics]
-    if not points:
-        axes.set_axis_off()
-        axes.text(0.5, 0.5, "No round has reported this yet", ha="center", transform=axes.transAxes)
-        return
-    rounds, values = [point.round for point in points], [point.metrics[name] for point in points]
+def _plot_spread(axes: Axes, observation: Observation) -> None:
+    assert observation.result is not None
+    banks = sorted(observation.result.banks.values(), key=lambda bank: -bank.average_precision)
+    axes.stairs([bank.average_precision for bank in banks], fill=True, color=_PALE_BLUE, label="model")
+    axes.stairs([bank.fraud_rate for bank in banks], fill=True, color=_GREY, label="random scores")
+    axes.set(xlabel="banks, best first", ylabel="average precision")
+
+
+def _plot_quality(axes: Axes, observation: Observation) -> None:
+    rounds, values = observation.history.list_metric(PRECISION_METRIC)
+    axes.plot(rounds, values, color=_BLUE, marker=".", markevery=[-1], label="model")
+    axes.axhline(REFERENCE_FRAUD_RATE, linestyle="--", color=_GREY, label="random scores")
+    # The least range keeps the noise of an untrained model from looking like progress.
+    axes.set(ylabel="average precision", ylim=(0, max(1.1 * max(values), 10 * REFERENCE_FRAUD_RATE)))
+
+
+def _plot_loss(axes: Axes, observation: Observation) -> None:
+    rounds, values = observation.history.list_metric(LOSS_METRIC)
     smoothed = values[:1]
     for value in values[1:]:
         smoothed.append(smoothed[-1] + _SMOOTHING * (value - smoothed[-1]))
-    axes.plot(rounds, values, color=_PALE_BLUE, linewidth=1, label="the round's cohort")
-    axes.plot(rounds, smoothed, color=_BLUE, label="moving average")
-    axes.set(xlabel="round", ylabel="average precision" if name == QUALITY_METRIC else "loss")
+    axes.plot(rounds, values, color=_PALE_BLUE, linewidth=1, label="each round")
+    axes.plot(rounds, smoothed, color=_BLUE, marker=".", markevery=[-1], label="moving average")
+    axes.set(ylabel="loss")
 
 
-def _plot_round_times(axes: Axes, overview: Overview) -> None:
-    points = overview.history.rounds[1:]
-    seconds = [point.time - previous.time for previous, point in pairwise(overview.history.rounds)]
-    axes.plot([point.round for point in points], seconds, color=_BLUE)
+def _plot_round_times(axes: Axes, observation: Observation) -> None:
+    points = observation.history.rounds[1:]
+    seconds = [point.time - previous.time for previous, point in pairwise(observation.history.rounds)]
+    axes.plot([point.round for point in points], seconds, color=_BLUE, marker=".", markevery=[-1])
     if aborts := [
         (point.round, time) for point, time in zip(points, seconds, strict=True) if point.aborted_count
     ]:
         axes.plot(*zip(*aborts, strict=True), "x", color=_RED, label="retried after an abort")
-    axes.set(xlabel="round", ylabel="seconds")
+    axes.set(ylabel="seconds")
     # One wait for banks or for budget would flatten all other rounds on a linear scale.
     if positive_seconds := [value for value in seconds if value > 0]:
         axes.set(yscale="log", ylim=(min(positive_seconds) / 2, max(positive_seconds) * 2))
@@ -89,29 +114,10 @@ def _plot_round_times(axes: Axes, overview: Overview) -> None:
         axes.minorticks_off()
 
 
-def _plot_contributions(axes: Axes, overview: Overview) -> None:
-    points = overview.history.rounds[1:]
-    rounds = [point.round for point in points]
-    axes.step(rounds, [point.contribution_count for point in points], where="mid", color=_BLUE)
-    axes.step(rounds, [point.quorum for point in points], "--", where="mid", color=_RED, label="quorum")
-    axes.update_datalim([(1, 0)], updatex=False)
-    axes.margins(y=0.25)
-    axes.set(xlabel="round", ylabel="banks", ylim=(0, None))
-
-
-def _plot_participation(axes: Axes, overview: Overview) -> None:
-    participation = overview.history.participation
-    _plot_ranking(axes, [participation[bank] for bank in overview.banks], "merged rounds")
-
-
-def _plot_budget(axes: Axes, overview: Overview) -> None:
-    if overview.budget_bytes:
-        axes.axhline(overview.budget_bytes / 1e6, linestyle="--", color=_RED, label="budget")
-    _plot_ranking(axes, [byte_count / 1e6 for byte_count in overview.bytes_by_bank.values()], "MB")
-
-
-def _plot_ranking(axes: Axes, values: Sequence[float], unit: str) -> None:
-    if values:
-        axes.stairs(sorted(values, reverse=True), fill=True, color=_PALE_BLUE)
-    axes.margins(y=0.25)
-    axes.set(xlabel="banks, highest first", ylabel=unit, ylim=(0, None))
+def _plot_contributions(axes: Axes, observation: Observation) -> None:
+    points = observation.history.rounds[1:]
+    rounds, counts = [point.round for point in points], [point.contribution_count for point in points]
+    axes.plot(rounds, counts, color=_BLUE, marker=".", markevery=[-1], label="merged")
+    axes.step(rounds, [point.quorum for point in points], "--", where="mid", color=_GREY, label="quorum")
+    axes.yaxis.set_major_locator(MaxNLocator(nbins=5, integer=True))
+    axes.set(ylabel="banks", ylim=(0, 1.1 * max(*counts, 1)))

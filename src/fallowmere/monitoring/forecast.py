@@ -1,0 +1,51 @@
+"""Estimates when a run ends."""
+
+import statistics
+
+from fallowmere.bilevel.registry import ALGORITHMS, parse_options
+from fallowmere.monitoring.observation import Observation
+from fallowmere.protocol.settings import CONVERGED_METRIC, DEFAULT_ROUND_COUNT, MAX_AUTOMATIC_ROUND_COUNT
+
+
+def get_round_limit(observation: Observation) -> int:
+    """Return the latest round with which the run can end."""
+    if observation.run.rounds.count:
+        return observation.run.rounds.count
+    training, max_rounds = observation.run.training, None
+    if training.algorithm in ALGORITHMS:
+        options = parse_options(training.algorithm, training.head_mode, training.options)
+        max_rounds = getattr(options, "max_rounds", None)
+    if max_rounds:
+        # Round 1 fits the scaling, and the algorithm does not count it.
+        return min(int(max_rounds) + 1, MAX_AUTOMATIC_ROUND_COUNT)
+    detects_convergence = observation.history.find_metric(CONVERGED_METRIC) is not None
+    return MAX_AUTOMATIC_ROUND_COUNT if detects_convergence else DEFAULT_ROUND_COUNT
+
+
+def estimate_remaining_seconds(observation: Observation, round_limit: int) -> float | None:
+    """Return the time until round `round_limit` is committed, or None before any round has been timed.
+
+    If one window's budget pays for `n` rounds, a round cannot end earlier than one window after the
+    round `n` before it.
+    """
+    history, leader = observation.history, observation.leader
+    if leader is None or not (round_seconds := history.typical_round_seconds):
+        return None
+    window_seconds, head_round = observation.run.budget.window_seconds, history.committed_rounds
+    now = history.rounds[-1].time + observation.seconds_since_commit
+
+    def estimate_delay(round_number: int) -> float:
+        if round_number <= head_round:
+            return history.rounds[round_number].time - now
+        return (leader.resume_seconds or 0) + (round_number - head_round) * round_seconds
+
+    delays = [estimate_delay(max(round_limit, head_round + 1))]
+    charged_round_count = sum(point.time > now - window_seconds for point in history.rounds[1:])
+    usages = [usage for usage in observation.bytes_by_bank.values() if usage]
+    if charged_round_count and usages:
+        rounds_per_window = max(int(charged_round_count * leader.budget_bytes / statistics.fmean(usages)), 1)
+        earlier_rounds = range(round_limit, max(head_round - rounds_per_window, 0), -rounds_per_window)
+        delays += [
+            estimate_delay(number) + index * window_seconds for index, number in enumerate(earlier_rounds)
+        ]
+    return max(delays)

@@ -1,0 +1,115 @@
+"""Observes a run through its servers, and remembers their answers for when they stop."""
+
+import asyncio
+import math
+import time
+from contextlib import suppress
+from typing import Literal
+
+import msgspec
+
+from fallowmere.files import write_atomically
+from fallowmere.monitoring.history import History
+from fallowmere.monitoring.observation import Observation
+from fallowmere.monitoring.servers import REQUEST_ERRORS, Monitor, ServerHealth
+from fallowmere.protocol.records import compute_record_digest
+from fallowmere.transport.identity import Role
+from fallowmere.transport.refusal_counts import RefusalsByPeer
+
+CACHE_FILE_NAME = "monitoring.json"
+SAVE_INTERVAL_SECONDS = 30.0
+CONCURRENT_RECORD_REQUESTS = 16
+
+
+class _Cache(msgspec.Struct):
+    format_version: Literal[1] = 1
+    history: History = msgspec.field(default_factory=History)
+    answer_times: dict[str, float] = {}
+    refusals: dict[str, RefusalsByPeer] = {}
+
+
+class LiveRun:
+    """Follows a cluster. Each commit record is fetched once, and cached in the operator's state directory."""
+
+    def __init__(self, monitor: Monitor) -> None:
+        self._monitor = monitor
+        self._cache_path = monitor.operator.state_directory / CACHE_FILE_NAME
+        self._cache = _Cache()
+        with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+            self._cache = msgspec.json.decode(self._cache_path.read_bytes(), type=_Cache)
+        self._saved_at = -math.inf
+        self._was_finished = False
+
+    async def fetch_observation(self) -> Observation:
+        """Ask all servers for their status, and fetch the rounds committed since the previous call."""
+        reports = await self._monitor.fetch_reports()
+        now, servers = time.time(), [report.health for report in reports]
+        leaders = [(report.health.name, report.leader) for report in reports if report.leader]
+        leader_name, leader = max(leaders, key=lambda item: item[1].epoch) if leaders else (None, None)
+        await self._update_history(servers, leader_name, leader.round - 1 if leader else None)
+        cache = self._cache
+        cache.answer_times |= {server.name: now for server in servers if server.is_reachable}
+        cache.refusals |= {
+            report.health.name: report.refusals for report in reports if report.refusals is not None
+        }
+        observation = Observation(
+            run=self._monitor.operator.run,
+            time=now,
+            history=cache.history,
+            servers=servers,
+            leader_name=leader_name,
+            leader=leader,
+            answer_times=cache.answer_times,
+            refusals=cache.refusals,
+            bytes_by_bank=leader.usage_by_bank if leader else {},
+        )
+        is_due = time.monotonic() - self._saved_at >= SAVE_INTERVAL_SECONDS
+        has_answer = any(server.is_reachable for server in servers)
+        if has_answer and (is_due or observation.has_finished != self._was_finished):
+            self._saved_at, self._was_finished = time.monotonic(), observation.has_finished
+            await asyncio.to_thread(self._save_cache)
+        return observation
+
+    def _save_cache(self) -> None:
+        # The bundle may be read-only.
+        with suppress(OSError):
+            self._cache_path.parent.mkdir(exist_ok=True)
+            write_atomically(self._cache_path, msgspec.json.encode(self._cache))
+
+    async def _update_history(
+        self, servers: list[ServerHealth], leader_name: str | None, leader_round: int | None
+    ) -> None:
+        """Read from the most advanced follower, and from the leader only what that follower lacks."""
+        followers = [
+            (server.round, server.name)
+            for server in servers
+            if server.role is Role.COORDINATOR and server.is_healthy and server.name != leader_name
+            if server.round is not None and server.round >= len(self._cache.history.rounds)
+        ]
+        if followers:
+            head_round, name = max(followers)
+            await self._extend_history(
+                name, head_round if leader_round is None else min(head_round, leader_round)
+            )
+        if leader_name is None or leader_round is None:
+            return
+        if not followers and leader_round < len(self._cache.history.rounds):
+            with suppress(*REQUEST_ERRORS):
+                head = await self._monitor.fetch_record(leader_name, leader_round)
+                if compute_record_digest(head) != self._cache.history.head_digest:
+                    self._cache.history = History()
+        await self._extend_history(leader_name, leader_round)
+
+    async def _extend_history(self, coordinator: str, head_round: int) -> None:
+        # The next call continues where a failed one stopped.
+        with suppress(*REQUEST_ERRORS):
+            while missing := range(len(self._cache.history.rounds), head_round + 1):
+                numbers = missing[:CONCURRENT_RECORD_REQUESTS]
+                requests = (self._monitor.fetch_record(coordinator, number) for number in numbers)
+                records = await asyncio.gather(*requests)
+                if records[0].parent != self._cache.history.head_digest:
+                    # The cache is from an earlier run, or from before a forced recovery.
+                    self._cache.history = History()
+                    continue
+                for record in records:
+                    self._cache.history.append_record(record)

@@ -1,0 +1,95 @@
+"""The facts about a run at one moment, before any interpretation."""
+
+from dataclasses import dataclass, field
+
+import msgspec
+
+from fallowmere.config import RunConfig
+from fallowmere.monitoring.history import History
+from fallowmere.monitoring.servers import ServerHealth
+from fallowmere.protocol.status import LeaderStatus, Phase
+from fallowmere.training.quality import BankQuality
+from fallowmere.transport.refusal_counts import RefusalsByPeer
+
+
+class RunResult(msgspec.Struct, frozen=True):
+    """The fields of a local run's `summary.json` that the report shows.
+
+    Attributes:
+        is_held_out: No bank has test labels, so `banks` has the quality on held-out trusted rows.
+    """
+
+    wall_seconds: float
+    budget_hours: float
+    max_uploaded_bytes: int
+    banks: dict[str, BankQuality]
+    is_held_out: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class Observation:
+    """What the servers answered, or what a local run's directory holds.
+
+    Attributes:
+        time: The Unix time of the observation.
+        is_stored: It was read from the directory of a local run whose servers do not run.
+        is_launching: That run's launcher is about to start them.
+        answer_times: When each server last answered this operator.
+        refusals: The latest known counts of each aggregator.
+        bytes_by_bank: Each bank's usage in the current window; if `is_stored`, in its fullest window.
+    """
+
+    run: RunConfig
+    time: float
+    history: History
+    servers: list[ServerHealth]
+    leader_name: str | None = None
+    leader: LeaderStatus | None = None
+    is_stored: bool = False
+    is_launching: bool = False
+    answer_times: dict[str, float] = field(default_factory=dict)
+    refusals: dict[str, RefusalsByPeer] = field(default_factory=dict)
+    bytes_by_bank: dict[str, int] = field(default_factory=dict)
+    result: RunResult | None = None
+
+    @property
+    def has_finished(self) -> bool:
+        """Whether the final round is committed."""
+        if self.leader:
+            return self.leader.phase is Phase.FINISHED
+        return self.history.has_finished(self.run.rounds.count)
+
+    @property
+    def committed_rounds(self) -> int:
+        """The number of the latest committed round."""
+        return self.leader.round - 1 if self.leader else self.history.committed_rounds
+
+    @property
+    def aborted_attempts(self) -> int:
+        """The aborted attempts of the committed rounds and of the open round."""
+        points = self.history.rounds[: self.committed_rounds + 1]
+        return sum(point.aborted_count for point in points) + (self.leader.attempt if self.leader else 0)
+
+    @property
+    def budget_bytes(self) -> int:
+        """The bytes that a bank may send in one window."""
+        return self.leader.budget_bytes if self.leader else self.run.budget.get_limit()
+
+    @property
+    def seconds_since_commit(self) -> float:
+        """The age of the latest round. The leader's timer has no clock skew, but restarts with its epoch."""
+        leader, rounds = self.leader, self.history.rounds
+        timer_seconds = leader.round_seconds if leader else 0.0
+        if not rounds or (leader and (leader.epoch == self.history.head_epoch or leader.round > len(rounds))):
+            return timer_seconds
+        return max(timer_seconds, self.time - rounds[-1].time)
+
+    @property
+    def elapsed_seconds(self) -> float | None:
+        """The wall time of a finished local run, and otherwise the time since round 0 was committed."""
+        if self.result:
+            return self.result.wall_seconds
+        if not (rounds := self.history.rounds):
+            return None
+        is_running = not (self.has_finished or self.is_stored)
+        return rounds[-1].time - rounds[0].time + (self.seconds_since_commit if is_running else 0)

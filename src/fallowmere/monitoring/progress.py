@@ -1,0 +1,144 @@
+"""Decides whether a run advances, and says what it lacks if it does not."""
+
+from enum import StrEnum
+from typing import NamedTuple
+
+from fallowmere.monitoring.formatting import format_duration, format_megabytes, format_time
+from fallowmere.monitoring.observation import Observation
+from fallowmere.plurals import format_count
+from fallowmere.protocol.settings import CONVERGED_METRIC
+from fallowmere.protocol.status import LeaderStatus, Phase
+from fallowmere.transport.identity import Role
+
+# A round is stalled after both this many seconds and this many typical round times.
+STALL_SECONDS, STALL_ROUND_COUNT = 10.0, 3
+# Multiplies that timeout while the round has the banks and the servers that it needs.
+SLOW_ROUND_FACTOR = 3
+
+
+class RunState(StrEnum):
+    """The state of a whole run."""
+
+    STARTING = "starting"
+    TRAINING = "training"
+    WAITING_FOR_BUDGET = "waiting_for_budget"
+    STALLED = "stalled"
+    NO_LEADER = "no_leader"
+    UNREACHABLE = "unreachable"
+    STOPPED = "stopped"
+    FINISHED = "finished"
+
+
+class Progress(NamedTuple):
+    """A run's state, the same in a few words, and its cause."""
+
+    state: RunState
+    headline: str
+    explanation: str
+
+
+def assess_progress(observation: Observation) -> Progress:
+    """Return what the run is doing."""
+    if observation.has_finished:
+        return _describe_end(observation)
+    if observation.is_launching:
+        return Progress(RunState.STARTING, "Starting", "The launcher is indexing data and starting servers.")
+    if observation.is_stored:
+        return Progress(
+            RunState.STOPPED,
+            f"Stopped after round {observation.committed_rounds:,}",
+            "The run has not finished, and no server runs. Repeat `fallowmere simulate` to resume it.",
+        )
+    if observation.leader is None:
+        return _describe_outage(observation)
+    return _describe_open_round(observation, observation.leader)
+
+
+def _describe_end(observation: Observation) -> Progress:
+    history = observation.history
+    if observation.run.rounds.count is None and history.find_metric(CONVERGED_METRIC):
+        explanation = "Training stopped by itself"
+    else:
+        explanation = "Training reached its round limit"
+    if history.rounds:
+        explanation += f" at {format_time(history.rounds[-1].time)}"
+    headline = f"Finished after {format_count(observation.committed_rounds, 'round')}"
+    return Progress(RunState.FINISHED, headline, f"{explanation}.")
+
+
+def _describe_outage(observation: Observation) -> Progress:
+    last_commit = ""
+    if observation.history.rounds:
+        age = format_duration(observation.seconds_since_commit)
+        last_commit = f" The latest known round, {observation.committed_rounds:,}, was committed {age} ago."
+    if not any(server.is_reachable for server in observation.servers):
+        cause = "The servers are stopped, or this machine cannot reach them."
+        return Progress(RunState.UNREACHABLE, "No server answers", cause + last_commit)
+    replicas = [server for server in observation.servers if server.role is Role.COORDINATOR]
+    serving_count, majority = sum(server.is_healthy for server in replicas), len(replicas) // 2 + 1
+    cause = f"Coordinators in service: {serving_count} of {len(replicas)}. "
+    cause += "They are electing a leader." if serving_count >= majority else f"Training needs {majority}."
+    return Progress(RunState.NO_LEADER, "Not training: no coordinator leads", cause + last_commit)
+
+
+def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Progress:
+    open_seconds = observation.seconds_since_commit
+    if leader.resume_seconds is not None:
+        return Progress(
+            RunState.WAITING_FOR_BUDGET,
+            f"Waiting for upload budget: resumes in {format_duration(leader.resume_seconds)}",
+            f"Round {leader.round:,} continues by itself at "
+            f"{format_time(observation.time + leader.resume_seconds)}. Until then, "
+            f"{leader.over_budget_count:,} of {format_count(len(leader.banks), 'bank')} cannot upload within "
+            f"{format_megabytes(leader.budget_bytes)} per "
+            f"{format_duration(observation.run.budget.window_seconds)}.",
+        )
+    shortage = _find_shortage(leader)
+    cause, explanation = shortage or _describe_work(leader)
+    if leader.attempt:
+        explanation += f" This round has had {format_count(leader.attempt, 'aborted attempt')}."
+    if typical_seconds := observation.history.typical_round_seconds:
+        timeout_seconds = max(STALL_SECONDS, STALL_ROUND_COUNT * typical_seconds)
+        timeout_seconds *= 1 if shortage else SLOW_ROUND_FACTOR
+    else:
+        timeout_seconds = observation.run.rounds.timeout_seconds
+    if open_seconds > timeout_seconds:
+        return Progress(
+            RunState.STALLED, f"Stalled for {format_duration(open_seconds)}: {cause}", explanation
+        )
+    if leader.round == 1:
+        return Progress(RunState.STARTING, "Starting: round 1", explanation)
+    if shortage and not leader.attempt:
+        # Banks are briefly unavailable between the rounds of a healthy run.
+        _, explanation = _describe_work(leader)
+    return Progress(RunState.TRAINING, f"Training: round {leader.round:,}", explanation)
+
+
+def _find_shortage(leader: LeaderStatus) -> tuple[str, str] | None:
+    """Return what the open round lacks for a quorum, in a few words and as a sentence."""
+    if leader.phase is not Phase.COLLECTING:
+        return None
+    if not leader.live_aggregators:
+        return "no aggregator", "No aggregator is in contact with the leader, so no bank can upload."
+    awaited_count = leader.working_count - leader.overdue_count
+    available_count = leader.contributed_count + awaited_count + leader.eligible_count
+    if available_count >= leader.quorum:
+        return None
+    explanation = (
+        f"Round {leader.round:,} needs {format_count(leader.quorum, 'bank')}, "
+        f"and has {available_count:,} of {len(leader.banks):,}."
+    )
+    if leader.over_budget_count:
+        explanation += f" Out of upload budget: {format_count(leader.over_budget_count, 'bank')}."
+    return "too few banks", f"{explanation} It continues by itself once enough banks connect."
+
+
+def _describe_work(leader: LeaderStatus) -> tuple[str, str]:
+    uploads = format_count(leader.contributed_count, "upload")
+    if leader.phase is not Phase.COLLECTING:
+        return "the merge does not complete", f"The servers are merging and storing {uploads}."
+    return (
+        "uploads do not arrive",
+        f"The round has {uploads} and needs {leader.quorum:,}, "
+        f"with {format_count(leader.working_count, 'bank')} still training.",
+    )

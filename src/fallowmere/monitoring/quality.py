@@ -1,0 +1,159 @@
+"""Compares the model's quality with that of random scores, and draws a conclusion."""
+
+import statistics
+from enum import StrEnum
+
+import msgspec
+
+from fallowmere.bilevel.default.monitor import REFERENCE_FRAUD_RATE
+from fallowmere.monitoring.observation import Observation
+from fallowmere.plurals import format_count
+from fallowmere.protocol.settings import CONVERGED_METRIC
+from fallowmere.training.quality import MAX_FALSE_POSITIVE_RATE, BankQuality, summarize_quality
+
+PRECISION_METRIC = "held_out_average_precision"
+RECALL_METRIC = "held_out_recall"
+VALIDATION_LOSS_METRIC = "validation_loss"
+# With few frauds, random scores reach up to about this multiple of their expected value.
+MIN_TRAINED_LIFT = 3.0
+# A model is undertrained if its latest rounds made more than this share of the fall in validation loss.
+RECENT_ROUND_COUNT, MAX_RECENT_GAIN_SHARE = 10, 0.1
+
+
+class Basis(StrEnum):
+    """The rows on which quality was measured."""
+
+    TEST = "test"
+    HELD_OUT = "held_out"
+    ROUNDS = "rounds"  # The held-out rows of the latest cohorts, weighted to `REFERENCE_FRAUD_RATE`.
+
+
+class Verdict(StrEnum):
+    """What the measurement says about the model."""
+
+    UNMEASURED = "unmeasured"
+    UNTRAINED = "untrained"
+    UNDERTRAINED = "undertrained"
+    BETTER_THAN_RANDOM = "better_than_random"
+
+
+class Measurement(msgspec.Struct, frozen=True):
+    """Means over banks. `recall` is at a false-positive rate of 1%."""
+
+    basis: Basis
+    average_precision: float
+    random_average_precision: float
+    recall: float | None
+
+    @property
+    def lift(self) -> float:
+        """The average precision as a multiple of that of random scores."""
+        return self.average_precision / self.random_average_precision
+
+
+class ModelQuality(msgspec.Struct, frozen=True):
+    """The conclusion about the model, and its evidence."""
+
+    verdict: Verdict
+    conclusion: str
+    explanation: str
+    measurement: Measurement | None = None
+
+
+_BASIS_DESCRIPTIONS = {
+    Basis.TEST: "On the banks' test rows, mean average precision is",
+    Basis.HELD_OUT: "No bank has test labels. On held-out trusted rows, mean average precision is about",
+    Basis.ROUNDS: "On trusted rows that banks hold out of training, average precision is about",
+}
+
+
+def assess_quality(observation: Observation) -> ModelQuality:
+    """Return the conclusion from the best available measurement."""
+    measurement, sentences = _find_measurement(observation), []
+    # An untrained model can beat random scores, because each bank fits a head to its random features.
+    if evidence := _find_lack_of_training(observation):
+        verdict, conclusion = Verdict.UNTRAINED, "The model is untrained: do not use it"
+        sentences.append(evidence)
+    elif measurement is None:
+        verdict, conclusion = Verdict.UNMEASURED, "The model's quality is not measured"
+        sentences.append("No known round has scored a held-out fraud. A bank with few frauds holds out none.")
+    elif _is_near_random(measurement.lift, measurement.recall):
+        verdict, conclusion = Verdict.UNTRAINED, "The model is still untrained"
+        if observation.has_finished:
+            conclusion = "The model is untrained: do not use it"
+        sentences.append("It is little or no better than random.")
+    elif _has_ended_early(observation):
+        verdict, conclusion = Verdict.UNDERTRAINED, "The model is undertrained: training ended too early"
+        sentences.append("It had not converged. Resume the run with more rounds.")
+    else:
+        verdict = Verdict.BETTER_THAN_RANDOM
+        conclusion = f"The model finds fraud with {measurement.lift:.0f} times the precision of random scores"
+    if measurement:
+        sentences.append(
+            f"{_BASIS_DESCRIPTIONS[measurement.basis]} {measurement.average_precision:.3f}, "
+            f"against {measurement.random_average_precision:.3f} for random scores."
+        )
+    if observation.result and observation.result.banks:
+        sentences.append(_describe_spread(observation.result.banks))
+    return ModelQuality(verdict, conclusion, " ".join(sentences), measurement)
+
+
+def _find_measurement(observation: Observation) -> Measurement | None:
+    if (result := observation.result) and (banks := result.banks.values()):
+        return Measurement(
+            Basis.HELD_OUT if result.is_held_out else Basis.TEST,
+            statistics.fmean(bank.average_precision for bank in banks),
+            statistics.fmean(bank.fraud_rate for bank in banks),
+            statistics.fmean(bank.recall for bank in banks),
+        )
+    history = observation.history
+    if (precision := history.find_metric(PRECISION_METRIC)) is None:
+        return None
+    return Measurement(Basis.ROUNDS, precision, REFERENCE_FRAUD_RATE, history.find_metric(RECALL_METRIC))
+
+
+def _is_near_random(lift: float, recall: float | None) -> bool:
+    """Prefer `recall`: few rows bias `lift` upward, and a high fraud rate bounds it."""
+    return (lift if recall is None else recall / MAX_FALSE_POSITIVE_RATE) < MIN_TRAINED_LIFT
+
+
+def _find_lack_of_training(observation: Observation) -> str | None:
+    """Return what shows that a finished run has not improved its random initial parameters."""
+    if not observation.has_finished or observation.run.training.warm_start:
+        return None
+    if observation.committed_rounds <= 1:
+        return "The only round fitted the scaling of the features, and took no training step."
+    points = observation.history.rounds[2:]
+    if points and all(point.metrics.get("skipped") for point in points):
+        return "Every round after the first was skipped."
+    _, losses = observation.history.list_metric(VALIDATION_LOSS_METRIC)
+    if len(losses) > 1 and min(losses) >= losses[0]:
+        return "Its validation loss never fell below that of the initial parameters."
+    return None
+
+
+def _has_ended_early(observation: Observation) -> bool:
+    history = observation.history
+    if not observation.has_finished or history.find_metric(CONVERGED_METRIC):
+        return False
+    if observation.committed_rounds <= RECENT_ROUND_COUNT:
+        return True
+    if not (losses := history.list_metric(VALIDATION_LOSS_METRIC)[1]):
+        return False
+    recent_gain, total_gain = losses[-RECENT_ROUND_COUNT - 1 :][0] - losses[-1], max(losses) - losses[-1]
+    return recent_gain > MAX_RECENT_GAIN_SHARE * total_gain
+
+
+def _describe_spread(banks: dict[str, BankQuality]) -> str:
+    precisions = [bank.average_precision for bank in banks.values()]
+    percentile = summarize_quality(banks).p10_average_precision
+    description = (
+        f"Over {format_count(len(banks), 'bank')} it ranges from {min(precisions):.3f} to "
+        f"{max(precisions):.3f}, and the 10th percentile is {percentile:.3f}."
+    )
+    weak_count = sum(
+        _is_near_random(bank.average_precision / bank.fraud_rate, bank.recall) for bank in banks.values()
+    )
+    if weak_count:
+        description += f" At {format_count(weak_count, 'bank')} the model is close to random."
+    return description

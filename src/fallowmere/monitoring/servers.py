@@ -1,0 +1,156 @@
+"""Asks every server of a running cluster for its status, and explains the answers."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from fallowmere.aggregator.status import AggregatorStatus
+from fallowmere.config import NodeConfig, ServerConfig, format_address
+from fallowmere.coordinator.status import CoordinatorStatus
+from fallowmere.monitoring.formatting import format_duration
+from fallowmere.plurals import format_count
+from fallowmere.protocol.membership import LIVENESS_TIMEOUT_SECONDS
+from fallowmere.protocol.records import CommitRecord, decode_record
+from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.status import LeaderStatus
+from fallowmere.replication.reports import Phase
+from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
+from fallowmere.transport.diagnosis import diagnose_failure
+from fallowmere.transport.identity import Role
+from fallowmere.transport.refusal_counts import RefusalsByPeer
+from fallowmere.transport.routes import COMMITS_PATH, STATUS_PATH
+from fallowmere.transport.telemetry import ServerStatus
+
+REQUEST_ERRORS = (*CONNECTION_ERRORS, RefusalError, msgspec.DecodeError)
+_TIMEOUT = aiohttp.ClientTimeout(total=3.0)
+# By diagnosis code, for the causes that would otherwise quote an exception.
+_FAILURE_NOTES = {
+    "unreachable": "it accepts no connection at {address}",
+    "timeout": "it does not answer at {address}; it may be paused, overloaded or behind a firewall",
+    "connection_lost": "it closed the connection at {address}; it is stopping, or rejects this certificate",
+    "bad_response": "its answer from {address} was incomplete",
+    "tls_failed": "the program at {address} does not speak TLS 1.3",
+    "proxy_unreachable": "the proxy accepts no connection",
+}
+_PHASE_NOTES = {
+    Phase.WAITING: "waiting to start",
+    Phase.SEEDING: "starting the replica group",
+    Phase.JOINING: "catching up with the other replicas",
+    Phase.STALLED: "out of contact with a majority of the replicas, or its disk hangs",
+    Phase.BLOCKED: "lacking committed data that no reachable replica has",
+}
+
+_Details = TypeVar("_Details")
+
+
+class ServerHealth(msgspec.Struct, frozen=True):
+    """One line of the status table. `round` is the latest committed round that the server knows."""
+
+    name: str
+    role: Role
+    is_healthy: bool
+    round: int | None
+    note: str
+    is_reachable: bool = True
+
+
+@dataclass(frozen=True)
+class ServerReport:
+    """One server's answer. Only the leader has `leader`, and only an aggregator has `refusals`."""
+
+    health: ServerHealth
+    leader: LeaderStatus | None = None
+    refusals: RefusalsByPeer | None = None
+
+
+def describe_failure(server: ServerConfig, error: Exception) -> str:
+    """Return why a request to `server` raised `error`, which is one of `REQUEST_ERRORS`."""
+    if isinstance(error, msgspec.DecodeError):
+        return "its status has another format; install the same release everywhere"
+    diagnosis = diagnose_failure(error)
+    if note := _FAILURE_NOTES.get(diagnosis.code):
+        return note.format(address=format_address(server.host, server.port))
+    return diagnosis.cause
+
+
+class Monitor:
+    """An operator's read-only connection to all servers."""
+
+    def __init__(self, operator: NodeConfig, sessions: dict[Role, aiohttp.ClientSession]) -> None:
+        self.operator = operator
+        self._sessions = sessions
+
+    async def fetch_reports(self) -> list[ServerReport]:
+        """Ask all servers at once. One that does not answer is listed as unreachable."""
+        run = self.operator.run
+        return await asyncio.gather(
+            *map(self._check_coordinator, run.coordinators), *map(self._check_aggregator, run.aggregators)
+        )
+
+    async def fetch_record(self, coordinator: str, round_number: int) -> CommitRecord:
+        """Return the commit record of `round_number` from `coordinator`."""
+        server = self.operator.run.get_server(coordinator)
+        return decode_record(
+            await self._fetch_body(Role.COORDINATOR, server, f"{COMMITS_PATH}/{round_number}")
+        )
+
+    async def _fetch_body(self, role: Role, server: ServerConfig, path: str) -> bytes:
+        async with self._sessions[role].get(server.url + path, timeout=_TIMEOUT) as response:
+            await raise_for_refusal(response)
+            return await response.read()
+
+    async def _fetch_server_status(
+        self, role: Role, server: ServerConfig, status_type: type[ServerStatus[_Details]]
+    ) -> ServerStatus[_Details] | ServerHealth:
+        try:
+            return msgspec.json.decode(await self._fetch_body(role, server, STATUS_PATH), type=status_type)
+        except REQUEST_ERRORS as error:
+            note = describe_failure(server, error)
+            return ServerHealth(server.name, role, False, None, note, is_reachable=False)
+
+    async def _check_coordinator(self, server: ServerConfig) -> ServerReport:
+        status = await self._fetch_server_status(Role.COORDINATOR, server, ServerStatus[CoordinatorStatus])
+        if isinstance(status, ServerHealth):
+            return ServerReport(status)
+        replica, leader = status.details.replica, status.details.leader
+        phase = replica.report.phase
+        if is_serving := phase is Phase.SERVING:
+            note = f"leader of epoch {leader.epoch}" if leader else "follower"
+        else:
+            note = ": ".join(filter(None, (_PHASE_NOTES[phase], replica.wait_reason)))
+        if replica.missing_blob_count:
+            note += f"; fetching {format_count(replica.missing_blob_count, 'blob')}"
+        health = ServerHealth(server.name, Role.COORDINATOR, is_serving, replica.report.head_round, note)
+        return ServerReport(health, leader)
+
+    async def _check_aggregator(self, server: ServerConfig) -> ServerReport:
+        status = await self._fetch_server_status(Role.AGGREGATOR, server, ServerStatus[AggregatorStatus])
+        if isinstance(status, ServerHealth):
+            return ServerReport(status)
+        details = status.details
+        is_linked = details.head_round >= 0 and details.leader_silence_seconds < LIVENESS_TIMEOUT_SECONDS
+        if details.suspension:
+            note = f"suspended: {details.suspension}"
+        elif is_linked:
+            note = f"{format_count(details.polling_bank_count, 'bank')} waiting for work"
+        else:
+            note = f"no contact with a leader for {format_duration(details.leader_silence_seconds)}"
+        health = ServerHealth(
+            server.name, Role.AGGREGATOR, is_linked and not details.suspension, details.head_round, note
+        )
+        return ServerReport(health, refusals=status.refusals_by_peer)
+
+
+@asynccontextmanager
+async def open_monitor(operator: NodeConfig) -> AsyncIterator[Monitor]:
+    """Yield a monitor that uses the certificate of `operator`."""
+    async with (
+        create_session(operator.credentials, Role.COORDINATOR, operator.proxy) as coordinator_session,
+        create_session(operator.credentials, Role.AGGREGATOR, operator.proxy) as aggregator_session,
+    ):
+        yield Monitor(operator, {Role.COORDINATOR: coordinator_session, Role.AGGREGATOR: aggregator_session})

@@ -1,0 +1,123 @@
+"""Observes a local run through its directory, while its servers do not run."""
+
+import time
+from collections import Counter, defaultdict
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+
+from fallowmere.config import RunConfig, load_run
+from fallowmere.errors import InputError
+from fallowmere.events import read_events
+from fallowmere.monitoring.history import History
+from fallowmere.monitoring.observation import Observation, RunResult
+from fallowmere.monitoring.servers import ServerHealth
+from fallowmere.plurals import format_count
+from fallowmere.protocol.window import SlidingWindow
+from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
+from fallowmere.run_layout import RunLayout
+from fallowmere.transport.identity import Role
+from fallowmere.transport.refusal_counts import RefusalsByPeer
+
+# A running launcher rewrites its manifest every 5 s.
+LAUNCHER_TIMEOUT_SECONDS = 12.0
+
+
+def get_modification_time(path: Path) -> float:
+    """Return when `path` was last written, or 0 if it does not exist."""
+    try:
+        return path.stat().st_mtime
+    except FileNotFoundError:
+        return 0.0
+
+
+class StoredRun:
+    """Reads a RUN_DIR, and reads it again only after it has changed."""
+
+    def __init__(self, layout: RunLayout) -> None:
+        self.layout = layout
+        self._modification_times: list[float] = []
+        self._observation: Observation | None = None
+
+    def read_observation(self) -> Observation:
+        """Return what the directory holds now."""
+        layout, now = self.layout, time.time()
+        logs = sorted(layout.get_role_directory(Role.COORDINATOR).glob(f"*/{COMMIT_FILE_NAME}"))
+        times = [get_modification_time(path) for path in (layout.config_path, layout.summary_path, *logs)]
+        if self._observation is None or times != self._modification_times:
+            self._observation, self._modification_times = _read_directory(layout), times
+        # Each launch writes the configuration.
+        rounds, launch_time = self._observation.history.rounds, times[0]
+        has_committed = bool(rounds) and rounds[-1].time > launch_time
+        has_launcher = now - get_modification_time(layout.manifest_path) < LAUNCHER_TIMEOUT_SECONDS
+        return replace(self._observation, time=now, is_launching=has_launcher and not has_committed)
+
+
+def _read_directory(layout: RunLayout) -> Observation:
+    run = load_run(layout.config_path)
+    try:
+        logs = {
+            server.name: read_commits(layout.get_state_directory(Role.COORDINATOR, server.name))[0]
+            for server in run.coordinators
+        }
+        result = _read_result(layout, run)
+    except msgspec.DecodeError as error:
+        raise InputError(f"a commit log or the summary in {layout.path} is damaged: {error}") from error
+    history = History()
+    for record in max(logs.values(), key=len):
+        history.append_record(record)
+    return Observation(
+        run=run,
+        time=time.time(),
+        history=history,
+        servers=[
+            *(_read_server(layout, Role.COORDINATOR, name, len(log) - 1) for name, log in logs.items()),
+            *(_read_server(layout, Role.AGGREGATOR, server.name, None) for server in run.aggregators),
+        ],
+        is_stored=True,
+        refusals={server.name: _read_refusals(layout, server.name) for server in run.aggregators},
+        bytes_by_bank={
+            bank: _find_fullest_window(layout, bank, run.budget.window_seconds) for bank in run.banks
+        },
+        result=result,
+    )
+
+
+def _read_result(layout: RunLayout, run: RunConfig) -> RunResult | None:
+    try:
+        result = msgspec.json.decode(layout.summary_path.read_bytes(), type=RunResult)
+    except FileNotFoundError:
+        return None
+    if result.banks:
+        return result
+    # The import loads the model's kernels, which must not delay `status`.
+    from fallowmere.client.held_out_quality import read_held_out_quality
+
+    directories = {bank: layout.get_state_directory(Role.CLIENT, bank) for bank in run.banks}
+    return msgspec.structs.replace(result, banks=read_held_out_quality(directories).banks, is_held_out=True)
+
+
+def _read_server(layout: RunLayout, role: Role, name: str, stored_round: int | None) -> ServerHealth:
+    counts = Counter(event["event"] for event in read_events(layout.get_state_directory(role, name)))
+    note = f"started {format_count(counts['process_started'], 'time')}"
+    if epoch_count := counts["term_started"]:
+        note += f"; leader of {format_count(epoch_count, 'epoch')}"
+    return ServerHealth(name, role, False, stored_round, note, is_reachable=False)
+
+
+def _read_refusals(layout: RunLayout, aggregator: str) -> RefusalsByPeer:
+    refusals: defaultdict[str, dict[str, int]] = defaultdict(Counter)
+    for event in read_events(layout.get_state_directory(Role.AGGREGATOR, aggregator)):
+        if event["event"] == "request_refused":
+            refusals[event["peer"]][event["reason"]] += 1
+    return dict(refusals)
+
+
+def _find_fullest_window(layout: RunLayout, bank: str, window_seconds: float) -> int:
+    window, fullest_bytes = SlidingWindow(window_seconds), 0
+    for event in read_events(layout.get_state_directory(Role.CLIENT, bank)):
+        if event["event"] == "bytes_sent":
+            window.charge(event["byte_count"], event["time"])
+            fullest_bytes = max(fullest_bytes, window.get_total(event["time"]))
+    return fullest_bytes

@@ -1,0 +1,54 @@
+"""The cached history, against scripted coordinators."""
+
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from fallowmere.monitoring.live_run import CACHE_FILE_NAME, LiveRun
+from fallowmere.monitoring.servers import ServerHealth, ServerReport
+from fallowmere.transport.identity import Role
+from tests.monitoring.observations import create_leader, create_records
+from tests.support.bundles import create_run
+
+
+class ScriptedMonitor:
+    """A leader that has `records`, and a follower that lacks the last of them."""
+
+    def __init__(self, state_directory, records):
+        self.operator = SimpleNamespace(state_directory=state_directory, run=create_run())
+        self.request_counts = Counter()
+        self._records = records
+
+    async def fetch_reports(self):
+        head_round = self._records[-1].round
+        leader = create_leader(round=head_round + 1)
+        return [
+            ServerReport(ServerHealth("leader", Role.COORDINATOR, True, head_round, ""), leader),
+            ServerReport(ServerHealth("follower", Role.COORDINATOR, True, head_round - 1, "")),
+        ]
+
+    async def fetch_record(self, coordinator, round_number):
+        self.request_counts[coordinator] += 1
+        return self._records[round_number]
+
+
+async def test_each_record_is_fetched_once_and_from_a_follower_if_it_has_it(tmp_path):
+    for round_count, expected_count in ((100, 100), (110, 9)):
+        monitor = ScriptedMonitor(tmp_path, create_records(round_count))
+        assert (await LiveRun(monitor).fetch_observation()).history.committed_rounds == round_count
+        assert monitor.request_counts == {"follower": expected_count, "leader": 1}
+
+
+@pytest.mark.parametrize("round_count", [5, 20, 21, 50])
+async def test_cache_of_another_history_is_replaced(tmp_path, round_count):
+    await LiveRun(ScriptedMonitor(tmp_path, create_records(20, ["old"]))).fetch_observation()
+    monitor = ScriptedMonitor(tmp_path, create_records(round_count, ["new"]))
+    assert (await LiveRun(monitor).fetch_observation()).history.merged_counts == {"new": round_count}
+
+
+async def test_damaged_or_unwritable_cache_is_ignored(tmp_path):
+    (tmp_path / CACHE_FILE_NAME).write_text("{")
+    for state_directory in (tmp_path, tmp_path / CACHE_FILE_NAME / "state"):
+        observation = await LiveRun(ScriptedMonitor(state_directory, create_records(3))).fetch_observation()
+        assert observation.history.committed_rounds == 3
