@@ -1,4 +1,4 @@
-"""The duration of rounds on the reference network in virtual time, under churn and faults of a leaf.
+"""The duration of rounds on the reference network in virtual time, under churn and faults of an aggregator.
 
 python -m benchmarks.round_simulation [--banks 600] [--rounds 100] [--trials 3] [--case healthy]
 """

@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial
 from types import SimpleNamespace
 
-from fallowmere.aggregator.link import Reporter
+from fallowmere.aggregator.link import exchange_reports
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.concurrency import get_loop_time, open_task_group
 from fallowmere.protocol.aggregator import AggregatorCore, Duplicate
@@ -19,10 +19,8 @@ from fallowmere.protocol.bank_messages import (
     Refused,
 )
 from fallowmere.protocol.bank_session import BankSession
-from fallowmere.protocol.messages import Directive
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import check_partial_sum, compute_contributions_digest, list_contributions
-from fallowmere.transport.link import exchange_messages
 from fallowmere.transport.sums import SumUnavailableError
 from tests.simulation.clocks import get_process_time
 from tests.simulation.history import Acceptance, Upload, decode_value, get_serial
@@ -102,9 +100,7 @@ class Aggregator(AggregatorState):
                 suppress(ConnectionError, TimeoutError),
                 network.connect(coordinator, "link", is_lossy) as socket,
             ):
-                await exchange_messages(
-                    socket, self.changes, Reporter(self).create_report, Directive, receive_directive
-                )
+                await exchange_reports(self, socket, receive_directive)
             await asyncio.sleep(0.1)
 
     async def _serve_sum(self, socket):

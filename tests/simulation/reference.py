@@ -32,7 +32,7 @@ SERVER_FAULTS = ("kill", "pause", "cut", "inbound", "outbound", "cut_from_server
 
 @dataclass(frozen=True)
 class Workload:
-    """`fault`, one of `SERVER_FAULTS`, strikes a leaf during round `FAULT_ROUND` and lasts."""
+    """`fault`, one of `SERVER_FAULTS`, strikes an aggregator during round `FAULT_ROUND` and lasts."""
 
     bank_count: int = 600
     round_count: int = 100
@@ -68,9 +68,6 @@ class ReferenceWorld(World):
         self._indexes = {bank: index for index, bank in enumerate(banks)}
         self._machine_loads = Counter()
 
-    def rank_aggregators(self, bank):
-        return [*self.rng.sample(["leaf-0", "leaf-2"], 2), "root"]
-
     async def compute_update(self, bank):
         machine, remaining_seconds = self._indexes[bank] // len(BANK_LINKS), self.rng.uniform(0.1, 0.2)
         slowdown = self._workload.slowdown if bank in self.slow_banks else 1
@@ -93,31 +90,31 @@ class ReferenceWorld(World):
         if self._workload.fault:
             await self.history.commit_changes.wait_until(lambda: len(self.history.commits) >= FAULT_ROUND)
             await asyncio.sleep(0.4 * self.rng.random())
-            self._inject_fault(self._workload.fault, self.rng.choice(["leaf-0", "leaf-2"]))
+            self._inject_fault(self._workload.fault, self.rng.choice(list(PARENTS)))
 
     def list_round_seconds(self):
         """Return the duration of each round, at the index of its number."""
         return [0.0, *(later.time - earlier.time for earlier, later in pairwise(self.history.commits))]
 
-    def _inject_fault(self, fault, leaf):
+    def _inject_fault(self, fault, aggregator):
         names = [*self.processes, *self.coordinator_names]
         match fault:
             case "kill":
-                self.stop_process(leaf)
+                self.stop_process(aggregator)
             case "pause":
-                self.processes[leaf].pause(FAULT_SECONDS)
+                self.processes[aggregator].pause(FAULT_SECONDS)
             case "link":
-                self.replicas.links.rates[leaf] /= 10
+                self.replicas.links.rates[aggregator] /= 10
             case "disk":
-                self.programs[leaf].report_failure("no space left on device")
+                self.programs[aggregator].report_failure("no space left on device")
             case "region":
-                side = [name for name, region in REGIONS.items() if region == REGIONS[leaf]]
+                side = [name for name, region in REGIONS.items() if region == REGIONS[aggregator]]
                 self.faults.block_links(side, names, (1, -1), FAULT_SECONDS)
             case "cut_from_servers":
-                self.faults.block_links([leaf], REGIONS, (1, -1), FAULT_SECONDS)
+                self.faults.block_links([aggregator], REGIONS, (1, -1), FAULT_SECONDS)
             case _:
                 directions = {"cut": (1, -1), "inbound": (-1,), "outbound": (1,)}[fault]
-                self.faults.block_links([leaf], names, directions, FAULT_SECONDS)
+                self.faults.block_links([aggregator], names, directions, FAULT_SECONDS)
 
     async def _delay_merge(self, coordinator, phase, round_number):
         if phase is RoundPhase.MERGE:

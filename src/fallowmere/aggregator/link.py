@@ -13,7 +13,6 @@ from fallowmere.concurrency import get_loop_time, open_task_group
 from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.messages import Directive, Report
-from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import Reason
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import CONNECTION_ERRORS
@@ -21,28 +20,30 @@ from fallowmere.transport.link import (
     CLOSE_TIMEOUT_SECONDS,
     LINK_TIMEOUT_SECONDS,
     MAX_LINK_MESSAGE_BYTES,
+    WebSocket,
     exchange_messages,
 )
 from fallowmere.transport.routes import LINK_PATH
 
 
-class Reporter:
-    """Creates the reports of one link, with the sum of each new batch in the first report that names it.
+async def exchange_reports(
+    state: AggregatorState, socket: WebSocket, receive_directive: Callable[[Directive], None]
+) -> None:
+    """Report until `socket` fails, with the sum of each new batch in the first report that names it."""
+    core = state.core
+    # A batch from before this link is not pushed, in case its size ended the previous link.
+    sent_batch = core.batch
 
-    A batch from before this link is not pushed, in case its size ended the previous link.
-    """
+    def has_new_batch() -> bool:
+        return core.batch is not None and core.batch is not sent_batch
 
-    def __init__(self, state: AggregatorState) -> None:
-        self._state = state
-        self._sent_batch: tuple[Contribution, ...] | None = state.core.batch
+    def create_report() -> Report:
+        nonlocal sent_batch
+        batch_sum = state.batch_sum if has_new_batch() else None
+        sent_batch = core.batch
+        return replace(core.create_report(get_loop_time()), batch_sum=batch_sum)
 
-    def create_report(self) -> Report:
-        """Return the next report."""
-        report = self._state.core.create_report(get_loop_time())
-        if report.batch is None or report.batch is self._sent_batch:
-            return report
-        self._sent_batch = report.batch
-        return replace(report, batch_sum=self._state.batch_sum)
+    await exchange_messages(socket, state.changes, create_report, Directive, receive_directive, has_new_batch)
 
 
 async def follow_leaders(
@@ -88,9 +89,7 @@ async def _follow_coordinator(
                     max_msg_size=MAX_LINK_MESSAGE_BYTES,
                 )
             async with socket:
-                await exchange_messages(
-                    socket, state.changes, Reporter(state).create_report, Directive, receive_directive
-                )
+                await exchange_reports(state, socket, receive_directive)
         except CONNECTION_ERRORS as error:
             if (
                 isinstance(error, aiohttp.WSServerHandshakeError)

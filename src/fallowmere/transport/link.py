@@ -1,6 +1,5 @@
 """The WebSocket over which an aggregator and the leader exchange reports and directives."""
 
-import asyncio
 from collections.abc import Callable
 
 import aiohttp
@@ -14,8 +13,8 @@ from fallowmere.transport.routes import Message, decode_message
 
 LINK_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS
 CLOSE_TIMEOUT_SECONDS = 0.5
-# A burst of changes is coalesced into one message for each interval. A single change is sent at once.
-MIN_SEND_INTERVAL_SECONDS = 0.002
+# Changes that are not urgent are coalesced into one message for each interval.
+COALESCING_SECONDS = 0.02
 # Top-ups can give one aggregator a batch of several cohorts. A larger sum ends the link, and is then pulled.
 MAX_LINK_MESSAGE_BYTES = 4 * MAX_PUSHED_SUM_BYTES
 
@@ -36,6 +35,7 @@ async def exchange_messages(
     create_message: Callable[[], msgspec.Struct],
     message_type: type[Message],
     handle_message: Callable[[Message], None],
+    has_urgent_change: Callable[[], bool] = lambda: True,
 ) -> None:
     """Send `create_message()` after `changes` and as a heartbeat, and receive, until the link fails."""
 
@@ -43,7 +43,7 @@ async def exchange_messages(
         while True:
             change = changes.next_change
             await socket.send_bytes(msgspec.msgpack.encode(create_message()))
-            await asyncio.sleep(MIN_SEND_INTERVAL_SECONDS)
+            await changes.wait_until(has_urgent_change, COALESCING_SECONDS)
             await wait_for_event(change, HEARTBEAT_SECONDS)
 
     async with open_task_group() as group:
