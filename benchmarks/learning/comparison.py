@@ -8,8 +8,8 @@ from collections.abc import Sequence
 import click
 
 from benchmarks.learning.references import USEFUL_GAP_SHARE, measure_references
-from benchmarks.learning.reporting import map_in_processes, print_table
-from benchmarks.learning.runs import Checkpoint, Run, create_run, find_best_checkpoint, measure_run
+from benchmarks.learning.reporting import print_table
+from benchmarks.learning.runs import Checkpoint, Run, create_run, find_best_checkpoint, map_runs, measure_run
 from benchmarks.learning.scores import (
     compute_mean_interval,
     compute_share_significantly_worse,
@@ -54,7 +54,7 @@ def compare_methods(dataset: Dataset) -> dict[str, object]:
     references, labels = measure_references(dataset), read_test_labels(dataset)
     head_runs = [create_run(dataset, head=head) for head in HEAD_MODES]
     baseline_runs = list_baseline_runs(dataset)
-    default, shared, private, *baselines = map_in_processes(
+    default, shared, private, *baselines = map_runs(
         measure_run, [create_run(dataset), *head_runs, *baseline_runs]
     )
     final, baseline_checkpoints = default[-1], [checkpoint for run in baselines for checkpoint in run]

@@ -10,12 +10,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.learning.references import measure_pooled
-from benchmarks.learning.reporting import map_in_processes, print_table
+from benchmarks.learning.reporting import print_table
 from benchmarks.learning.runs import (
     Run,
     create_run,
     find_best_checkpoint,
     list_misconfigured_banks,
+    map_runs,
     measure_run,
 )
 from benchmarks.learning.storage import Dataset, parse_dataset
@@ -93,7 +94,7 @@ def main(experiment: str, datasets: Sequence[Dataset]) -> None:
     runs = [run for dataset in datasets for run in list_runs(dataset)]
     for run in runs:
         run.dataset.generate()
-    map_in_processes(measure_run, runs)
+    map_runs(measure_run, runs)
     rows = [[dataset.name, format_result(*list_runs(dataset))] for dataset in datasets]
     print_table(experiment, ["Data", "Mean AP"], rows)
 

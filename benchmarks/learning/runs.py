@@ -3,23 +3,28 @@
 python -m benchmarks.learning.runs real-typical-100 typical-100-20 --set head=local --rounds 80
 """
 
+import os
 import statistics
-import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
+from typing import TypeVar
 
 import click
 import msgspec
 import numpy as np
 
+from benchmarks.learning.parallel import map_banks, run_parallel_round
 from benchmarks.learning.reporting import map_in_processes
-from benchmarks.learning.scores import PackedScores, pack_scores
-from benchmarks.learning.storage import Dataset, load_or_compute, parse_dataset, select_evaluated_banks
+from benchmarks.learning.scores import PackedScores, evaluate_scores, pack_scores, read_test_labels
+from benchmarks.learning.storage import Dataset, load_or_compute, parse_dataset
 from fallowmere.bilevel.registry import complete_options
+from fallowmere.concurrency import count_cores
 from fallowmere.data.generator.settings import REGIMES
 from fallowmere.data.layout import TEST, list_banks, require_table
 from fallowmere.data.reader import iterate_rows
 from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE, is_final_round
+from fallowmere.training.blobs import SharedModel
 from fallowmere.training.quality import Quality
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -28,6 +33,8 @@ COHORT_SIZE = DEFAULT_COHORT_SIZE
 EVALUATED_ROUNDS = (10, 20, 40, 60, 80, 120, 160, 240)
 # This share of the banks that drop out stay absent for `ABSENCE_ROUNDS`; the others return at once.
 LONG_ABSENCE_SHARE, ABSENCE_ROUNDS = 1 / 3, 50
+
+T = TypeVar("T")
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -94,26 +101,26 @@ def create_simulator(run: Run) -> Simulator:
     return Simulator(settings, run.dataset.directory, run.dataset.cache_directory)
 
 
-def compute_test_scores(simulator: Simulator, dataset: Dataset, bank_ids: Sequence[str]) -> PackedScores:
-    """Return the scores that each of `bank_ids` gives its test rows."""
-    model, scores = simulator.get_model(), {}
-    for bank_id in bank_ids:
-        parameters = simulator.clients[bank_id].personalize_model(
-            model, simulator.private_states.get(bank_id)
-        )
-        path = require_table(dataset.directory / bank_id, TEST)
-        batches = iterate_rows(path, simulator.schema, model.scaling, with_label=True)
-        scores[bank_id] = np.concatenate(
-            [simulator.learner.model.score(parameters, rows) for rows in batches]
-        )
-    return pack_scores(scores)
+def compute_test_scores(
+    simulator: Simulator, dataset: Dataset, model: SharedModel, bank_id: str
+) -> np.ndarray:
+    """Return the scores that a bank gives its test rows."""
+    parameters = simulator.clients[bank_id].personalize_model(model, simulator.private_states.get(bank_id))
+    path = require_table(dataset.directory / bank_id, TEST)
+    batches = iterate_rows(path, simulator.schema, model.scaling, with_label=True)
+    return np.concatenate([simulator.learner.model.score(parameters, rows) for rows in batches])
 
 
-def iterate_checkpoints(run: Run, simulator: Simulator) -> Iterator[Checkpoint]:
+def get_cpu_seconds() -> float:
+    """Return the CPU time of this process and of its finished children."""
+    return sum(os.times()[:4])
+
+
+def iterate_checkpoints(run: Run, simulator: Simulator, worker_count: int = 1) -> Iterator[Checkpoint]:
     """Train `simulator`, and yield a checkpoint after each evaluated round and after the last round."""
     rng, bank_seconds, is_final = np.random.default_rng(run.settings.seed), [], False
     omitted = list_misconfigured_banks(simulator.bank_ids) if run.omits_misconfigured else []
-    return_rounds = dict.fromkeys(omitted, np.inf)
+    return_rounds, labels = dict.fromkeys(omitted, np.inf), read_test_labels(run.dataset)
     while not is_final:
         absent, cohort = {name for name, due in return_rounds.items() if simulator.round < due}, []
         for bank_id in simulator.draw_cohort(run.cohort_size, absent=absent):
@@ -121,27 +128,37 @@ def iterate_checkpoints(run: Run, simulator: Simulator) -> Iterator[Checkpoint]:
                 cohort.append(bank_id)
             elif rng.random() < LONG_ABSENCE_SHARE:
                 return_rounds[bank_id] = simulator.round + ABSENCE_ROUNDS
-        start_time = time.process_time()
-        metrics = simulator.run_round(cohort)
-        bank_seconds.append((time.process_time() - start_time) / len(cohort))
+        start_time = get_cpu_seconds()
+        metrics = run_parallel_round(simulator, cohort, worker_count)
+        bank_seconds.append((get_cpu_seconds() - start_time) / len(cohort))
         round_limit = None if run.stops_itself else run.evaluated_rounds[-1]
         is_final = is_final_round(round_limit, simulator.round, metrics)
         if is_final or simulator.round in run.evaluated_rounds:
-            quality = simulator.evaluate(select_evaluated_banks(simulator.bank_ids))
+            score_bank = partial(compute_test_scores, simulator, run.dataset, simulator.get_model())
+            scores = map_banks(score_bank, list(labels), worker_count)
             yield Checkpoint(
                 simulator.round,
                 max(simulator.uploaded_bytes.values()),
                 statistics.median(bank_seconds),
-                quality,
-                compute_test_scores(simulator, run.dataset, list(quality.banks)) if is_final else {},
+                evaluate_scores(labels, scores),
+                pack_scores(scores) if is_final else {},
             )
 
 
-def measure_run(run: Run) -> list[Checkpoint]:
+def measure_run(run: Run, worker_count: int = 1) -> list[Checkpoint]:
     """Return the checkpoints of `run`, from disk if it has been measured."""
     return load_or_compute(
-        "runs", run, list[Checkpoint], lambda: list(iterate_checkpoints(run, create_simulator(run)))
+        "runs",
+        run,
+        list[Checkpoint],
+        lambda: list(iterate_checkpoints(run, create_simulator(run), worker_count)),
     )
+
+
+def map_runs(function: Callable[..., T], runs: Sequence[Run]) -> list[T]:
+    """Return `function(run, worker_count)` of each run. Runs differ in length, so they share the cores."""
+    worker_count = min(count_cores(), max(3 * count_cores() // len(runs), 1))
+    return map_in_processes(partial(function, worker_count=worker_count), runs)
 
 
 def find_best_checkpoint(checkpoints: Sequence[Checkpoint]) -> Checkpoint:
@@ -149,9 +166,9 @@ def find_best_checkpoint(checkpoints: Sequence[Checkpoint]) -> Checkpoint:
     return max(checkpoints, key=lambda checkpoint: checkpoint.average_precision)
 
 
-def print_run(run: Run) -> None:
+def print_run(run: Run, worker_count: int) -> None:
     """Train `run` and print a line for each checkpoint. Nothing is stored."""
-    for checkpoint in iterate_checkpoints(run, create_simulator(run)):
+    for checkpoint in iterate_checkpoints(run, create_simulator(run), worker_count):
         print(
             f"{run.dataset.name} round {checkpoint.round_count}: AP {checkpoint.average_precision:.4f}, "
             f"p10 {checkpoint.quality.p10_average_precision:.4f}, "
@@ -195,7 +212,7 @@ def main(
         dataset.generate()
         run = create_run(dataset, evaluated_rounds, **table)
         runs.append(msgspec.structs.replace(run, stops_itself=not round_count, **scenario))
-    map_in_processes(print_run, runs)
+    map_runs(print_run, runs)
 
 
 if __name__ == "__main__":

@@ -2,10 +2,11 @@
 
 import numpy as np
 import pytest
+from threadpoolctl import threadpool_limits
 
 from benchmarks.learning.comparison import find_useful_round
 from benchmarks.learning.references import Reference, References, select_reference
-from benchmarks.learning.runs import Checkpoint
+from benchmarks.learning.runs import Checkpoint, create_run, create_simulator, iterate_checkpoints
 from benchmarks.learning.scores import (
     compute_mean_interval,
     compute_share_significantly_worse,
@@ -13,6 +14,7 @@ from benchmarks.learning.scores import (
     resample_differences,
 )
 from benchmarks.learning.storage import Dataset, parse_dataset
+from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.training.quality import Quality, compute_bank_quality
 
 
@@ -65,3 +67,15 @@ def test_each_group_of_banks_uses_its_best_candidate():
 )
 def test_dataset_names_are_parsed(dataset):
     assert parse_dataset(dataset.name) == dataset
+
+
+def test_parallel_run_equals_the_plain_simulator(tmp_path, monkeypatch):
+    monkeypatch.setenv("FALLOWMERE_BENCHMARK_DIRECTORY", str(tmp_path))
+    run = create_run(Dataset(bank_count=3), (4,))
+    generate_data(run.dataset.directory, GeneratorSettings(bank_count=3, min_rows=500))
+    simulator = create_simulator(run)
+    with threadpool_limits(1):
+        [checkpoint] = iterate_checkpoints(run, create_simulator(run), worker_count=2)
+    for _ in range(4):
+        simulator.run_round(simulator.draw_cohort(run.cohort_size))
+    assert checkpoint.quality == simulator.evaluate()

@@ -1,0 +1,51 @@
+"""Runs the banks of one simulator on several cores, with the same results as on one."""
+
+import multiprocessing
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from typing import TypeVar
+
+from fallowmere.training.simulator import Simulator
+
+T = TypeVar("T")
+
+_worker_functions: list[Callable[[str], object]] = []
+
+
+def _call_worker_function(bank_id: str) -> object:
+    return _worker_functions[-1](bank_id)
+
+
+def map_banks(function: Callable[[str], T], bank_ids: Sequence[str], worker_count: int) -> dict[str, T]:
+    """Return `function` of each bank. Workers are forked, so they share the simulator without copying it."""
+    if worker_count == 1:
+        return {bank_id: function(bank_id) for bank_id in bank_ids}
+    context = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(worker_count, context, _worker_functions.append, (function,)) as executor:
+        return dict(zip(bank_ids, executor.map(_call_worker_function, bank_ids), strict=True))
+
+
+@dataclass(frozen=True)
+class _TrainedClient:
+    """Replaces a `ClientTrainer` whose result for the open round has been computed."""
+
+    result: tuple[bytes, bytes]
+
+    def train_on_view(self, *arguments: object) -> tuple[bytes, bytes]:
+        return self.result
+
+
+def run_parallel_round(simulator: Simulator, cohort: Sequence[str], worker_count: int) -> dict[str, float]:
+    """Return the result of `simulator.run_round(cohort)`."""
+    clients, view = simulator.clients, simulator.get_view()
+    results = map_banks(
+        lambda name: clients[name].train_on_view(view, simulator.private_states.get(name)),
+        cohort,
+        worker_count,
+    )
+    simulator.clients = {bank_id: _TrainedClient(result) for bank_id, result in results.items()}
+    try:
+        return simulator.run_round(cohort)
+    finally:
+        simulator.clients = clients
