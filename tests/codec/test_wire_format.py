@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from fallowmere.codec import compiled_kernels, kernels
-from fallowmere.codec.downloads import compress_array, decompress_array
+from fallowmere.codec.downloads import compress_array, compress_table, decompress_array, decompress_table
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import BLOCK_SIZE, Segment, UploadLayout, choose_bits
 from fallowmere.codec.payload import encode_payload
@@ -77,6 +77,25 @@ def test_codes_of_another_length_are_refused():
     stored = compress_array(np.ones(2000, np.float32), 2, seed=0)
     with pytest.raises(ValueError, match="cannot reshape"):
         decompress_array(msgspec.structs.replace(stored, bits=3))
+
+
+@pytest.mark.parametrize(
+    ("row_count", "max_error", "max_bits"), [(0, 0, 0), (3000, 1e-3, 20), (50_000, 0.08, 5)]
+)
+def test_table_of_a_model_is_rounded_by_its_size(row_count, max_error, max_bits):
+    rng, table = np.random.default_rng(0), np.zeros((100_000, 3), np.float32)
+    table[rng.permutation(len(table))[:row_count]] = rng.standard_t(3, (row_count, 3))
+    stored = compress_table(table.ravel(), 3)
+    restored = decompress_table(stored).reshape(table.shape)
+    assert np.linalg.norm(restored - table) <= max_error * np.linalg.norm(table)
+    assert not restored[table == 0].any()
+    assert len(msgspec.msgpack.encode(stored)) < 100 + 3 * row_count * max_bits / 8
+
+
+@pytest.mark.parametrize("words", [[], [7], [5, 2**32 - 1, 0, 0, 9, 3]])
+def test_words_are_restored_exactly(words):
+    array = np.array(words, np.uint32)
+    np.testing.assert_array_equal(decompress_array(compress_array(array, 32, 0)), array, strict=True)
 
 
 DIGEST_SCRIPT = """

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fallowmere.bilevel.segments import RowValues, apply_changes, round_to_bfloat16
+from fallowmere.bilevel.segments import RowValues, apply_changes
 from fallowmere.codec.container import ContainerError
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.training.state_deltas import compact_chain
@@ -103,7 +103,7 @@ def test_model_has_only_the_nonzero_rows_of_a_table(sparse_simulator):
     list(commit_rounds(sparse_simulator, 10))
     arrays, parameters = sparse_simulator.state.get_arrays(), sparse_simulator.get_model().parameters
     np.testing.assert_array_equal(parameters["dense"], arrays["dense"])
-    np.testing.assert_array_equal(parameters["table"], round_to_bfloat16(arrays["table"]))
+    np.testing.assert_allclose(parameters["table"], arrays["table"], atol=1e-3)
     assert len(sparse_simulator.server.export_model(sparse_simulator.state)) < arrays["table"].nbytes / 10
 
 

@@ -1,6 +1,7 @@
 """Lossy compression of the arrays that banks download (journal/download-compression.md)."""
 
 import math
+import zlib
 from typing import Any, cast
 
 import msgspec
@@ -11,11 +12,25 @@ from fallowmere.codec.kernels import Floats
 from fallowmere.codec.layout import BFLOAT_BITS, BLOCK_SIZE, UNCOMPRESSED_BITS, count_blocks
 from fallowmere.codec.quantizer import EncodedVector, encode_vector
 from fallowmere.codec.row_indices import pack_indices, parse_indices
-from fallowmere.row_values import RowValues, allocate_table, pack_bfloat16, unpack_bfloat16
+from fallowmere.row_values import (
+    RowValues,
+    allocate_table,
+    find_nonzero_rows,
+    pack_bfloat16,
+    read_rows,
+    unpack_bfloat16,
+)
+
+# A table with more nonzero values is rounded to multiples of this share of their root mean square.
+_MAX_FINE_TABLE_SIZE, _COARSE_STEP = 2**16, 0.25
+_MAX_FINE_LEVEL = 2**15 - 1
 
 
 class CompressedArray(msgspec.Struct, frozen=True, array_like=True):
-    """A whole array. If quantized, it has a float32 norm for each block, but no codes for zero blocks."""
+    """A whole array. If quantized, it has a float32 norm for each block, but no codes for zero blocks.
+
+    An array of uint32, such as a vocabulary, has ascending runs. It is stored as deflated differences.
+    """
 
     dtype: str
     shape: tuple[int, ...]
@@ -34,8 +49,21 @@ class CompressedRows(msgspec.Struct, frozen=True, array_like=True):
     values: bytes
 
 
+class GridTable(msgspec.Struct, frozen=True, array_like=True):
+    """A whole table: the gaps between its nonzero rows, and their values as multiples of `step`."""
+
+    size: int
+    width: int
+    step: float
+    gaps: bytes
+    levels: bytes
+
+
 def compress_array(array: NDArray[Any], bits: int, seed: int) -> CompressedArray:
     """Return `array` at `bits` bits a value. `UNCOMPRESSED_BITS` keeps any dtype as it is."""
+    if array.dtype == np.uint32:
+        data = _deflate_words(np.diff(array.ravel(), prepend=np.uint32(0)))
+        return CompressedArray(array.dtype.str, array.shape, UNCOMPRESSED_BITS, 0, b"", data)
     if bits == UNCOMPRESSED_BITS:
         data = cast(bytes, array.ravel().view(np.uint8).data)
         return CompressedArray(array.dtype.str, array.shape, bits, 0, b"", data)
@@ -49,7 +77,9 @@ def compress_array(array: NDArray[Any], bits: int, seed: int) -> CompressedArray
 
 
 def decompress_array(array: CompressedArray) -> NDArray[Any]:
-    """Invert `compress_array`, with the same read-only result on every machine."""
+    """Invert `compress_array`, with the same result on every machine."""
+    if array.dtype == "<u4":
+        return _inflate_words(array.data).cumsum(dtype=np.uint32).reshape(array.shape)
     if array.bits == UNCOMPRESSED_BITS:
         return np.frombuffer(array.data, array.dtype).reshape(array.shape)
     size, words = math.prod(array.shape), np.frombuffer(array.data, np.uint16)
@@ -76,6 +106,34 @@ def decompress_rows(rows: CompressedRows) -> RowValues:
     return RowValues(parse_indices(rows.indices, rows.row_count, len(values)), values)
 
 
-def expand_table(rows: CompressedRows) -> Floats:
-    """Return the flat table that has `rows`, and zeros elsewhere."""
-    return decompress_rows(rows).write_to(allocate_table(rows.row_count * rows.width))
+def compress_table(table: Floats, width: int) -> GridTable:
+    """Return the flat `table` of a model. A large one takes about 4 bits a nonzero value."""
+    rows = read_rows(table, find_nonzero_rows(table, width), width)
+    values = rows.values.astype(np.float64).ravel()
+    if len(values) > _MAX_FINE_TABLE_SIZE:
+        step = _COARSE_STEP * math.sqrt(np.square(values).mean())
+    else:
+        step = float(np.abs(values).max(initial=0)) / _MAX_FINE_LEVEL
+    levels = np.rint(values / step).astype(np.int32)
+    gaps = _deflate_words(np.diff(rows.indices, prepend=0))
+    return GridTable(len(table), width, step, gaps, _deflate_words(levels << 1 ^ levels >> 31))
+
+
+def decompress_table(table: GridTable) -> Floats:
+    """Invert `compress_table`."""
+    codes = _inflate_words(table.levels).view(np.int32).reshape(-1, table.width)
+    values = ((codes >> 1 ^ -(codes & 1)) * table.step).astype(np.float32)
+    return RowValues(_inflate_words(table.gaps).cumsum(dtype=np.intp), values).write_to(
+        allocate_table(table.size)
+    )
+
+
+def _deflate_words(words: NDArray[np.integer]) -> bytes:
+    """Entropy-code uint32 values, one plane of bytes after the other."""
+    compressor = zlib.compressobj(strategy=zlib.Z_RLE)
+    planes = words.astype(np.uint32).view(np.uint8).reshape(-1, 4).T
+    return compressor.compress(planes.tobytes()) + compressor.flush()
+
+
+def _inflate_words(data: bytes) -> NDArray[np.uint32]:
+    return np.frombuffer(zlib.decompress(data), np.uint8).reshape(4, -1).T.ravel().view(np.uint32)

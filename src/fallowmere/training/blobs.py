@@ -7,9 +7,17 @@ import msgspec
 import numpy as np
 
 from fallowmere.bilevel.algorithm import VersionOneConversions
-from fallowmere.bilevel.problem import Arrays, Vector
+from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.container import has_version_one, pack_container, unpack_container
-from fallowmere.codec.downloads import CompressedRows, compress_rows, expand_table
+from fallowmere.codec.downloads import (
+    CompressedArray,
+    GridTable,
+    compress_array,
+    compress_table,
+    decompress_array,
+    decompress_table,
+)
+from fallowmere.codec.layout import UNCOMPRESSED_BITS
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
@@ -17,7 +25,6 @@ from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.keys import CategoryKey
-from fallowmere.row_values import find_nonzero_rows, read_rows
 from fallowmere.training.job import Learner, create_learner
 from fallowmere.training.settings import TrainingSettings, compute_job_digest, upgrade_settings
 
@@ -35,6 +42,11 @@ class ModelHeader(msgspec.Struct, frozen=True):
     schema: Schema
     round: int
     dimensions: Dimensions | None = None
+
+
+class _CompressedGroups(msgspec.Struct, frozen=True):
+    tables: dict[str, GridTable]
+    scaling: dict[str, CompressedArray]
 
 
 class PrivateHeader(msgspec.Struct, frozen=True):
@@ -87,14 +99,18 @@ def is_finite(arrays: Arrays) -> bool:
 def pack_model(
     header: ModelHeader, parameters: Arrays, scaling: Arrays, table_widths: Mapping[str, int]
 ) -> Buffer:
-    """Serialize a model: each table as its nonzero rows in bfloat16, and the rest exactly."""
-    tables = {
-        name: np.frombuffer(msgspec.msgpack.encode(_compress_table(parameters[name], width)), np.uint8)
-        for name, width in table_widths.items()
-        if name in parameters
-    }
-    dense = {name: array for name, array in parameters.items() if name not in tables}
-    return pack_container(header, parameters=dense, tables=tables, scaling=scaling)
+    """Serialize a model. Only the arrays in `table_widths` are rounded."""
+    compressed = _CompressedGroups(
+        {
+            name: compress_table(array, table_widths[name])
+            for name, array in parameters.items()
+            if name in table_widths
+        },
+        {name: compress_array(array, UNCOMPRESSED_BITS, 0) for name, array in scaling.items()},
+    )
+    dense = {name: array for name, array in parameters.items() if name not in table_widths}
+    encoded = np.frombuffer(msgspec.msgpack.encode(compressed), np.uint8)
+    return pack_container(header, parameters=dense, compressed={"groups": encoded})
 
 
 def read_model_blob(blob: Buffer) -> SharedModel:
@@ -106,10 +122,11 @@ def read_model_blob(blob: Buffer) -> SharedModel:
         algorithm = create_learner(header.settings, header.schema).resize(None).algorithm
         if isinstance(algorithm, VersionOneConversions):
             parameters = algorithm.convert_model(parameters)
-    else:
-        for name, encoded in groups["tables"].items():
-            parameters[name] = expand_table(msgspec.msgpack.decode(encoded.data, type=CompressedRows))
-    return SharedModel(header, parameters, Scaling.from_arrays(groups["scaling"]))
+        return SharedModel(header, parameters, Scaling.from_arrays(groups["scaling"]))
+    compressed = msgspec.msgpack.decode(groups["compressed"]["groups"].data, type=_CompressedGroups)
+    parameters |= {name: decompress_table(table) for name, table in compressed.tables.items()}
+    scaling = {name: decompress_array(array) for name, array in compressed.scaling.items()}
+    return SharedModel(header, parameters, Scaling.from_arrays(scaling))
 
 
 def pack_private_state(job: JobDigests, arrays: Arrays) -> bytes:
@@ -128,8 +145,3 @@ def read_private_state(job: JobDigests, learner: Learner, blob: Buffer | None) -
     ):
         return algorithm.convert_private_state(groups["private"])
     return groups["private"]
-
-
-def _compress_table(table: Vector, width: int) -> CompressedRows:
-    indices = find_nonzero_rows(table, width)
-    return compress_rows(read_rows(table, indices, width), table.size // width)

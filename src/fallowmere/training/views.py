@@ -18,13 +18,12 @@ from fallowmere.codec.downloads import (
     compress_rows,
     decompress_array,
     decompress_rows,
-    expand_table,
 )
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.view_parts import ViewPart, select_parts
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.models.dimensions import Dimensions
-from fallowmere.row_values import overlay_rows
+from fallowmere.row_values import allocate_table, overlay_rows
 
 ALGORITHM_GROUP, SCALING_GROUP = "algorithm", "scaling"
 _LAYER_OVERHEAD_BYTES = 200
@@ -107,8 +106,8 @@ class _Table:
 
     def expand_values(self) -> Vector:
         if self._values is None:
-            self._values = expand_table(self._layers[0])
-            for rows in self._layers[1:]:
+            self._values = allocate_table(self._layers[0].row_count * self.width)
+            for rows in self._layers:
                 decompress_rows(rows).write_to(self._values)
         return self._values
 
