@@ -64,6 +64,7 @@ class Candidates:
     hashes: np.ndarray
     is_fraud: np.ndarray
     base_rates: np.ndarray
+    frequencies: np.ndarray
 
     @classmethod
     def from_truth(cls, hashes: np.ndarray, truth: BankTruth) -> "Candidates":
@@ -73,16 +74,17 @@ class Candidates:
         frequencies = truth.withheld_counts.get_sums(hashes)
         classes = np.minimum(2 * np.log2(1 + frequencies), _MAX_FREQUENCY_CLASS).astype(np.intp)
         base_rates = np.bincount(classes, is_fraud) / np.maximum(np.bincount(classes), 1)
-        return cls(hashes, is_fraud, base_rates[classes].astype(np.float32))
+        return cls(hashes, is_fraud, base_rates[classes].astype(np.float32), frequencies)
 
 
 def measure_guesses(
     candidates: list[Candidates], observations: list[Tally], find_rows: RowMap
 ) -> dict[str, float]:
-    """Return the mean share of each bank's top guesses that have a fraud label, with two controls.
+    """Return the mean share of each bank's top guesses that have a fraud label, with three controls.
 
     `observations` has, for each bank, the table rows that the observer attributes to it. One control repeats
-    the attack with the observation of another bank. The other is the base rate of the guesses.
+    the attack with the observation of another bank. Another is the base rate of the guesses. The last picks
+    the candidates that are most frequent at the bank, without any upload.
     """
     rows = [find_rows(entry.hashes) for entry in candidates]
     gram, moments = 0, 0
@@ -97,10 +99,11 @@ def measure_guesses(
             np.argsort(-(observation.get_sums(bank_rows) @ direction), kind="stable")[:GUESS_COUNT]
             for observation in (observations[index], observations[index - 1])
         )
-        results.append(
-            [entry.is_fraud[own].mean(), entry.is_fraud[control].mean(), entry.base_rates[own].mean()]
-        )
-    return dict(zip(("own", "control", "base rate"), np.mean(results, axis=0).tolist(), strict=True))
+        frequent = np.argsort(-entry.frequencies, kind="stable")[:GUESS_COUNT]
+        shares = entry.is_fraud[own], entry.is_fraud[control], entry.base_rates[own], entry.is_fraud[frequent]
+        results.append(np.mean(shares, axis=1))
+    names = "own", "control", "base rate", "most frequent"
+    return dict(zip(names, np.mean(results, axis=0).tolist(), strict=True))
 
 
 def _normalize(values: np.ndarray) -> np.ndarray:

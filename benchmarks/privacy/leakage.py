@@ -28,6 +28,7 @@ from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE
 from fallowmere.training.settings import TrainingSettings
 
 CATEGORY_TABLES = ("embedding", "effects")
+CENSUS_SEGMENT = "category_census"
 TARGET_BANK_COUNT = 40
 MEMBERSHIP_BANK_COUNT = 20
 
@@ -51,6 +52,7 @@ class Observations:
     def __init__(self) -> None:
         self.uploaded_rows: dict[str, dict[str, list[Tally]]] = defaultdict(lambda: defaultdict(list))
         self.summed_rows: dict[str, dict[str, list[Tally]]] = defaultdict(lambda: defaultdict(list))
+        self.censuses: dict[str, Tally] = {}
         self._features = defaultdict(lambda: defaultdict(list))
 
     def observe_round(self, recorded: RecordedRound) -> None:
@@ -63,6 +65,8 @@ class Observations:
             ):
                 for name, value in features.items():
                     self._features[observer, bank][name].append(value)
+            if CENSUS_SEGMENT in upload:
+                self.censuses[bank] = upload[CENSUS_SEGMENT]
             for name in upload.keys() & CATEGORY_TABLES:
                 self.uploaded_rows[name][bank].append(upload[name])
                 self.summed_rows[name][bank].append(recorded.total[name])
@@ -111,7 +115,11 @@ def attack_table(run: RecordedRun, seen: Observations, name: str, truths: dict[s
         [Tally.from_tallies(rows[name][bank]) for bank in targets]
         for rows in (seen.uploaded_rows, seen.summed_rows)
     )
-    activities = [measure_activity(seen.uploaded_rows[name][bank]) for bank in banks]
+    activities = []
+    for bank in banks:
+        ids = run.find_census_ids(seen.censuses[bank].keys) if bank in seen.censuses else np.zeros(0, np.intp)
+        listed = Tally.from_entries(ids % row_count)
+        activities.append(Tally.from_tallies([measure_activity(seen.uploaded_rows[name][bank]), listed]))
     round_sums = list({id(tally): tally for bank in banks for tally in seen.summed_rows[name][bank]}.values())
     final_table = Tally(np.arange(row_count), model.parameters[name].reshape(row_count, -1))
     attacks = {

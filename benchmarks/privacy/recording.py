@@ -53,6 +53,11 @@ class RecordedRun:
             uploads, self._decode_payloads([*self._payloads.values()]), self._solo_parameters
         )
 
+    def find_census_ids(self, tokens: np.ndarray) -> np.ndarray:
+        """Return the ids of those of `tokens` that are in the vocabulary, as a server can."""
+        is_listed = np.isin(self.simulator.state.scaling["vocabulary_tokens"], tokens)
+        return len(self.simulator.schema.categorical) + np.flatnonzero(is_listed)
+
     def _record_payload(self, bank: str, train_on_view, *arguments) -> tuple[bytes, bytes]:
         payload, private_state = train_on_view(*arguments)
         self._payloads[bank] = payload
