@@ -5,7 +5,7 @@
 Real processes take seconds for each fault, so they reach few interleavings and cannot replay one. The leader, the
 aggregator and the bank are state machines without I/O, so that a seeded scheduler can drive them instead.
 
-## Design
+## The first design
 
 | option | verdict |
 | --- | --- |
@@ -59,3 +59,19 @@ and by then its upload would have been reported. The cost is that half second fo
 | A lagging aggregator ignores the bank's highest round | Not seen in 1,500 schedules, even after adding dropouts and the isolation of an aggregator right after an assignment. The bank must leave a grant unused, see the commit elsewhere and return before the grant expires. | A scripted test in `tests/protocol` catches it. |
 
 So 10,000 schedules say little about bugs that need that many coincidences.
+
+## The second design: the real code on a virtual event loop
+
+The first design's price grew when the commit began to carry grants and revocation began to depend on the order of awaits. All of that lives in the code that
+it replaced by copies. The simulation now runs the real epoch runner, committer, replicas, link and bank sessions, on an event loop whose processes can crash
+and pause. A schedule costs about 0.3 s of CPU time instead of 35 ms. It found these within its first 600 schedules:
+
+| finding | fix |
+| --- | --- |
+| After a catch-up, a bank was sent the same outcome twice, and so an older round after a newer one. | The session forgets the pending payload. |
+| Once payloads were dated by their computation, a quorum that computes for longer than the staleness limit could never deliver. The release had made progress only through its bug. | Timeouts and grant lifetimes double each time a round's payloads go stale. |
+| A bank whose grant had gone stale stayed in the selector's cohort, and got no new grant. | Top-ups consider every bank of the round. |
+| A bank whose uploads kept failing took every top-up, because it might have had a payload. | It is preferred once, and then comes last. |
+
+Two mistakes were the model's. All processes shared one clock, which hid the planted bug that reads the local clock as ledger time. And a machine that had lost
+power never reset its old connections, so a dead session of a bank kept getting its grants.

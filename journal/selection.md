@@ -1,9 +1,28 @@
-# How many banks to select, and when
+# Which banks to select, how many, and when
 
-Both rules here depend on what sets a run's hours: wall time, or the busiest bank's bytes. The leader can tell, by comparing the ledger's usage with that of a bank that has sent at the
+## One selector
+
+8a9433c ranked the waiting banks by their latest grant. Banks that were granted together stayed together, so 600 banks formed 20 cohorts. And it
+granted as soon as one aggregator had reported a quorum of candidates: with 40 banks and a cohort of 30, that aggregator's banks took part in 100 of 100 rounds and
+the others in 50. The simulator behind the quality figures had its own rule.
+
+| Option | Verdict |
+| --- | --- |
+| A uniform draw in each round | Fair only on average, and nobody knows who is next |
+| Shuffle, then cut into cohorts that stay five rounds | The whole cohort downloads a view at once, every fifth round |
+| A queue ordered by pass and a random key, with staggered tenures | Chosen. Counts differ by at most two tenures, and the queue's front can prefetch |
+
+A bank now stays a candidate while it works, so the order of reports no longer matters. The same 40 banks take part in 70 to 80 rounds each.
+
+The two rules below that saved bytes are deleted: the wait for connecting banks, and the budget's limit on selecting more. Bytes below the budget
+no longer count as time. Selecting more banks under dropout stays.
+
+## The rules of 8a9433c
+
+Both rules depend on what sets a run's hours: wall time, or the busiest bank's bytes. The leader can tell, by comparing the ledger's usage with that of a bank that has sent at the
 budget's rate since the run began. All runs are `benchmarks.cluster.hours` with 600 processes on 32 vCPUs and the real window.
 
-## Banks that are still connecting
+### Banks that are still connecting
 
 The simulator made the small model useful with one upload of each bank, 0.017 hours, but the cluster needed two or more. Banks take 5 s to connect and a small round takes 0.2 s, so the first
 rounds ran out of new banks and selected early ones again. Those stayed ahead for the rest of the run.
@@ -26,7 +45,7 @@ also waited a second when all banks had connected, which an existing scenario te
 
 It was not run at real size. There, one upload stands for 4 s and round 1 is committed after 15 s, so it should not act.
 
-## Banks that drop out
+### Banks that drop out
 
 I had reported that dropout costs the full model 0.9 to 1.1 times the hours. That was one seed; three gave 1.2, 1.9 and 0.6, and up to 3.5% of the quality. The event log showed that
 a round merged about 22 of 30 banks, and that 4 rounds in 30 missed the quorum of 18 and idled for a second before the top-up.
@@ -50,12 +69,12 @@ from that rule and is not a separate run.
 Where wall time binds, it gains rounds, quality at a given round, and the slowest rounds. **It gained no measurable time to a useful model.** The additional banks share the same cores here, and the bar
 rises with the bytes. With a machine for each bank I expect the gain in rounds to show as time; that is not measured. These are the reported seeds, and the 60% rule was added after seeing them.
 
-## An absent region
+### An absent region
 
 With the region killed in round 1, round 2 came 4 to 9 s later than without churn. That was the harness: the leader waited until the last of those banks had been forked and killed. The fault now
 has a delay, so nobody waits. Seconds to useful were 48, 38 and 61 before, and 43, 29 and 54 after.
 
-## Review
+### Review
 
 An independent check found no broken promise, and two faults that are fixed. A cohort of 1,024 with dropout and a top-up could seal 2,744 contributions, more than a sum holds. The wait for new banks also
 delayed top-ups, which aborted an attempt with a 3 s timeout.
