@@ -3,10 +3,16 @@
 from collections import Counter
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
+from fallowmere.config import RunConfig
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import Policy, resolve_cohort
+
+# The default cohort size of the release that wrote records of version 1.
+_VERSION_1_COHORT_SIZE = 30
 
 
 def check_contribution_lists(records: Sequence[CommitRecord], policy: Policy, findings: Findings) -> None:
@@ -24,10 +30,13 @@ def check_contribution_lists(records: Sequence[CommitRecord], policy: Policy, fi
 
 
 def check_quorum(
-    records: Sequence[CommitRecord], leaders: LeaderEvidence, policy: Policy, findings: Findings
+    records: Sequence[CommitRecord], leaders: LeaderEvidence, run: RunConfig, findings: Findings
 ) -> None:
     """Check that every merged round has its quorum of banks' updates, and that no aborted attempt merged."""
+    earlier_size = run.rounds.cohort_size or max(_VERSION_1_COHORT_SIZE, run.rounds.quorum or 0)
     for record in records[1:]:
+        settings = replace(run.rounds, cohort_size=earlier_size) if record.format_version == 1 else run.rounds
+        _, quorum = resolve_cohort(settings, len(run.banks))
         findings.checked["merged rounds"] += 1
         # Records of version 1 list abstentions as contributions. Later sums cannot hold one.
         abstention_count = int(record.metrics.get("abstention_count", 0))
@@ -36,9 +45,9 @@ def check_quorum(
             findings.add_violation(
                 f"round {record.round} merged {bank_count} banks; its quorum was {record.quorum}"
             )
-        elif bank_count < policy.quorum:
+        elif bank_count < quorum:
             findings.add_gap(
-                f"committed under a lower quorum than the {policy.quorum} of run.toml",
+                f"committed under a lower quorum than the {quorum} of run.toml",
                 f"round {record.round}",
                 is_essential=True,
             )

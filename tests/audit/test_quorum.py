@@ -1,0 +1,27 @@
+"""The default quorum that the audit expects of each record version."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from fallowmere.audit.leaders import LeaderEvidence
+from fallowmere.audit.report import Findings, Promise, Verdict
+from fallowmere.audit.rounds import check_quorum
+from fallowmere.protocol.records import Contribution
+from fallowmere.protocol.settings import RoundSettings
+from tests.protocol.script import LAYOUT, POLICY
+from tests.support.records import create_initial_record
+
+
+@pytest.mark.parametrize(("version", "expected"), [(1, Verdict.HELD), (2, Verdict.INCONCLUSIVE)])
+def test_18_of_600_banks_were_the_default_quorum_of_version_1(version, expected):
+    banks = [f"bank-{index}" for index in range(600)]
+    initial = create_initial_record(POLICY, LAYOUT)
+    contributions = tuple(Contribution(bank, "digest", 0) for bank in banks[:18])
+    record = replace(initial, format_version=version, round=1, quorum=18, contributions=contributions)
+    findings = Findings(Promise.QUORUM, "merged rounds")
+    check_quorum(
+        [initial, record], LeaderEvidence(), SimpleNamespace(banks=banks, rounds=RoundSettings()), findings
+    )
+    assert findings.create_report().verdict is expected
