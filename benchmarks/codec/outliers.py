@@ -10,8 +10,8 @@ import click
 import numpy as np
 
 from benchmarks.learning.reporting import format_range, map_in_processes, print_table
-from benchmarks.learning.runs import COHORT_SIZE, select_evaluated_banks
-from benchmarks.learning.storage import REPORTED_SEEDS, Dataset
+from benchmarks.learning.runs import COHORT_SIZE
+from benchmarks.learning.storage import REPORTED_SEEDS, Dataset, select_evaluated_banks
 from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.payload import encode_payload

@@ -6,6 +6,7 @@ import pytest
 from fallowmere.bilevel.problem import (
     AUXILIARY,
     BLOCKS,
+    EFFECTS,
     EMBEDDING,
     ENCODER,
     HEAD,
@@ -15,8 +16,9 @@ from fallowmere.bilevel.problem import (
     Mixture,
 )
 from fallowmere.data.rows import Rows
+from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import FraudModel
-from fallowmere.models.fraud.network import Network
+from fallowmere.models.fraud.network import DIRECT_SCALE, Network
 from fallowmere.models.fraud.sample import RIDGE
 from fallowmere.models.fraud.weights import SOURCE_COUNT
 from fallowmere.models.stratified import BatchLayout
@@ -25,12 +27,20 @@ torch = pytest.importorskip("torch")
 
 TRAIN_COUNT, TRUSTED_COUNT, BATCH_COUNT = 13, 7, 3
 BATCH_SIZE = TRAIN_COUNT + TRUSTED_COUNT
+
+
+def create_network(numeric_width, categorical_count, table_shape, hidden_widths, segment_rows, **others):
+    rows, width = table_shape
+    sizes = {"hidden_widths": hidden_widths, "segment_rows": segment_rows, "knot_count": 0} | others
+    return Network(
+        numeric_width, categorical_count, Dimensions(embedding_rows=rows, embedding_width=width, **sizes)
+    )
+
+
 NETWORKS = {
-    "mixed": Network(5, 3, embedding_rows=97, embedding_width=2, hidden_widths=(9, 6), segment_rows=11),
-    "no_numeric": Network(0, 1, embedding_rows=50, embedding_width=4, hidden_widths=(5,), segment_rows=9),
-    "three_layers": Network(
-        2, 2, embedding_rows=7, embedding_width=3, hidden_widths=(4, 7, 3), segment_rows=2
-    ),
+    "mixed": create_network(6, 3, (97, 2), (9, 6), 15, knot_count=4, direct_count=3),
+    "no_numeric": create_network(0, 1, (50, 4), (5,), 19),
+    "three_layers": create_network(2, 2, (7, 3), (4, 7, 3), 12),
 }
 
 
@@ -56,19 +66,28 @@ class Case:
         self.blocks = {name: torch.tensor(self.point[name]).double().requires_grad_() for name in BLOCKS}
 
     def compute_features(self, rows):
-        table = self.blocks[EMBEDDING].view(-1, self.network.embedding_width)
+        table = self.blocks[EMBEDDING].view(-1, self.network.dimensions.embedding_width)
         embedded = table[rows.categorical.astype(np.int64) % len(table)].flatten(1)
-        values = torch.cat([torch.tensor(rows.numeric), embedded], dim=1)
+        numeric = torch.tensor(rows.numeric)
+        columns = numeric[:, : numeric.shape[1] // 2]
+        ramps = [
+            (columns * slope - offset).clamp(-0.5, 0.5)
+            for slope, offset in zip(*self.network.ramps, strict=True)
+        ]
+        values = torch.cat([numeric, embedded, *ramps], dim=1)
         shapes = self.model.encoder_shapes
         for shape, flat in zip(shapes, self.blocks[ENCODER].split([a * b for a, b in shapes]), strict=True):
             values = values @ flat.view(shape)[:-1] + flat.view(shape)[-1]
             values = values * (1 + values / torch.sqrt(1 + values**2)) / 2
-        return values
+        return torch.cat([values, DIRECT_SCALE * columns[:, : self.network.dimensions.direct_count]], dim=1)
 
     def compute_logits(self, rows):
         head = self.blocks[HEAD].view(-1, self.network.head_width)
         shared_scale, segment_scale = self.network.head_scales.tolist()
-        own = shared_scale * head[0] + segment_scale * head[1 + rows.segment % self.network.segment_rows]
+        own = (
+            shared_scale * head[0]
+            + segment_scale * head[1 + rows.segment % self.network.dimensions.segment_rows]
+        )
         return (own[:, :-1] * self.compute_features(rows)).sum(1) + own[:, -1]
 
     def compute_weights(self, rows):
@@ -88,7 +107,7 @@ class Case:
         losses = self.coefficients * torch.nn.functional.binary_cross_entropy_with_logits(
             self.compute_logits(rows), torch.tensor(rows.label).double(), reduction="none"
         )
-        active_rows = np.unique([0, *(1 + self.rows.segment % self.network.segment_rows)])
+        active_rows = np.unique([0, *(1 + self.rows.segment % self.network.dimensions.segment_rows)])
         penalty = RIDGE / 2 * self.blocks[HEAD].view(-1, self.network.head_width)[active_rows].square().sum()
         train_loss = losses[:TRAIN_COUNT] @ self.compute_weights(rows[:TRAIN_COUNT]) + penalty
         return train_loss, losses[TRAIN_COUNT:].sum()
@@ -140,7 +159,9 @@ def test_gradients_of_both_losses_match_autograd(case):
 
 
 def test_scores_and_weights_on_full_blocks_match_reference(case):
-    expected_scores = torch.sigmoid(case.compute_logits(case.rows)).detach()
+    # A sample's derivatives serve the baselines, which leave EFFECTS at zero.
+    effects = torch.tensor(case.point[EFFECTS][case.rows.categorical % len(case.point[EFFECTS])]).sum(1)
+    expected_scores = torch.sigmoid(case.compute_logits(case.rows) + effects).detach()
     np.testing.assert_allclose(case.model.score(case.point, case.rows), expected_scores, rtol=1e-4)
     expected_weights = case.compute_weights(case.rows).detach()
     np.testing.assert_allclose(case.model.compute_weights(case.point, case.rows), expected_weights, rtol=1e-4)

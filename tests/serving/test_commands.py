@@ -42,10 +42,11 @@ def test_export_and_predict_reproduce_the_predictions_of_the_run(run_directory, 
     np.testing.assert_allclose(pq.read_table(tmp_path / "scores.parquet")["score"], expected, rtol=1e-4)
 
 
-def test_coordinator_exports_an_earlier_round(run_directory, tmp_path):
+@pytest.mark.parametrize("round_number", range(6))
+def test_coordinator_exports_every_round(run_directory, tmp_path, round_number):
     arguments = get_bundle_arguments(run_directory, "coordinator", "coordinator-1")
-    assert "shared head" in run_command("export", *arguments, "--round", 4, "--output", tmp_path)
-    assert load_export(tmp_path).header.round == 4
+    assert "shared head" in run_command("export", *arguments, "--round", round_number, "--output", tmp_path)
+    assert load_export(tmp_path).header.round == round_number
 
 
 def test_damaged_replicas_are_skipped(run_directory, tmp_path):
@@ -63,7 +64,6 @@ def test_damaged_replicas_are_skipped(run_directory, tmp_path):
     ("options", "cause"),
     [
         (("--round", 6), "round 6 is not committed"),
-        (("--round", 1), "pruned"),
         (("--bank", "../bank"), "the run has no bank '../bank'"),
     ],
 )

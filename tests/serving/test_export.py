@@ -18,7 +18,7 @@ from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
 from fallowmere.serving.predict import predict_table
 from fallowmere.training.blobs import ModelHeader, SharedModel
-from fallowmere.training.job import create_model
+from fallowmere.training.job import create_learner
 from fallowmere.training.settings import TrainingSettings
 from tests.support.tables import SCHEMA, create_table, replace_column
 
@@ -37,11 +37,14 @@ def run_onnx(export_directory, table_path):
 
 def create_random_model(size="small", schema=SCHEMA):
     settings, rng = TrainingSettings(model=size), np.random.default_rng(0)
+    learner = create_learner(settings, schema)
     parameters = {
         name: block + 0.05 * rng.standard_normal(len(block), np.float32)
-        for name, block in create_model(settings, schema).initialize(rng).items()
+        for name, block in learner.model.initialize(rng).items()
     }
-    return SharedModel(ModelHeader(settings, schema, 3), parameters, create_identity_scaling(schema))
+    return SharedModel(
+        ModelHeader(settings, schema, 3, learner.dimensions), parameters, create_identity_scaling(schema)
+    )
 
 
 def test_onnx_runtime_matches_predict_for_a_trained_bank(simulator, banks, tmp_path):

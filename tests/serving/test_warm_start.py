@@ -1,15 +1,12 @@
 import msgspec
 import numpy as np
 
-from fallowmere.bilevel.default.state import STEP_SCALE
-from fallowmere.bilevel.problem import WEIGHTING
+from fallowmere.bilevel.problem import SOURCE_WEIGHTS
 from fallowmere.data.generator import generate_data
 from fallowmere.data.generator.truth import load_truth
 from fallowmere.serving.export import export_model
-from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
-from fallowmere.training.views import decode_view
 
 
 def test_warm_start_on_new_data_is_ahead_of_a_cold_start(simulator, data_directory, tmp_path):
@@ -29,11 +26,19 @@ def test_warm_start_on_new_data_is_ahead_of_a_cold_start(simulator, data_directo
     assert warm > 1.3 * cold
 
 
-def test_warm_start_keeps_the_weight_model_and_begins_with_small_steps(simulator, tmp_path):
-    model = simulator.get_model()
-    export_path, _ = export_model(model, None, tmp_path)
-    server = ServerTrainer(TrainingSettings(warm_start=str(export_path), download_bits=32), simulator.schema)
-    view = decode_view(server.initialize().view).arrays
-    assert model.parameters[WEIGHTING].any()
-    np.testing.assert_array_equal(view[WEIGHTING], model.parameters[WEIGHTING])
-    assert view[STEP_SCALE] < 0.5
+def test_warm_start_begins_with_the_scores_and_source_weights_of_the_export(
+    simulator, data_directory, tmp_path
+):
+    export_path, _ = export_model(simulator.get_model(), None, tmp_path)
+    settings = TrainingSettings(head="local", warm_start=str(export_path))
+    next_day = Simulator(settings, data_directory, data_directory.parent / "cache")
+    next_day.run_round(next_day.bank_ids)
+    scores, weights = [], []
+    for run in (simulator, next_day):
+        model = run.get_model()
+        rows = run.clients["bank-0000"].open_bank(model.scaling).train.read(1000)
+        scores.append(run.learner.model.score(model.parameters, rows))
+        weights.append(model.parameters[SOURCE_WEIGHTS])
+    np.testing.assert_allclose(*scores, rtol=1e-3)
+    assert weights[0].any()
+    np.testing.assert_array_equal(*weights)
