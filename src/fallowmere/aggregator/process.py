@@ -1,6 +1,5 @@
 """Assembles and runs an aggregator."""
 
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from functools import partial
 
@@ -34,7 +33,6 @@ async def run_aggregator(node: NodeConfig) -> None:
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(node.state_directory))
         open_event_log(node.state_directory)
-        decoder = stack.enter_context(ThreadPoolExecutor(max_workers=1, thread_name_prefix="decoder"))
         coordinator_session = await stack.enter_async_context(
             create_session(node.credentials, Role.COORDINATOR)
         )
@@ -44,7 +42,7 @@ async def run_aggregator(node: NodeConfig) -> None:
         upstream = Upstream(node.run, coordinator_session, aggregator_session)
         state = AggregatorState(policy, upstream, node.state_directory)
         proofs = ProofCache(node, policy.job, coordinator_session)
-        banks = BankConnections(state, proofs, UploadReceiver(state, decoder))
+        banks = BankConnections(state, proofs, UploadReceiver(state))
         refusal_counts = RefusalCounts(node.state_directory)
         telemetry = Telemetry(state.get_status, list_aggregator_metrics, refusal_counts)
 

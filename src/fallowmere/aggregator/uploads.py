@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 from aiohttp import web
@@ -19,8 +18,6 @@ from fallowmere.transport.server import BODY_STALL_SECONDS, get_peer, start_tran
 
 # Further uploads are not read while payloads of this total size are in memory.
 MAX_BUFFERED_BYTES = 128_000_000
-# A small payload takes hundreds of short NumPy calls. In a thread, each would hand over the interpreter lock.
-MAX_INLINE_PAYLOAD_BYTES = 100_000
 
 _request_decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 
@@ -33,9 +30,8 @@ async def receive_request(socket: web.WebSocketResponse) -> Request:
 class UploadReceiver:
     """Handles the uploads of one aggregator."""
 
-    def __init__(self, state: AggregatorState, decoder: ThreadPoolExecutor) -> None:
+    def __init__(self, state: AggregatorState) -> None:
         self._state = state
-        self._decoder = decoder
         self._buffered_bytes = 0
         self._buffer_releases = Signal()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -69,15 +65,7 @@ class UploadReceiver:
         try:
             if is_abstention(payload):
                 raise RefusalError(Reason.NON_FINITE, "the payload is an abstention; send Decline instead")
-            accumulator = self._state.get_accumulator(offer.round)
-            if offer.size <= MAX_INLINE_PAYLOAD_BYTES:
-                accumulator.store_payload(offer, payload)
-                accumulator.add_pending_payloads()
-            else:
-                loop = asyncio.get_running_loop()
-                await loop.run_in_executor(self._decoder, accumulator.store_payload, offer, payload)
-                # This waits behind the uploads that arrived meanwhile, so a burst is added in batches.
-                await loop.run_in_executor(self._decoder, accumulator.add_pending_payloads)
+            await self._state.add_payload(offer, payload)
             self._state.core.accept_upload(admission, time.monotonic())
         except OSError as error:
             self._state.report_failure(str(error))
