@@ -22,10 +22,12 @@ from fallowmere.cluster.faults.schedule import AnyFault
 
 BANK_COUNT = 16
 FAULTS_PER_ROUND = 2
+# In addition, a `draw_resource_fault` begins once in this many rounds.
+RESOURCE_FAULT_INTERVAL = 3
 # Rounds without new faults at the end, in which postponed faults can still begin.
 FINAL_ROUND_COUNT = 4
 # Under one upload a second, so that the budget limits a run of fast rounds and lost grants matter.
-BUDGET = api.BudgetSettings(limit_bytes=150_000, window_seconds=21)
+BUDGET = api.BudgetSettings(limit_bytes=700_000, window_seconds=21)
 TIMEOUT_SECONDS = 5
 
 # Each selector, with how many of its nodes fail together; None is all of them.
@@ -91,6 +93,14 @@ def draw_fault(rng: random.Random, round_number: int) -> AnyFault:
     return rng.choice(choices)
 
 
+def draw_resource_fault(rng: random.Random, round_number: int) -> AnyFault:
+    """Return a random slow processor, slow link or reboot."""
+    target, count = rng.choice([("leader", None), ("servers", 1), ("servers", None), ("banks", 2)])
+    options = {"target": target, "count": count, "round": round_number, "duration_seconds": rng.uniform(1, 5)}
+    slow_link = schedule.Slow(**options, total_megabits_per_second=rng.choice([2, 20]))
+    return rng.choice([schedule.Throttle(**options), schedule.Reboot(**options), slow_link])
+
+
 def run_campaign(
     data_directory: Path,
     run_path: Path,
@@ -101,9 +111,13 @@ def run_campaign(
     """Train under `fault_count` faults drawn from `seed`. Odd seeds use private heads."""
     rng = random.Random(seed)
     faults = tuple(draw_fault(rng, 3 + index // FAULTS_PER_ROUND) for index in range(fault_count))
+    last_round = faults[-1].round
+    faults += tuple(
+        draw_resource_fault(rng, number) for number in range(3, last_round, RESOURCE_FAULT_INTERVAL)
+    )
     settings = api.SimulationSettings(
         training=api.TrainingSettings(head="local" if seed % 2 else "global", seed=seed),
-        rounds=api.RoundSettings(count=faults[-1].round + FINAL_ROUND_COUNT, timeout_seconds=TIMEOUT_SECONDS),
+        rounds=api.RoundSettings(count=last_round + FINAL_ROUND_COUNT, timeout_seconds=TIMEOUT_SECONDS),
         budget=BUDGET,
         retention=api.RetentionSettings(payloads=True),
     )

@@ -82,7 +82,7 @@ def test_leader_that_reaches_no_aggregator_hands_over(data_directory, tmp_path):
     settings = api.SimulationSettings(rounds=api.RoundSettings(count=4))
     api.simulate(data_directory, tmp_path, settings, faults=api.FaultSchedule(faults=(fault,)))
     reasons = [event["reason"] for event in iterate_events(tmp_path, Role.COORDINATOR, "leadership_ended")]
-    assert any("no aggregator has reported" in reason for reason in reasons)
+    assert any("no aggregator reports" in reason for reason in reasons)
     assert api.audit_run(tmp_path).verdict is api.Verdict.HELD
 
 
