@@ -1,10 +1,14 @@
 """Estimates when a run ends."""
 
+import math
 import statistics
 
 from fallowmere.bilevel.registry import ALGORITHMS, parse_options
 from fallowmere.monitoring.observation import Observation
 from fallowmere.protocol.settings import CONVERGED_METRIC, DEFAULT_ROUND_COUNT, MAX_AUTOMATIC_ROUND_COUNT
+
+# The number of training rounds that the algorithm has planned for the banks' data.
+HORIZON_METRIC = "horizon"
 
 
 def get_round_limit(observation: Observation) -> int:
@@ -15,9 +19,9 @@ def get_round_limit(observation: Observation) -> int:
     if training.algorithm in ALGORITHMS:
         options = parse_options(training.algorithm, training.head_mode, training.options)
         max_rounds = getattr(options, "max_rounds", None)
-    if max_rounds:
+    if horizon := observation.history.find_metric(HORIZON_METRIC) or max_rounds:
         # Round 1 fits the scaling, and the algorithm does not count it.
-        return min(int(max_rounds) + 1, MAX_AUTOMATIC_ROUND_COUNT)
+        return min(math.ceil(horizon) + 1, MAX_AUTOMATIC_ROUND_COUNT)
     detects_convergence = observation.history.find_metric(CONVERGED_METRIC) is not None
     return MAX_AUTOMATIC_ROUND_COUNT if detects_convergence else DEFAULT_ROUND_COUNT
 

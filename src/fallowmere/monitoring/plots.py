@@ -44,7 +44,7 @@ def draw_plots(observation: Observation) -> list[Plot]:
     candidates = [
         ("Spread over banks", _plot_spread, has_bank_quality),
         (
-            "Quality on held-out trusted rows",
+            "Quality during training",
             _plot_quality,
             history.find_metric(PRECISION_METRIC) is not None,
         ),
