@@ -4,7 +4,7 @@ from fallowmere.transport.transfer_queue import TransferQueue
 
 
 async def transfer_chunks(queue, name, order, is_writable=None):
-    wait_for_turn = queue.start_transfer()
+    wait_for_turn = queue.start_transfer(10**6)
     for _ in range(3):
         await wait_for_turn()
         order.append(name)
@@ -28,3 +28,14 @@ async def test_blocked_and_cancelled_transfers_delay_no_other():
     is_writable.set()
     await blocked
     assert "".join(order) == "acccaa"
+
+
+async def test_small_transfer_overtakes_older_large_ones():
+    queue, finished_sizes = TransferQueue(), []
+
+    async def transfer_bytes(byte_count):
+        await queue.start_transfer(byte_count)()
+        finished_sizes.append(byte_count)
+
+    await asyncio.gather(*map(transfer_bytes, (2_000_000, 1_500_000, 50_000)))
+    assert finished_sizes == [50_000, 2_000_000, 1_500_000]

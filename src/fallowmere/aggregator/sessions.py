@@ -249,7 +249,7 @@ class _Connection:
 
     async def _send_notice(self, digests: tuple[str, ...], notice: messages.Notice) -> None:
         blobs = [await self._state.upstream.get_blob(digest) for digest in digests]
-        wait_for_turn = start_transfer(self._request)
+        wait_for_turn = start_transfer(self._request, sum(map(len, blobs)))
         for blob in blobs:
             for chunk in split_chunks(blob):
                 await wait_for_turn()

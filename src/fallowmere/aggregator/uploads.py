@@ -15,6 +15,7 @@ from fallowmere.protocol.bank_messages import Chunk, Continue, Offer, Receipt, R
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.transport.frames import receive_frame, send_frame
 from fallowmere.transport.server import BODY_STALL_SECONDS, get_peer, start_transfer
+from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 
 # Further uploads are not read while payloads of this total size are in memory.
 MAX_BUFFERED_BYTES = 128_000_000
@@ -99,14 +100,15 @@ async def _read_payload(
     request: web.Request, socket: web.WebSocketResponse, admission: Admission
 ) -> bytearray:
     size, deadline = admission.offer.size, admission.grant.deadline
-    wait_for_turn = start_transfer(request)
+    wait_for_turn = start_transfer(request, size)
+    await wait_for_turn()
     if not admission.offer.is_eager:
-        await wait_for_turn()
         await send_frame(socket, Continue())
     payload, offset = bytearray(size), 0
     try:
         while offset < size:
-            await wait_for_turn()
+            if offset >= WRITE_CHUNK_BYTES:
+                await wait_for_turn()
             async with asyncio.timeout(min(BODY_STALL_SECONDS, deadline - time.monotonic())):
                 chunk = await receive_request(socket)
             if not isinstance(chunk, Chunk):

@@ -1,6 +1,7 @@
 """Keeps a bank connected to the best aggregator that serves it (journal/bank-routing.md)."""
 
 import asyncio
+import random
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -12,7 +13,7 @@ from fallowmere.client.meter import Meter
 from fallowmere.concurrency import Signal, open_task_group
 from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
-from fallowmere.protocol.routing import SilenceEstimator, rank_aggregators
+from fallowmere.protocol.routing import MAX_JITTER, SilenceEstimator, rank_aggregators
 from fallowmere.transport.backoff import Backoff
 
 # While no aggregator serves the bank, it tries one more after this long, and then after twice as long.
@@ -28,7 +29,7 @@ MAX_FAILBACK_SECONDS = 300.0
 @asynccontextmanager
 async def open_router(node: NodeConfig, job: str, meter: Meter) -> AsyncIterator["Router"]:
     """Yield a router that is connecting. On exit, all its connections are closed."""
-    silences = SilenceEstimator()
+    silences = SilenceEstimator(random.uniform(0, MAX_JITTER))
     endpoints = [Endpoint(node, aggregator, job, meter, silences) for aggregator in node.run.aggregators]
     async with AsyncExitStack() as stack:
         for endpoint in endpoints:

@@ -10,6 +10,7 @@ NEAR_FACTOR = 1.25
 NEAR_MARGIN_SECONDS = 0.01
 
 MIN_SILENCE_MARGIN_SECONDS = 0.6
+MAX_JITTER = 2.0
 MAX_LATENESS_SECONDS = 15.0
 LATENESS_DECAY = 0.9
 
@@ -36,9 +37,14 @@ def rank_aggregators(
 
 
 class SilenceEstimator:
-    """Follows how late the bytes of aggregators arrive at one bank, whichever side is slow."""
+    """Follows how late the bytes of aggregators arrive at one bank, whichever side is slow.
 
-    def __init__(self) -> None:
+    An idle bank, whose heartbeats are rare, waits for up to `jitter` more intervals. Hundreds of simultaneous
+    handshakes would delay the round at the remaining aggregators.
+    """
+
+    def __init__(self, jitter: float = 0.0) -> None:
+        self._jitter = jitter
         self._peak_lateness = 0.0
 
     def observe_silence(self, silence_seconds: float, interval_seconds: float) -> None:
@@ -52,4 +58,5 @@ class SilenceEstimator:
 
     def get_timeout(self, interval_seconds: float) -> float:
         """Return the silence after which the bank also tries other aggregators."""
-        return interval_seconds + MIN_SILENCE_MARGIN_SECONDS + 2 * self._peak_lateness
+        idle_seconds = self._jitter * max(interval_seconds - MIN_SILENCE_MARGIN_SECONDS, 0.0)
+        return interval_seconds + idle_seconds + MIN_SILENCE_MARGIN_SECONDS + 2 * self._peak_lateness

@@ -95,9 +95,9 @@ def record_refusal(request: web.Request, error: RefusalError) -> None:
         on_refusal(peer, error)
 
 
-def start_transfer(request: web.Request) -> Callable[[], Awaitable[None]]:
+def start_transfer(request: web.Request, byte_count: int) -> Callable[[], Awaitable[None]]:
     """Return the function that a transfer awaits before each chunk, to take turns with the others."""
-    return request.app[_TRANSFER_QUEUE_KEY].start_transfer()
+    return request.app[_TRANSFER_QUEUE_KEY].start_transfer(byte_count)
 
 
 async def read_body(
@@ -130,7 +130,7 @@ async def send_blob(request: web.Request, buffer: Buffer) -> web.StreamResponse:
     response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: "application/octet-stream"})
     response.content_length = len(content)
     await response.prepare(request)
-    wait_for_turn = start_transfer(request)
+    wait_for_turn = start_transfer(request, len(content))
     for offset in range(0, len(content), WRITE_CHUNK_BYTES):
         await wait_for_turn()
         await response.write(content[offset : offset + WRITE_CHUNK_BYTES])

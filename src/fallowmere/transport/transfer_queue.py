@@ -6,29 +6,32 @@ import itertools
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+MAX_SMALL_TRANSFER_BYTES = 400_000
+
 
 class TransferQueue:
     """Gives one turn in each iteration of the event loop, to the oldest transfer that asks for one.
 
     The TLS work for a chunk of every bank in one iteration would block the loop, and interleaving the
     transfers would make them all end last. A transfer that waits for its socket does not ask, so it delays no
-    other.
+    other. Small transfers precede large ones, so a round's uploads do not wait for other banks' whole views.
     """
 
     def __init__(self) -> None:
         self._sequence_numbers = itertools.count()
-        self._waiters: list[tuple[int, asyncio.Future[None]]] = []
+        self._waiters: list[tuple[tuple[bool, int], asyncio.Future[None]]] = []
 
-    def start_transfer(self) -> Callable[[], Awaitable[None]]:
-        """Return the function that a new transfer awaits before each of its chunks."""
-        return partial(self._wait_for_turn, next(self._sequence_numbers))
+    def start_transfer(self, byte_count: int) -> Callable[[], Awaitable[None]]:
+        """Return the function that a transfer of `byte_count` bytes awaits before each of its chunks."""
+        priority = byte_count > MAX_SMALL_TRANSFER_BYTES, next(self._sequence_numbers)
+        return partial(self._wait_for_turn, priority)
 
-    async def _wait_for_turn(self, sequence_number: int) -> None:
+    async def _wait_for_turn(self, priority: tuple[bool, int]) -> None:
         loop = asyncio.get_running_loop()
         if not self._waiters:
             loop.call_soon(self._release_waiter)
         waiter = loop.create_future()
-        heapq.heappush(self._waiters, (sequence_number, waiter))
+        heapq.heappush(self._waiters, (priority, waiter))
         await waiter
 
     def _release_waiter(self) -> None:
