@@ -1,7 +1,7 @@
 """Who tries to lead, as a pure function."""
 
-from fallowmere.replication.election import can_lead, find_leader, get_claim_rank
-from fallowmere.replication.reports import Phase, ReplicaReport
+from fallowmere.replication.election import can_lead, choose_successor, find_leader, get_claim_rank
+from fallowmere.replication.reports import Health, Phase, ProbeRequest, ProbeResult, ReplicaReport, Timings
 
 
 def create_report(name, **fields):
@@ -31,6 +31,20 @@ def test_only_serving_replicas_of_one_generation_count():
     assert not can_lead(own, [create_report("b", phase=Phase.JOINING)], 3)
     assert not can_lead(own, [create_report("b", promised_generation=7)], 3)
     assert not can_lead(create_report("a", phase=Phase.STALLED), [create_report("b"), create_report("c")], 3)
+
+
+def test_slow_disk_is_no_reason_to_hand_over_if_a_slow_processor_explains_it():
+    request = ProbeRequest("id", 0, 1)
+
+    def choose_with_cpu(cpu_seconds):
+        timings = Timings(cpu=cpu_seconds, disk=0.1)
+        peer = create_report("b", probe_result=ProbeResult(request, timings._replace(disk=0.001)))
+        return choose_successor(
+            create_report("a", health=Health(timings)), ProbeResult(request, timings), [peer]
+        )
+
+    assert choose_with_cpu(0.003) == ("b", "disk takes 0.100 s here and 0.001 s there")
+    assert choose_with_cpu(0.1) is None
 
 
 def test_later_epoch_identifies_the_leader():

@@ -48,6 +48,10 @@ class Machine:
     def is_running(self):
         return self.process is not None and self.process.is_alive
 
+    async def run_cpu_probe(self, seconds):
+        await asyncio.sleep(seconds * self.cpu_slowdown)
+        return seconds * self.cpu_slowdown
+
     def read_files(self, with_witness=False):
         """Return a backup for `restore_files`."""
         paths = [*self.state_directory.rglob("*"), *([self.witness_path] if with_witness else [])]
@@ -143,7 +147,7 @@ class ReplicaSet:
                 etcd=ModelLauncher(self.etcd, machine.name),
                 revocations=Revocations(),
                 compact_chain=self._compact_chain,
-                run_cpu_probe=lambda seconds: asyncio.sleep(seconds * machine.cpu_slowdown),
+                run_cpu_probe=machine.run_cpu_probe,
             )
 
     def _tear_writes(self, machine, loses_power):

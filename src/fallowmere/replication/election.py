@@ -14,6 +14,7 @@ SLOW_RATIOS = Timings(cpu=4, disk=4, transfer=5, round_trip=4)
 # A replica is more central if its mean round trip to the others is shorter by this share and this time.
 CENTRALITY_SHARE = 0.2
 CENTRALITY_SECONDS = 0.008
+WAKEUPS_PER_OPERATION = 20
 MAX_CANDIDATE_LAG_ROUNDS = 8
 
 
@@ -78,9 +79,10 @@ def choose_successor(
     """Return the replica to which the leader `own` hands over after its `probe`, and the reason."""
     passive = own.health.timings
     # A probe competes with the leader's traffic, and a commit waits for other replicas. Both must be slow.
-    confirmed = Timings(*map(min, passive, probe.timings))._replace(
-        cpu=probe.timings.cpu if passive.cpu > SLOW_THRESHOLDS.cpu else 0.0
-    )
+    # A late event loop inflates every other timing, and is judged by the processor's probe alone.
+    late_seconds = max(passive.cpu - SLOW_THRESHOLDS.cpu, 0.0) * WAKEUPS_PER_OPERATION
+    confirmed = Timings(*(min(pair) - late_seconds for pair in zip(passive, probe.timings, strict=True)))
+    confirmed = confirmed._replace(cpu=probe.timings.cpu if late_seconds else 0.0)
     serving, central = select_serving(own, peers), list_central_candidates(own, peers)
     for report in sorted(serving[1:], key=lambda report: (count_more_central(report, serving), report.name)):
         result = report.probe_result

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
@@ -49,8 +50,14 @@ async def _open_environment(node: NodeConfig, compact_chain: CompactChain) -> As
         )
 
 
-async def _run_cpu_probe(seconds: float) -> None:
-    # One call that needs no memory and releases the interpreter lock, so other threads do not slow it.
-    await asyncio.to_thread(
-        hashlib.pbkdf2_hmac, "sha256", b"", b"", int(seconds * _HASH_ITERATIONS_PER_SECOND)
-    )
+async def _run_cpu_probe(seconds: float) -> float:
+    def compute_hashes() -> float:
+        start_seconds = time.thread_time()
+        hashlib.pbkdf2_hmac("sha256", b"", b"", int(seconds * _HASH_ITERATIONS_PER_SECOND))
+        return time.thread_time() - start_seconds
+
+    start_time, start_process_seconds = time.monotonic(), time.process_time()
+    work_seconds = await asyncio.to_thread(compute_hashes)
+    # Time that goes to this process's other threads, such as a merge, would be lost at any leader.
+    process_seconds = max(time.process_time() - start_process_seconds, seconds)
+    return work_seconds * max((time.monotonic() - start_time) / process_seconds, 1.0)

@@ -136,8 +136,8 @@ class HealthMonitor:
             disk = tasks.create_task(
                 _time_trials(lambda: environment.storage.write_probe(disk_size), timeout_seconds)
             )
-            cpu_seconds = await _time_trials(
-                lambda: environment.run_cpu_probe(PROBE_WORK_SECONDS), timeout_seconds
+            cpu_seconds = min(
+                [await environment.run_cpu_probe(PROBE_WORK_SECONDS) for _ in range(PROBE_TRIAL_COUNT)]
             )
         timings = Timings(
             cpu=cpu_seconds,

@@ -223,6 +223,7 @@ class Environment:
     Attributes:
         peers: The other replicas by name.
         run_cpu_probe: Computes for about the given number of seconds of a current, idle processor.
+            Returns the seconds that this would take if the process did nothing else.
     """
 
     name: str
@@ -231,4 +232,4 @@ class Environment:
     etcd: EtcdLauncher
     revocations: Revocations
     compact_chain: CompactChain
-    run_cpu_probe: Callable[[float], Awaitable[None]]
+    run_cpu_probe: Callable[[float], Awaitable[float]]
