@@ -126,3 +126,18 @@ def test_round_without_any_upload_is_topped_up():
     assert len(script.get_assigned_banks()) == 3
     script.advance(0.3)
     assert script.get_assigned_banks() == "abcdef"
+
+
+def test_aggregator_that_is_later_under_a_larger_load_is_not_suspended():
+    script = start_round("abcdefgh", "ij", cohort_size=10, quorum=10)
+    run_timed_rounds(script, dict.fromkeys("abcdefgh", 1) | dict.fromkeys("ij", 0.2), 6)
+    assert script.suspensions == []
+
+
+def test_top_up_avoids_the_aggregator_whose_banks_are_late():
+    script = start_round("ab", "c")
+    script.connect("defghijk", "left")
+    script.connect("yz", "right")
+    script.upload("c")
+    script.advance(1.5)
+    assert script.get_assigned_banks() == "abyz"

@@ -51,6 +51,8 @@ INITIAL_TREE_TIMEOUT_SECONDS = 20.0
 MAX_SUSPENDED_STALL_SECONDS = 5.0
 # A restarted bank gets no work until the payload that a lost aggregator may hold of it is stale.
 BLOCKED_ATTEMPT_SECONDS = 3.0
+# A late top-up aims at this multiple of the quorum instead of a whole cohort.
+TOP_UP_QUORUM_FACTOR = 1.25
 
 
 @dataclass(frozen=True)
@@ -502,7 +504,9 @@ class Leader:
         count = min(self._planner.selection_count - expected_count, MAX_CONTRIBUTORS - engaged_count)
         grace_seconds = GRACE_FRACTION * (self._planner.quorum_durations.median_seconds or math.inf)
         # A bank that starts later than this would miss the cutoff.
-        is_too_late = timer is not None and now > timer.started_at + grace_seconds
+        is_too_late = timer is not None and (
+            expected_count < engaged_count or now > timer.started_at + grace_seconds
+        )
         if count <= 0 or (is_too_late and expected_count >= quorum) or self._awaits_takeover_reports(now):
             return []
         engaged_banks = tally.held.keys() | tally.working.keys()
@@ -510,6 +514,10 @@ class Leader:
         if not _has_available_banks(tally, is_available, max(quorum - engaged_count, 1)):
             # No bank spends its budget on a round that cannot reach the quorum yet. This paces the rounds.
             return []
+        if is_too_late:
+            # Each further bank must first download the view, which delays the uploads that the round needs.
+            count = min(count, math.ceil(TOP_UP_QUORUM_FACTOR * quorum) - expected_count)
+            is_available = _avoid_lagging_aggregators(tally, is_available, count)
         if selected_banks := [grant.bank for grant in self._ledger.round_grants if grant.round == self.round]:
             return self._planner.select_more_banks(
                 count, quorum - expected_count, selected_banks, is_available
@@ -697,6 +705,17 @@ class Leader:
         )
         self._write = WriteEntry(entry, self._ledger.pop_obsolete_entries(entry.time), attempt > self.attempt)
         return self._write
+
+
+def _avoid_lagging_aggregators(tally: Tally, is_available: Predicate, count: int) -> Predicate:
+    """Return `is_available` without the banks of lagging aggregators, if `count` others remain."""
+    lagging_names = tally.find_lagging_aggregators()
+
+    def is_preferred(bank: str) -> bool:
+        member = tally.locate_bank(bank)
+        return member is not None and member.name not in lagging_names and is_available(bank)
+
+    return is_preferred if _has_available_banks(tally, is_preferred, count) else is_available
 
 
 def _has_available_banks(tally: Tally, is_available: Predicate, count: int) -> bool:

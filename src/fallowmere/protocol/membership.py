@@ -15,8 +15,10 @@ MAX_LAG_SECONDS = 0.6
 # The factor grows by 1 / sqrt(n) for the sampling error of the median of n banks.
 LATENESS_FACTOR = 1.2
 LATENESS_MARGIN_SECONDS = 0.08
+# A peer with a smaller share of its grants is faster by load alone, and is not compared.
+MIN_PEER_LOAD_RATIO = 0.6
 # It is suspended after consecutive late rounds that reach all three of these totals.
-LATE_ROUND_COUNT = 3
+LATE_ROUND_COUNT = 2
 LATE_GRANT_COUNT = 8
 LATE_SECONDS = 1.5
 # The lengths of an aggregator's first, second and further suspensions.
@@ -28,6 +30,12 @@ class Latency(NamedTuple):
 
     seconds: float
     grant_count: int
+
+    def is_later_than(self, peer: "Latency") -> bool:
+        """Return whether neither chance nor load explains how much longer this took than `peer`."""
+        factor = LATENESS_FACTOR + 1 / math.sqrt(min(self.grant_count, peer.grant_count))
+        is_comparable = peer.grant_count >= MIN_PEER_LOAD_RATIO * self.grant_count
+        return is_comparable and self.seconds > factor * peer.seconds + LATENESS_MARGIN_SECONDS
 
 
 @dataclass
@@ -141,15 +149,16 @@ class Membership:
         """Compare the aggregators in the round since `started_at`, and return those to be suspended."""
         members = [self.members[name] for name in latencies if name in self.members]
         # Distance is no fault, so the shortest round trip does not count.
-        durations = [max(latencies[member.name].seconds - member.round_trip_seconds, 0) for member in members]
-        errors = [latencies[member.name].grant_count ** -0.5 for member in members]
-        late_names = []
-        for member, seconds, error in zip(members, durations, errors, strict=True):
-            limit_seconds = LATENESS_MARGIN_SECONDS + min(
-                (LATENESS_FACTOR + max(error, other_error)) * other_seconds
-                for other_seconds, other_error in zip(durations, errors, strict=True)
+        net_latencies = [
+            Latency(
+                max(latencies[member.name].seconds - member.round_trip_seconds, 0),
+                latencies[member.name].grant_count,
             )
-            if seconds <= limit_seconds:
+            for member in members
+        ]
+        late_names = []
+        for member, latency in zip(members, net_latencies, strict=True):
+            if not any(map(latency.is_later_than, net_latencies)):
                 member.late_rounds.clear()
                 continue
             member.late_rounds.append((started_at, latencies[member.name].grant_count))

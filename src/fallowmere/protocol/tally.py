@@ -1,6 +1,7 @@
 """What the latest reports say about the open round: who has contributed, who is working, and how fast."""
 
 import math
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -70,6 +71,11 @@ class Tally:
             name: sorted(set(contributions).intersection(self.members[name].report.batch or ()))
             for name, contributions in self.group_contributions().items()
         }
+
+    def find_lagging_aggregators(self) -> set[str]:
+        """Return the aggregators at which more banks are still working than have delivered."""
+        counts = Counter(grant.aggregator for grant in self.working.values())
+        return set(counts - Counter(aggregator for aggregator, _ in self.held.values()))
 
     def is_past_batch(self, grant: Grant) -> bool:
         """Return whether the aggregator of the working `grant` has stopped waiting for its upload."""
