@@ -25,16 +25,33 @@ MIN_HOLDER_COUNT = 3
 SMALL_CENSUS_SIZE = 7
 
 TOKEN_SEGMENT, FINGERPRINT_SEGMENT = "category_census", "key_census"
-CENSUS_SEGMENTS = {
-    name: SparseRows(2**32, 1, capacity, norm_limit=1.01 * capacity**0.5)
-    for name, capacity in ((TOKEN_SEGMENT, MAX_TOKENS_PER_BANK), (FINGERPRINT_SEGMENT, 1))
-}
+# A bound on a token's size in a payload: its index and a 16-bit value.
+_TOKEN_BYTES = 6
+
+
+def choose_token_capacity(budget_bytes: int) -> int:
+    """Return how many tokens a bank may list: at most what takes a third of `budget_bytes`."""
+    return min(max(budget_bytes // 3 // _TOKEN_BYTES, 1), MAX_TOKENS_PER_BANK)
+
+
+def declare_census(token_capacity: int) -> dict[str, SparseRows]:
+    """Return the segments that `create_census` fills."""
+    capacities = {TOKEN_SEGMENT: token_capacity, FINGERPRINT_SEGMENT: 1}
+    return {
+        name: SparseRows(2**32, 1, count, norm_limit=1.01 * count**0.5) for name, count in capacities.items()
+    }
+
+
+CENSUS_SEGMENTS = declare_census(MAX_TOKENS_PER_BANK)
 
 
 def create_census(
-    category_hashes: Words, vocabulary: Vocabulary, key: CategoryKey | None
+    category_hashes: Words,
+    vocabulary: Vocabulary,
+    key: CategoryKey | None,
+    token_capacity: int = MAX_TOKENS_PER_BANK,
 ) -> dict[str, RowValues]:
-    """Return one bank's `CENSUS_SEGMENTS`, given a [row_count, column_count] sample of its values.
+    """Return one bank's segments, given a [row_count, column_count] sample of its values.
 
     The columns share the capacity equally, so that a column of cards cannot displace one of merchants.
     """
@@ -42,7 +59,7 @@ def create_census(
     columns = [np.unique(column, return_counts=True) for column in category_hashes.T]
     columns.sort(key=lambda column: len(column[0]))
     all_tokens = key.encrypt_hashes(np.concatenate([values for values, _ in columns]), salt)
-    listed, remaining_count = [], MAX_TOKENS_PER_BANK
+    listed, remaining_count = [], token_capacity
     for index, (_, counts) in enumerate(columns):
         tokens, all_tokens = np.split(all_tokens, [len(counts)])
         # All banks break ties alike, so they list the same part of a column without frequent values.
