@@ -22,6 +22,7 @@ from fallowmere.training.quality import evaluate_predictions
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
+from fallowmere.training.views import ViewCache
 
 
 class PatchedAlgorithm:
@@ -101,6 +102,7 @@ from pathlib import Path
 from fallowmere.hashing import compute_digest
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
+from fallowmere.training.views import ViewCache
 
 data_directory = Path(sys.argv[1])
 simulator = Simulator(TrainingSettings(model="full"), data_directory, data_directory.parent / "cache")
@@ -258,6 +260,14 @@ def test_bank_can_score_with_the_model_of_a_view(create_simulator, algorithm, he
     for name, array in simulator.get_model().parameters.items():
         assert model.parameters[name].size == array.size
     assert simulator.learner.model.score(client.personalize_model(model, None), rows).min() > 0
+
+
+@pytest.mark.parametrize("budget_bytes", [100_000, 40_000_000])
+def test_first_upload_fits_the_budget_twice(create_simulator, budget_bytes):
+    simulator, cache = create_simulator(), ViewCache()
+    cache.update(simulator.server.create_initial_round(budget_bytes).view, {})
+    payload, _ = simulator.clients[simulator.bank_ids[0]].train_on_view(cache.get_view(), None)
+    assert 2 * len(payload) < budget_bytes
 
 
 def test_blobs_of_another_job_are_refused(create_simulator):

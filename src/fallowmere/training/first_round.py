@@ -16,21 +16,21 @@ from fallowmere.data.scaling import create_identity_scaling, fit_scaling
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
-from fallowmere.privacy.census import CENSUS_ROW_COUNT, CENSUS_SEGMENTS, create_census, extend_vocabulary
+from fallowmere.privacy.census import CENSUS_ROW_COUNT, create_census, declare_census, extend_vocabulary
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.training.histograms import create_histogram_segments, join_histograms, split_histograms
 from fallowmere.training.upload_layouts import create_segment
 
-# The marker. Its one value is 1 if the round also fits the numeric part.
+# The marker. It holds 1 if the round also fits the numeric part, and then the census's token capacity.
 _FIRST_ROUND = "first_round"
 
 
-def start_first_round(scaling: Arrays, job: str) -> Arrays:
+def start_first_round(scaling: Arrays, job: str, token_capacity: int) -> Arrays:
     """Return the scaling of round 0, given that of a warm start or an empty one.
 
     A plain vocabulary is discarded, and the salt changes, because the coordinator has seen its values.
     """
-    marker = {_FIRST_ROUND: np.array([not scaling], np.float32)}
+    marker = {_FIRST_ROUND: np.array([not scaling, token_capacity], np.float32)}
     if has_encrypted_vocabulary(scaling):
         return scaling | marker
     salt = compute_digest(job.encode(), *(scaling[name].tobytes() for name in sorted(scaling)))
@@ -47,7 +47,8 @@ def is_first_round(scaling: Arrays) -> bool:
 def create_first_round_segments(schema: Schema, scaling: Arrays) -> tuple[Segment, ...]:
     """Return the segments that `compute_first_upload` fills."""
     census = (
-        create_segment(name, entry, entry.bits, entry.norm_limit) for name, entry in CENSUS_SEGMENTS.items()
+        create_segment(name, entry, entry.bits, entry.norm_limit)
+        for name, entry in declare_census(_get_token_capacity(scaling)).items()
     )
     return *(create_histogram_segments(schema) if _needs_histograms(scaling) else ()), *census
 
@@ -55,7 +56,9 @@ def create_first_round_segments(schema: Schema, scaling: Arrays) -> tuple[Segmen
 def compute_first_upload(index: BankIndex, scaling: Arrays, key: CategoryKey | None) -> Segments:
     """Return the census of one bank and, unless a warm start makes them needless, its histograms."""
     category_hashes = index.train.read_records(CENSUS_ROW_COUNT)["categorical"]
-    upload: Segments = {**create_census(category_hashes, _get_vocabulary(scaling), key)}
+    upload: Segments = {
+        **create_census(category_hashes, _get_vocabulary(scaling), key, _get_token_capacity(scaling))
+    }
     if _needs_histograms(scaling):
         upload |= split_histograms(compute_index_histograms(index))
     return upload
@@ -76,6 +79,10 @@ def merge_first_round(scaling: Arrays, sums: Segments, bank_count: int) -> Array
 
 def _needs_histograms(scaling: Arrays) -> bool:
     return bool(scaling[_FIRST_ROUND][0])
+
+
+def _get_token_capacity(scaling: Arrays) -> int:
+    return int(scaling[_FIRST_ROUND][1])
 
 
 def _get_vocabulary(scaling: Arrays) -> Vocabulary:

@@ -17,7 +17,8 @@ from fallowmere.codec.row_indices import Indices, are_valid_indices
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.settings import CONVERGED_METRIC
+from fallowmere.privacy.census import choose_token_capacity
+from fallowmere.protocol.settings import CONVERGED_METRIC, DEFAULT_BUDGET_BYTES
 from fallowmere.row_values import RowValues
 from fallowmere.training.blobs import JobDigests, ModelHeader, is_finite, pack_model
 from fallowmere.training.first_round import (
@@ -40,6 +41,9 @@ from fallowmere.training.upload_layouts import assess_sum, create_segments
 from fallowmere.training.views import View, ViewHeader
 from fallowmere.training.warm_start import load_warm_start, read_warm_start_dimensions
 
+# For a run of format version 1 that stopped before round 1, whose budget a merge does not know.
+_CONVERSION_TOKEN_CAPACITY = 4096
+
 _Metrics = dict[str, float]
 
 
@@ -57,8 +61,8 @@ class ServerTrainer:
         """Raise `InputError` unless the digest `job` describes this trainer's settings and schema."""
         self._job.check_digest("stored run", job)
 
-    def create_initial_round(self) -> RoundResult:
-        """Return round 0."""
+    def create_initial_round(self, budget_bytes: int = DEFAULT_BUDGET_BYTES) -> RoundResult:
+        """Return round 0. The uploads of round 1 fit a bank's `budget_bytes`."""
         path = self._settings.warm_start
         learner = self._learner if path is None else self._learner.resize(read_warm_start_dimensions(path))
         with learner.limit_threads():
@@ -66,7 +70,7 @@ class ServerTrainer:
             scaling: Arrays = {}
             if path is not None:
                 parameters, scaling = load_warm_start(path, parameters, self._schema)
-            scaling = start_first_round(scaling, self._job.current)
+            scaling = start_first_round(scaling, self._job.current, choose_token_capacity(budget_bytes))
             state = ServerState()
             header = replace(self._create_next_header(state), dimensions=learner.dimensions)
             delta = _create_snapshot(header, learner.algorithm.initialize(parameters), scaling)
@@ -99,7 +103,9 @@ class ServerTrainer:
             if state.header.needs_conversion:
                 arrays = self._convert_arrays(state.header, state.get_arrays())
                 header = replace(self._create_next_header(state), norm_limits={}, row_counts={})
-                scaling = state.scaling or start_first_round({}, self._job.current)
+                scaling = state.scaling or start_first_round(
+                    {}, self._job.current, _CONVERSION_TOKEN_CAPACITY
+                )
                 return self._create_result(state, _create_snapshot(header, arrays, scaling), {"skipped": 1.0})
             merge_sum = self._merge_first_round if is_first_round(state.scaling) else self._merge_updates
             return self._create_result(state, *merge_sum(state, total))
