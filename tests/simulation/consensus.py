@@ -36,7 +36,7 @@ from tests.simulation.virtual_loop import current_process, run_virtually
 KEY_WINDOW = 5
 RECOVERY_TIMEOUT_SECONDS = 60.0
 _SEAL = SimpleNamespace(round=0, attempt=0, contributions=())
-_POLICY = SimpleNamespace(job="job", quorum=1, is_final_round=lambda *_: False)
+_POLICY = SimpleNamespace(job="job", quorum=1, budget_bytes=0, is_final_round=lambda *_: False)
 
 
 @dataclass
@@ -56,7 +56,7 @@ class ByteTrainer:
     def check_job(self, job):
         assert job == _POLICY.job
 
-    def create_initial_round(self):
+    def create_initial_round(self, budget_bytes):
         return self._create_result(self._rng.randbytes(8), is_snapshot=True)
 
     def load_state(self, chain, view, parts):

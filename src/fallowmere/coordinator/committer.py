@@ -65,7 +65,7 @@ class Committer:
         """Return the latest commit record, after committing round 0 if the run is new."""
         head = await self._leadership.read_head()
         if head is None:
-            result = await asyncio.to_thread(self._trainer.create_initial_round)
+            result = await asyncio.to_thread(self._trainer.create_initial_round, self._policy.budget_bytes)
             head = await self._commit_record(
                 await asyncio.to_thread(self._create_round, result, None, 0, ()), {}, ()
             )
