@@ -42,7 +42,7 @@ def compare_runs(
 @click.command(help=__doc__)
 @click.argument("data_directories", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
 @click.option("--model", default="full")
-@click.option("--rounds", "round_count", default=60)
+@click.option("--rounds", "round_count", default=25)
 @click.option("--seed", "seeds", type=int, multiple=True, default=(201, 202, 203))
 def main(data_directories: tuple[Path, ...], model: str, round_count: int, seeds: tuple[int, ...]) -> None:
     def measure_directory(directory: Path) -> list[str]:

@@ -208,7 +208,7 @@ def print_results(title: str, header: tuple[str, ...], trials: tuple[Results, ..
 @click.option("--head", help="Default: that of the product.")
 @click.option("--banks", "bank_count", default=120)
 @click.option("--min-rows", default=5_000)
-@click.option("--rounds", "round_count", default=41)
+@click.option("--rounds", "round_count", default=21)
 @click.option("--seed", "seeds", type=int, multiple=True, default=(201, 202, 203))
 @click.option("--directory", type=click.Path(path_type=Path), help="Keeps the data for another run.")
 def main(

@@ -42,9 +42,6 @@ def declare_census(token_capacity: int) -> dict[str, SparseRows]:
     }
 
 
-CENSUS_SEGMENTS = declare_census(MAX_TOKENS_PER_BANK)
-
-
 def create_census(
     category_hashes: Words,
     vocabulary: Vocabulary,
