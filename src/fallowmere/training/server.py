@@ -18,7 +18,7 @@ from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.privacy.census import choose_token_capacity
-from fallowmere.protocol.settings import CONVERGED_METRIC, DEFAULT_BUDGET_BYTES
+from fallowmere.protocol.settings import CONVERGED_METRIC, FULL_BUDGET_BYTES
 from fallowmere.row_values import RowValues
 from fallowmere.training.blobs import JobDigests, ModelHeader, is_finite, pack_model
 from fallowmere.training.first_round import (
@@ -61,7 +61,7 @@ class ServerTrainer:
         """Raise `InputError` unless the digest `job` describes this trainer's settings and schema."""
         self._job.check_digest("stored run", job)
 
-    def create_initial_round(self, budget_bytes: int = DEFAULT_BUDGET_BYTES) -> RoundResult:
+    def create_initial_round(self, budget_bytes: int = FULL_BUDGET_BYTES) -> RoundResult:
         """Return round 0. The uploads of round 1 fit a bank's `budget_bytes`."""
         path = self._settings.warm_start
         learner = self._learner if path is None else self._learner.resize(read_warm_start_dimensions(path))
