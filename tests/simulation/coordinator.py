@@ -29,7 +29,7 @@ class _Trainer:
     def check_job(self, job):
         assert job == "job"
 
-    def create_initial_round(self):
+    def create_initial_round(self, budget_bytes):
         return RoundResult(b"initial state", True, b"view", (), {}, self._layout, {})
 
     def load_state(self, chain, view, parts):
