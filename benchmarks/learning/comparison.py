@@ -22,7 +22,7 @@ from benchmarks.learning.storage import Dataset, parse_dataset
 HEAD_MODES = ("global", "local")
 # `simulate` fine-tunes in the last 20 rounds of a run, so fine-tuning has a short run and a long one.
 BASELINE_ROUNDS = (
-    ("fedadam", (20, 40, 60, 80, 120, 150)),
+    ("fedadam", (10, 20, 40, 80, 150)),
     ("fedadam-finetune", (70, 80)),
     ("fedadam-finetune", (140, 150)),
 )
@@ -52,11 +52,12 @@ def find_useful_round(
 def compare_methods(dataset: Dataset) -> dict[str, object]:
     """Return the cells of a data set's table row, by column name."""
     references, labels = measure_references(dataset), read_test_labels(dataset)
-    head_runs = [create_run(dataset, head=head) for head in HEAD_MODES]
-    baseline_runs = list_baseline_runs(dataset)
-    default, shared, private, *baselines = map_runs(
-        measure_run, [create_run(dataset), *head_runs, *baseline_runs]
+    head_runs, baseline_runs = (
+        [create_run(dataset, head=head) for head in HEAD_MODES],
+        list_baseline_runs(dataset),
     )
+    shared, private, *baselines = map_runs(measure_run, [*head_runs, *baseline_runs])
+    default = private if create_run(dataset).settings.head_mode == "local" else shared
     final, baseline_checkpoints = default[-1], [checkpoint for run in baselines for checkpoint in run]
     fedadam = find_best_checkpoint(
         [measure_run(run)[-1] for run in baseline_runs if run.settings.algorithm == "fedadam"]

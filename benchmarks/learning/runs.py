@@ -30,7 +30,7 @@ from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 
 COHORT_SIZE = DEFAULT_COHORT_SIZE
-EVALUATED_ROUNDS = (10, 20, 40, 60, 80, 120, 160, 240)
+EVALUATED_ROUNDS = (20, 40, 60, 80)
 # This share of the banks that drop out stay absent for `ABSENCE_ROUNDS`; the others return at once.
 LONG_ABSENCE_SHARE, ABSENCE_ROUNDS = 1 / 3, 50
 
