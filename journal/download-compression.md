@@ -1,5 +1,7 @@
 # Download compression
 
+Views are deltas now (`view-deltas.md`). This entry still explains the precision of their dense arrays.
+
 ## Problem
 
 A dense view of the full model is 23.8 MB, 3.8 s on a 50 Mbit/s link, against 55 kB of upload. The goal was a

@@ -61,3 +61,21 @@ limit's 10% a round, the limit lags: it reached 13 to 20 times the median in one
 
 The comparison of headrooms ran with the server's spectral step disabled by a bug of mine, which makes the
 default algorithm more fragile than it is. Both columns had the bug.
+
+## Removing the routine skips
+
+A skipped round applies nowhere, so it is pure loss. Nine algorithms, both heads, 20 rounds each, 5 local steps, with the
+first-order default:
+
+| Skipped rounds of 360 | 2 banks | 3 banks | 6 banks |
+| --- | --- | --- | --- |
+| Before | 10 | 3 | 1 |
+| A segment's first round has a limit of 65,536 and 64-bit totals, and row capacities never skip | 3 | 1 | 0 |
+
+The remaining four had two causes. Norms that start near zero grew more than fourfold in a round; a clipped update is only a
+shorter step, so it is now applied. And the norms of two honest banks differed by a factor of 88; of two, neither is a
+reference, so a pair gets a factor of 1,024.
+
+Declared limits brought the first-round problem back. The second-order default predicted the norms of its curvature uploads
+300 to 15,000 times too high, and one bank of 16 with negated uploads took the average precision from 0.181 to 0.016. An
+algorithm should declare a limit only where it knows the scale, and leave the first round to the histogram.
