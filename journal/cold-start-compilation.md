@@ -17,8 +17,8 @@ The codec's share alone took a client to 3.0-3.3 s. The rest was the model's ker
 
 | Option | Outcome |
 | --- | --- |
-| Compile at installation | Rejected on paper: a wheel has no installation hook, and importing numba alone costs 130 MB |
-| NumPy only | Not built. At the measured 10 ns or more a value, a dense upload of 5M values would take 50 ms to add, instead of 2 |
+| Compile at installation | Rejected on paper: a wheel has no installation hook, and every process would still import numba |
+| NumPy only | Not built. At the measured 9 ns a value, a dense upload of 5M values would take 45 ms to add, instead of 2 |
 | NumPy below 2^18 values, numba above | Built. A dense run's 200,000-value heads fell to NumPy, and adding an upload went from 2.4 to 6 ms. A wide schema would have compiled in mid-round |
 | **Equal bits in both, chosen for each process by the settings** | Dense runs are as fast as before, and the audit need not know which kernels a leader had |
 

@@ -76,6 +76,7 @@ class JobDigests:
         fields = {name: getattr(settings, name) for name in _VERSION_ONE_SETTINGS.split()}
         fields |= {
             "head": "local" if settings.head == "local" else "global",
+            "local_steps": settings.local_steps or 20,
             "options": dict(sorted(settings.options.items())),
             "warm_start": None,
         }
