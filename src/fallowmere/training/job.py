@@ -61,6 +61,8 @@ class Learner:
 def create_model(settings: TrainingSettings, schema: Schema) -> Model:
     """Return the built-in model of that size, or the result of `factory(schema)` for `module:factory`."""
     if settings.model in get_args(ModelSize):
+        if settings.algorithm != "default":  # First-order methods do better on the shallower network.
+            return restore_model(settings, schema, None)
         return create_fraud_model(cast(ModelSize, settings.model), schema)
     if ":" not in settings.model:
         raise InputError(f"model must be small, full or module:factory, not {settings.model!r}")

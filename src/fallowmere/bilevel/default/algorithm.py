@@ -174,7 +174,11 @@ class Fallowmere:
         table_changes = server.compute_table_changes(result, state, current)
         result = replace(result, round=result.round + 1, monitor=monitor_state)
         metrics[CONVERGED] = float(server.has_converged(self._settings, result))
-        metrics |= {"validation_loss": result.stopping.smoothed_loss, "step_scale": result.momentum.scale}
+        metrics |= {
+            "validation_loss": result.stopping.smoothed_loss,
+            "horizon": server.compute_horizon(self._settings, result),
+            "step_scale": result.momentum.scale,
+        }
         return {**pack_state(result), **table_changes, CONVERGED: create_scalar(metrics[CONVERGED])}, metrics
 
     def get_model(self, state: Arrays) -> Arrays:
@@ -238,6 +242,7 @@ class Fallowmere:
             state.point,
             state.direction,
             state.curvature.whiteners,
+            state.curvature.norms,
             state.weighting.logits,
             state.private_prior,
             local_step=self._settings.options.local_step * step_size,

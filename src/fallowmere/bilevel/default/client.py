@@ -20,7 +20,7 @@ import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.default.census import report_count
-from fallowmere.bilevel.default.curvature import Basis, create_segments
+from fallowmere.bilevel.default.curvature import Basis, create_segments, is_refresh_round, measure_moments
 from fallowmere.bilevel.default.monitor import report_scores
 from fallowmere.bilevel.default.objective import Directions, Objective, ObjectiveSource, RoundContext
 from fallowmere.bilevel.default.settings import Settings
@@ -94,7 +94,9 @@ def run_local_steps(
         CENSUS: report_count(objective.total_example_count, objective.secret_seed, private.round < 0),
     }
     direction = np.mean(whitened, axis=0) + options.direction_momentum * correction
-    upload |= create_segments(layout, direction, whitened, view.round)
+    upload |= create_segments(layout, direction)
+    if is_refresh_round(view.round):
+        upload |= measure_moments(layout, whitened, view.norms)
     return upload, PrivateState(view.round, loss, total / np.float32(step_count), objective.private)
 
 

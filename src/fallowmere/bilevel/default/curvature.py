@@ -16,6 +16,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.kronecker import (
     Factors,
     compute_second_moments,
@@ -31,25 +32,26 @@ from fallowmere.bilevel.optimizers import update_average
 from fallowmere.bilevel.problem import Arrays, Matrix, Vector
 from fallowmere.bilevel.segments import Dense, round_to_bfloat16
 
-DIRECTION, MOMENTS = "direction", "moments"
+DIRECTION, MOMENTS, SCALE = "direction", "moments", "moment_scale"
 DIRECTION_BITS, MOMENT_BITS = 4, 6
 MAX_UNQUANTIZED_SIZE = 2048
-NORM_MARGIN, FIRST_NORM_MARGIN = 4.0, 10.0  # Norm limits, as multiples of the predicted norms.
+SCALE_POWER, MAX_SCALE = 2, 8.0
+NORM_MARGIN = 4.0  # Norm limits, as multiples of the predicted norms.
 MEAN_SHARE = 0.1  # What stays of the mean direction in the moments, for problems without sampling noise.
 INITIAL_TRACE = 30.0
 MIN_TRACE = 1e-6  # Keeps the whiteners finite for a matrix without any gradient.
+MAX_DAMPING_MULTIPLE = 8
 FACTOR_DECAY = 0.4
 FIRST_SPARSE_REFRESH, REFRESH_INTERVAL = 9, 3
 
 
 @dataclass(frozen=True)
 class CurvatureState:
-    """Packed triangles of the factors and the whiteners, and the predicted norms of each matrix's uploads."""
+    """Packed triangles of the factors and the whiteners, and each whitened matrix's predicted norm."""
 
     factors: Vector
     whiteners: Vector
-    direction_norms: Vector
-    moment_norms: Vector
+    norms: Vector
 
 
 @dataclass(frozen=True)
@@ -84,42 +86,46 @@ def is_refresh_round(round_index: int) -> bool:
 
 
 def declare_segments(layout: DenseLayout, state: CurvatureState, round_index: int) -> dict[str, Dense]:
-    """Return each matrix's upload segments, with norm limits that follow from the curvature."""
-    margin = NORM_MARGIN if round_index else FIRST_NORM_MARGIN
+    """Return each matrix's upload segments. In the first round, the codec measures the norms."""
     segments = {}
     for index, shape in enumerate(layout.shapes):
-        parts = [(DIRECTION, math.prod(shape), DIRECTION_BITS, margin * state.direction_norms[index])]
+        norm_limit = NORM_MARGIN * float(state.norms[index]) if round_index else None
+        parts = [(DIRECTION, math.prod(shape), DIRECTION_BITS, norm_limit)]
         if is_refresh_round(round_index):
-            parts.append(
-                (MOMENTS, count_triangle_values(shape), MOMENT_BITS, margin**2 * state.moment_norms[index])
-            )
+            parts.append((MOMENTS, count_triangle_values(shape), MOMENT_BITS, math.sqrt(2)))
+            parts.append((SCALE, 1, 16, MAX_SCALE))
         for name, size, bits, norm_limit in parts:
             is_quantized = round_index > 0 and size > MAX_UNQUANTIZED_SIZE
-            segments[f"{name}/{index}"] = Dense(size, bits if is_quantized else 16, float(norm_limit))
+            segments[f"{name}/{index}"] = Dense(size, bits if is_quantized else 16, norm_limit)
     return segments
 
 
-def create_segments(
-    layout: DenseLayout, direction: Vector, batch_directions: Sequence[Vector], round_index: int
-) -> Arrays:
-    """Return a bank's whitened `direction` and, if due, the covariance of the mean of `batch_directions`."""
-    segments = {
+def create_segments(layout: DenseLayout, direction: Vector) -> Arrays:
+    """Return the segments of a bank's whitened `direction`."""
+    return {
         f"{DIRECTION}/{index}": matrix.ravel()
         for index, matrix in enumerate(layout.split_matrices(direction))
     }
-    if is_refresh_round(round_index):
-        centered = np.array(batch_directions)
-        centered -= (1 - MEAN_SHARE) * centered.mean(axis=0)
-        for index, matrices in enumerate(zip(*map(layout.split_matrices, centered), strict=True)):
-            moments = pack_triangles([compute_second_moments(matrices)])
-            segments[f"{MOMENTS}/{index}"] = moments / np.float32(
-                len(matrices) * max(len(matrices) - 1, MEAN_SHARE**2)
-            )
+
+
+def measure_moments(layout: DenseLayout, batch_directions: Sequence[Vector], norms: Vector) -> Arrays:
+    """Return the covariance of the mean of `batch_directions`: its shape, and its size relative to `norms`.
+
+    The size can change a hundredfold in an early round. Its root needs no clipping.
+    """
+    centered, count, segments = np.array(batch_directions), len(batch_directions), {}
+    centered -= (1 - MEAN_SHARE) * centered.mean(axis=0)
+    for index, matrices in enumerate(zip(*map(layout.split_matrices, centered), strict=True)):
+        moments = compute_second_moments(matrices)
+        trace = compute_trace(moments.left)
+        segments[f"{MOMENTS}/{index}"] = pack_triangles([moments]) / np.float32(trace + 1e-30)
+        variance = trace / count / max(count - 1, MEAN_SHARE**2)
+        segments[f"{SCALE}/{index}"] = create_scalar(math.pow(variance / norms[index] ** 2, 1 / SCALE_POWER))
     return segments
 
 
 def join_segments(layout: DenseLayout, segments: Arrays, name: str) -> Vector:
-    """Return all matrices' DIRECTION or MOMENTS as one vector."""
+    """Return all matrices' segments of that `name` as one vector."""
     return join_arrays([segments[f"{name}/{index}"] for index in range(len(layout.shapes))])
 
 
@@ -130,13 +136,15 @@ def initialize_curvature(layout: DenseLayout, damping: float) -> CurvatureState:
 
 
 def update_curvature(
-    state: CurvatureState, inverse: Basis, mean_moments: Vector, round_index: int, damping: float
+    state: CurvatureState, inverse: Basis, means: Arrays, round_index: int, damping: float
 ) -> CurvatureState:
-    """Return the state after a round of `mean_moments`. `inverse` undoes the whiteners of `state`."""
+    """Return the state after a round with these `means` of `measure_moments`. `inverse` undoes whitening."""
     layout, measured = inverse.layout, []
-    for moments, basis in zip(unpack_symmetric(mean_moments, layout.shapes), inverse.factors, strict=True):
-        factors = moments.change_basis(basis)
-        trace = math.prod(map(compute_trace, factors)) / max(compute_trace(moments.left), 1e-30)
+    variances = np.square(state.norms) * np.maximum(join_segments(layout, means, SCALE), 0) ** SCALE_POWER
+    all_moments = unpack_symmetric(join_segments(layout, means, MOMENTS), layout.shapes)
+    for moments, basis, variance in zip(all_moments, inverse.factors, variances.tolist(), strict=True):
+        factors = _normalize_factors(moments, 1).change_basis(basis)
+        trace = variance * math.prod(map(compute_trace, factors))
         measured.append(_normalize_factors(factors, max(trace, MIN_TRACE)))
     average = update_average(state.factors, pack_triangles(measured), FACTOR_DECAY if round_index else 0)
     return _create_state(layout, average, damping)
@@ -145,7 +153,10 @@ def update_curvature(
 def add_damping(factor: Matrix, damping: float) -> Matrix:
     """Return `factor` plus `damping` times its mean eigenvalue on the diagonal."""
     block_count, block_size, _ = factor.shape
-    shift = damping * compute_trace(factor) / (block_count * block_size)
+    # Each block would take a whole step along a direction that the blocks have in common.
+    shift = (
+        damping * min(block_count, MAX_DAMPING_MULTIPLE) * compute_trace(factor) / (block_count * block_size)
+    )
     return factor + np.float32(shift) * np.eye(block_size, dtype=np.float32)
 
 
@@ -170,14 +181,8 @@ def _compute_whitener(factor: Matrix, damping: float) -> Matrix:
 
 
 def _create_state(layout: DenseLayout, packed_factors: Vector, damping: float) -> CurvatureState:
-    whiteners, moments = [], []
+    whiteners, variances = [], []
     for factors in unpack_symmetric(packed_factors, layout.shapes):
         whiteners.append(factors.transform(lambda factor: _compute_whitener(factor, damping)))
-        left, right = factors.change_basis(whiteners[-1])
-        moments.append(Factors(left * compute_trace(right), right * compute_trace(left)))
-    return CurvatureState(
-        packed_factors,
-        pack_triangles(whiteners),
-        direction_norms=np.sqrt([abs(compute_trace(pair.left)) for pair in moments], dtype=np.float32),
-        moment_norms=np.array([np.linalg.norm(pack_triangles([pair])) for pair in moments], np.float32),
-    )
+        variances.append(abs(math.prod(map(compute_trace, factors.change_basis(whiteners[-1])))))
+    return CurvatureState(packed_factors, pack_triangles(whiteners), np.sqrt(variances, dtype=np.float32))

@@ -18,15 +18,15 @@ import numpy as np
 from fallowmere.bilevel.default.curvature import add_damping
 from fallowmere.bilevel.default.kronecker import Factors, group_rows, unpack_symmetric
 from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
-from fallowmere.bilevel.problem import AUXILIARY, CORRECTION, HEAD, NOISE, Matrix, Vector
+from fallowmere.bilevel.problem import AUXILIARY, CORRECTION, HEAD, Matrix, Vector
 
 INITIAL_PRECISION = 10.0
-MIN_PRECISION, MAX_PRECISION = 1e-2, 1e6
+MIN_PRECISION, MAX_PRECISION = 3.0, 1e6
 MAX_PRECISION_RATIO = 2.0  # The most by which one update multiplies or divides a precision.
-PRUNING_FACTOR = 1.0
-POOLED_COUNT = 0.5  # Each row also gets this many determined weights of its matrix's mean square.
+SELECTION_COST = 4.0
+POOLED_COUNT = 0.02  # Each row also gets this many determined weights of its matrix's mean square.
 # A linear output can trade its scale against that of the features. A least precision fixes the split.
-MIN_BLOCK_PRECISIONS = {HEAD: 30.0, NOISE: 30.0}
+MIN_BLOCK_PRECISIONS = {HEAD: 30.0}
 FIXED_BLOCKS = (AUXILIARY, CORRECTION)  # Their evidence is not that of the noisy rows.
 
 
@@ -97,8 +97,8 @@ def update_precisions(
         determined = (np.square(vectors.left) @ shares).ravel()[: len(weights)]
         squared_norms = np.square(weights).sum(axis=1)
         mean_square = (squared_norms.sum() + 1e-12) / (determined.sum() + 1e-6)
-        optimum = (determined + POOLED_COUNT) / (squared_norms + POOLED_COUNT * mean_square)
-        optimum *= np.clip(optimum * mean_square, 1, PRUNING_FACTOR)
+        selection_cost = SELECTION_COST * np.log(len(vectors.left))
+        optimum = (determined + POOLED_COUNT + selection_cost) / (squared_norms + POOLED_COUNT * mean_square)
         optimum = np.maximum(optimum, MIN_BLOCK_PRECISIONS.get(name, 0))
         results.append(optimum.clip(current / MAX_PRECISION_RATIO, current * MAX_PRECISION_RATIO))
     return join_arrays(results).clip(MIN_PRECISION, MAX_PRECISION)

@@ -2,14 +2,15 @@
 
 import math
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.arrays import compute_means
 from fallowmere.bilevel.default.census import update_census
 from fallowmere.bilevel.default.curvature import (
     DIRECTION,
-    MOMENTS,
     Basis,
     is_refresh_round,
     join_segments,
@@ -31,10 +32,10 @@ from fallowmere.bilevel.default.stopping import update_stopping
 from fallowmere.bilevel.default.tables import update_table
 from fallowmere.bilevel.default.weighting import update_weighting
 from fallowmere.bilevel.optimizers import clip_in_place, update_average
-from fallowmere.bilevel.problem import CORRECTION, NOISE, Arrays, Vector
+from fallowmere.bilevel.problem import CORRECTION, Arrays, Vector
 from fallowmere.bilevel.segments import RowValues
 
-STEP_SHARES = {CORRECTION: 0.5, NOISE: 0.5}
+STEP_SHARES = {CORRECTION: 0.5}
 CORRECTION_PRECISION = 50.0  # A prior precision over the root of a typical bank's trusted frauds.
 INITIAL_OFFSET_BANKS = 4.0  # In each round, the initial offsets count as much as this many banks.
 WORSE_ROUND_COUNT = 20
@@ -53,10 +54,11 @@ class Round:
     sums: Segments
     contributor_count: int
 
-    def get_mean(self, name: str) -> Vector:
-        """Return the cohort's mean of a dense segment."""
-        mean: Vector = self.sums[name] / np.float32(self.contributor_count)
-        return mean
+    @cached_property
+    def means(self) -> Arrays:
+        """The cohort's mean of each dense segment."""
+        dense = {name: total for name, total in self.sums.items() if not isinstance(total, RowValues)}
+        return compute_means(dense, self.contributor_count)
 
 
 def compute_horizon(settings: Settings, state: ServerState) -> float:
@@ -97,22 +99,16 @@ def track_curvature(state: ServerState, current: Round) -> ServerState:
     """Update the Kronecker factors. The result's `direction` is not whitened until `whiten_direction`."""
     layout, curvature = current.settings.get_layout(state.block_sizes), state.curvature
     inverse = Basis.unpack(layout, curvature.whiteners).invert()
-    count = np.float32(current.contributor_count)
     if is_refresh_round(state.round):
         damping = current.settings.options.damping
-        curvature = update_curvature(
-            curvature, inverse, join_segments(layout, current.sums, MOMENTS) / count, state.round, damping
-        )
-    return replace(
-        state,
-        curvature=curvature,
-        direction=inverse.multiply(join_segments(layout, current.sums, DIRECTION) / count),
-    )
+        curvature = update_curvature(curvature, inverse, current.means, state.round, damping)
+    direction = inverse.multiply(join_segments(layout, current.means, DIRECTION))
+    return replace(state, curvature=curvature, direction=direction)
 
 
 def adapt_private_prior(state: ServerState, current: Round) -> ServerState:
     """Move the prior of the private parameters toward the maximum of the evidence."""
-    direction, prior = current.get_mean(PRIOR_DIRECTION), state.private_prior
+    direction, prior = current.means[PRIOR_DIRECTION], state.private_prior
     precision = prior.head_precision * math.exp(PRECISION_STEP * direction[0])
     means = prior.offset_means + np.float32(OFFSET_STEP) * direction[1:]
     # Few banks cannot tell frauds from false positives that resemble them. The first entry is a free bias.
@@ -185,7 +181,7 @@ def move_source_weights(state: ServerState, current: Round) -> ServerState:
     options = current.settings.options
     step = options.source_step * compute_schedule(current.settings, state)
     penalty = options.prior_scale / math.sqrt(state.census.bank_count)
-    direction = current.get_mean(WEIGHTING_DIRECTION)
+    direction = current.means[WEIGHTING_DIRECTION]
     return replace(state, weighting=update_weighting(state.weighting, direction, step, penalty))
 
 

@@ -71,6 +71,7 @@ class View:
     point: Vector
     direction: Vector
     whiteners: Vector
+    norms: Vector
     weighting: Vector
     private_prior: PrivatePrior
     local_step: float

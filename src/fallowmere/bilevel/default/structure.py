@@ -20,6 +20,7 @@ class Table:
         upload_rows, view_rows: The most rows in one upload, and in one round's change of the view.
         precision: The precision of the zero-mean Gaussian prior on each value.
         step: The multiple of a row's Newton step that enters its running mean.
+        threshold: A row is shrunk toward 0 by this many standard errors.
     """
 
     width: int
@@ -27,6 +28,7 @@ class Table:
     view_rows: int
     precision: float
     step: float
+    threshold: float = 0.0
 
 
 @dataclass(frozen=True)

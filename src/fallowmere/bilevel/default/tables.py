@@ -19,9 +19,8 @@ from fallowmere.bilevel.segments import RowValues
 HISTORY_WIDTH = 2  # A row's h, and the round of its last update.
 WINDOW_OFFSET, WINDOW_POWER = 3, 2  # A round's weight is (round + offset)^power.
 MAX_CHANGE = 0.4
-THRESHOLD = 1.0
-MAX_ROW_CURVATURE = 1.0
-UPLOAD_NORM_LIMIT = 24.0
+MAX_ROW_CURVATURE = 4.0
+UPLOAD_NORM_LIMIT = 80.0
 
 
 def initialize_history(table: Table, values: Vector, warm_rounds: int) -> Vector:
@@ -54,7 +53,7 @@ def update_table(
         :, None
     ] * rows
     rows -= steps.clip(-MAX_CHANGE, MAX_CHANGE)
-    thresholds = THRESHOLD * shares * np.sqrt(curvatures * table.step / prior_scale)
+    thresholds = table.threshold * shares * np.sqrt(curvatures * table.step / prior_scale)
     rows *= np.maximum(1 - thresholds / (np.linalg.norm(rows, axis=1) + 1e-20), 0)[:, None]
     return (
         RowValues(total.indices, rows),

@@ -53,12 +53,8 @@ class EncodedRows:
     def __init__(self, network: Network, rows: Rows, tables: Arrays) -> None:
         dimensions = network.dimensions
         self._network, self._numeric, self.labels = network, rows.numeric, rows.label
-        categories, self._embedding_indices = compact_indices(
-            network.get_embedding_indices(rows), dimensions.embedding_rows
-        )
-        head_rows, self._head_indices = compact_indices(
-            network.get_head_indices(rows), 1 + dimensions.segment_rows, DENSE_HEAD_ROWS
-        )
+        categories, self._embedding_indices = compact_indices(network.get_embedding_indices(rows))
+        head_rows, self._head_indices = compact_indices(network.get_head_indices(rows), DENSE_HEAD_ROWS)
         self.table_rows: Mapping[str, Indices] = {
             EMBEDDING: categories,
             EFFECTS: categories,

@@ -18,7 +18,7 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.models.fraud.encoded_rows import Center, EncodedRows, Outputs
 from fallowmere.models.fraud.inner import InnerProblem, Prior, create_prior, get_offset_indices
-from fallowmere.models.fraud.likelihood import Observations, compute_odds
+from fallowmere.models.fraud.likelihood import Observations
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS, NoisyRows
 
@@ -94,7 +94,7 @@ def create_inner_problem(
     observations = Observations(
         indicators=(np.arange(1 + len(sample.sources))[:, None] == outcomes).astype(np.float32),
         weights=np.concatenate([sample.weights[batch] for batch in batches]),
-        false_positive_odds=compute_odds(noise @ features[:-1]),
+        false_positive_logits=noise @ features[:-1],
     )
     return InnerProblem(observations, logits[: len(outcomes)], features)
 

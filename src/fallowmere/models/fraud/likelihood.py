@@ -18,14 +18,11 @@ from functools import cached_property
 import numpy as np
 
 from fallowmere.bilevel.problem import Matrix, Vector
+from fallowmere.models.stratified import apply_sigmoid
 
-MAX_LOGIT = 25.0
-
-
-def compute_odds(logits: Matrix) -> Matrix:
-    """Return `exp(logits)` within a range whose products neither overflow nor vanish."""
-    odds: Matrix = np.exp(logits.clip(-MAX_LOGIT, MAX_LOGIT))
-    return odds
+MIN_LOG_PROBABILITY = -25.0  # Smaller probabilities would give subnormal products, which are slow.
+# Without a limit on b, false positives could explain frauds that are far from all legitimate rows.
+MAX_FALSE_POSITIVE_LOGIT = 5.0
 
 
 @dataclass(frozen=True)
@@ -35,12 +32,12 @@ class Observations:
     Attributes:
         indicators: [outcome, row], 1 at the recorded outcome.
         weights: Each row's coefficient in the loss.
-        false_positive_odds: [source, row], exp(b).
+        false_positive_logits: [source, row], b.
     """
 
     indicators: Matrix
     weights: Vector
-    false_positive_odds: Matrix
+    false_positive_logits: Matrix
 
 
 class Likelihood:
@@ -48,24 +45,22 @@ class Likelihood:
 
     def __init__(self, observations: Observations, fraud_logits: Vector, intercepts: Vector) -> None:
         self._indicators, self._weights = observations.indicators, observations.weights
-        scales, count = compute_odds(intercepts)[:, None], len(self._indicators)
-        self._joint = np.empty((2 * count, len(fraud_logits)), np.float32)
-        self._fraud, self._legitimate = self._joint[:count], self._joint[count:]
-        np.multiply(scales[:count], compute_odds(fraud_logits), out=self._fraud)
-        np.multiply(scales[count:], observations.false_positive_odds, out=self._legitimate[1:])
-        self._legitimate[0] = 1
-        self._joint *= 1 / self._joint.sum(axis=0)
-        self._joint += np.float32(1e-15)  # Subnormal products would be slow.
+        count = len(self._indicators)
+        self._joint = joint = np.empty((2 * count, len(fraud_logits)), np.float32)
+        self._fraud, self._legitimate = joint[:count], joint[count:]
+        self._is_unlimited = observations.false_positive_logits < MAX_FALSE_POSITIVE_LOGIT
+        np.add(intercepts[:count, None], fraud_logits, out=self._fraud)
+        np.minimum(observations.false_positive_logits, MAX_FALSE_POSITIVE_LOGIT, out=self._legitimate[1:])
+        self._legitimate[1:] += intercepts[count:, None]
+        self._legitimate[0] = 0
+        self._posteriors = apply_sigmoid(np.maximum(self._fraud - self._legitimate, MIN_LOG_PROBABILITY))
+        joint -= joint.max(axis=0)
+        np.exp(np.maximum(joint, MIN_LOG_PROBABILITY, out=joint), out=joint)
+        joint *= 1 / joint.sum(axis=0)
         self._outcomes = self._fraud + self._legitimate
-        self._posteriors = self._fraud / self._outcomes
         self._prior: Vector = self._fraud.sum(axis=0)
         self.fraud_probabilities: Vector = np.einsum("ci,ci->i", self._posteriors, self._indicators)
         self.logit_gradient: Vector = self._weights * (self._prior - self.fraud_probabilities)
-
-    def smooth_logit_gradient(self, share: float, precision: float) -> Vector:
-        """Return `logit_gradient` with a `share` of each fraud label's posterior set to `precision`."""
-        changes = (1 - self._indicators[0]) * (self.fraud_probabilities - precision)
-        return np.add(self.logit_gradient, share * self._weights * changes, dtype=np.float32)
 
     def compute_loss(self) -> float:
         """Return the weighted negative log-likelihood."""
@@ -74,14 +69,16 @@ class Likelihood:
     @cached_property
     def false_positive_gradient(self) -> Matrix:
         """The gradient for b, as [source, row]."""
+        return self._legitimate_gradient * self._is_unlimited
+
+    @cached_property
+    def _legitimate_gradient(self) -> Matrix:
         return self._weights * (self._legitimate[1:] - self._indicators[1:] * (1 - self.fraud_probabilities))
 
     def compute_gradient(self, features: Matrix) -> Vector:
         """Return the gradient for the coefficients of `features` in z, then for the intercepts."""
         fraud = self._fraud @ self._weights - self._indicators @ (self._weights * self.fraud_probabilities)
-        return np.concatenate(
-            [features @ self.logit_gradient, fraud, self.false_positive_gradient.sum(axis=1)]
-        )
+        return np.concatenate([features @ self.logit_gradient, fraud, self._legitimate_gradient.sum(axis=1)])
 
     @cached_property
     def _scores(self) -> Matrix:

@@ -1,7 +1,7 @@
 """The built-in fraud model in its two sizes."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -46,13 +46,15 @@ ModelSize: TypeAlias = Literal["small", "full"]
 FULL_ENCODER_SIZE = 5_000_000
 FULL_HEAD_SIZE = 200_000
 HIDDEN_WIDTHS = (64, 64, 64)
+WIDE_SCHEMA_WIDTHS, MAX_NARROW_COUNT = (32, 64, 64), 200
 MAX_DIRECT_COUNT = 48
 VERSION_ONE_DIMENSIONS = Dimensions(
     embedding_rows=16384, embedding_width=4, knot_count=0, hidden_widths=(128, 64), segment_rows=31
 )
 VERSION_ONE_FULL_WIDTHS = (256, 256)
 MAX_KNOT_COUNT, MAX_RAMP_COUNT = 8, 128
-TABLES = {EFFECTS: Table(1, 1024, 6000, 5.0, 0.5), EMBEDDING: Table(4, 192, 1000, 100.0, 2.0)}
+TABLES = {EFFECTS: Table(1, 1024, 6000, 5.0, 0.8), EMBEDDING: Table(4, 192, 1000, 100.0, 2.0)}
+THRESHOLD_SCALE, UNPENALIZED_COLUMN_COUNT = 0.8, 5
 SEGMENT_PRECISION = 300.0
 # Norms of a head's feature coefficients. A larger one learns faster, and overfits a small consortium sooner.
 PRIOR_NORM, INITIAL_HEAD_NORM = 1.0, 2.0
@@ -92,6 +94,10 @@ class FraudModel:
     def structure(self) -> Structure:
         """The default algorithm's division of the blocks. The shared bias is left to calibration."""
         width = self.network.head_width
+        # With more columns, more values look significant by chance.
+        threshold = THRESHOLD_SCALE * math.log(
+            max(self.network.categorical_count / UNPENALIZED_COLUMN_COUNT, 1)
+        )
         return Structure(
             matrices={
                 ENCODER: self.encoder_shapes,
@@ -100,7 +106,8 @@ class FraudModel:
                 AUXILIARY: [(1, width - 1)],
                 CORRECTION: [(1, width - 1), (1, DENSE_HEAD_ROWS - 1)],
             },
-            tables=TABLES | {HEAD: Table(width, 16, 32, SEGMENT_PRECISION, 1.0)},
+            tables={name: replace(table, threshold=threshold) for name, table in TABLES.items()}
+            | {HEAD: Table(width, 16, 32, SEGMENT_PRECISION, 1.0)},
             weighting_block=SOURCE_WEIGHTS,
             create_optional_blocks=self._create_optional_blocks,
         )
@@ -188,7 +195,7 @@ def create_fraud_model(size: ModelSize, schema: Schema) -> FraudModel:
     knot_count = min(MAX_KNOT_COUNT, MAX_RAMP_COUNT // max(column_count, 1))
     small = msgspec.structs.replace(
         VERSION_ONE_DIMENSIONS,
-        hidden_widths=HIDDEN_WIDTHS,
+        hidden_widths=HIDDEN_WIDTHS if column_count <= MAX_NARROW_COUNT else WIDE_SCHEMA_WIDTHS,
         knot_count=knot_count if knot_count > 1 else 0,
         direct_count=column_count if column_count <= MAX_DIRECT_COUNT else 0,
     )

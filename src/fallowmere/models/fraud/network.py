@@ -45,11 +45,12 @@ class Activations(NamedTuple):
         return self.values[-1]
 
 
-def compact_indices(indices: Indices, row_count: int, fixed_count: int = 0) -> tuple[Indices, Indices]:
+def compact_indices(indices: Indices, fixed_count: int = 0) -> tuple[Indices, Indices]:
     """Return the distinct values of `indices` in order, and the rank among them of each of `indices`.
 
     The first `fixed_count` rows always count as present, so they keep their indices.
     """
+    row_count = max(int(indices.max(initial=0)) + 1, fixed_count)
     is_active = np.zeros(row_count, np.bool_)
     is_active[:fixed_count] = is_active[indices] = True
     active = np.flatnonzero(is_active)

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.default.objective import Directions, RoundContext
+from fallowmere.bilevel.optimizers import clip_in_place
 from fallowmere.bilevel.problem import (
     AUXILIARY,
     CORRECTION,
@@ -38,7 +39,7 @@ from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_secret_seed,
 
 FIT_EXAMPLE_COUNT = 600  # The private parameters are first fitted on batches with this many examples.
 FIT_ITERATIONS = 6
-SMOOTH = 0.0
+MAX_AUXILIARY_STEP = 1.0
 AUXILIARY_DAMPING = 0.3  # The share of its mean eigenvalue that is added to H_yy g.
 INDIRECT_SHARE = 0.25  # The share of the hypergradient's Hessian term that the encoder follows.
 
@@ -72,7 +73,9 @@ class FraudObjective:
         self.example_count = max(
             noisy.example_count + context.options.trusted_weight * trusted.fraud_count, 1
         )
-        self.total_example_count = float(bank.train.positive_count + bank.trusted.positive_count)
+        self.total_example_count = trusted.fraud_count + sum(
+            stratum.record_count for stratum in bank.train.strata if stratum.label
+        )
         self.secret_seed = compute_secret_seed(bank)
         self.table_rows = self._rows.table_rows
         # v solves H_yy(g) v = grad_y(f) / trusted_scale, so that its noise is the same at every bank.
@@ -90,7 +93,9 @@ class FraudObjective:
         hessian = count / fit_count * fit.hessian
         self._auxiliary_ridge = float(AUXILIARY_DAMPING * hessian.trace() / len(hessian) + 1)
         if context.head == "local":
-            self.private[AUXILIARY] = np.zeros(len(hessian), np.float32)
+            self.private[AUXILIARY] = context.private.get(
+                AUXILIARY, np.zeros(len(hessian), np.float32)
+            ).copy()
             identity = np.eye(len(hessian), dtype=np.float32)
             self._inverses[AUXILIARY] = np.linalg.inv(hessian + self._auxiliary_ridge * identity).astype(
                 np.float32
@@ -104,7 +109,11 @@ class FraudObjective:
         # The shared head's direction does not depend on the private head, which would otherwise be uploaded.
         shared = batch.problem.evaluate(self.private[OFFSETS]) if HEAD in self.private else batch.likelihood
         head = np.zeros_like(point[HEAD]).reshape(-1, self._network.head_width)
-        head[0, :-1] = self._network.head_scales[0] * (features @ self._smooth_gradient(shared))
+        trusted = batch.correction_inputs @ batch.trusted_gradient
+        head[0, :-1] = (
+            features @ shared.logit_gradient + self._context.options.trusted_weight * trusted[: len(features)]
+        )
+        head[0] *= self._network.head_scales[0]
         head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
         noise, weighting = np.zeros_like(point[NOISE]), np.zeros_like(self._context.weighting)
         noise.reshape(-1, len(features))[sources] = batch.likelihood.false_positive_gradient @ features.T
@@ -113,16 +122,15 @@ class FraudObjective:
             ENCODER: encoder,
             HEAD: head.ravel(),
             NOISE: noise,
-            CORRECTION: batch.correction_inputs @ batch.trusted_gradient / self._trusted_scale,
+            CORRECTION: trusted / self._trusted_scale,
             AUXILIARY: self._compute_auxiliary_direction(batch),
         }
         likelihoods = {OFFSETS: shared, HEAD: batch.likelihood}
         steps = {
             name: self._compute_step(name, batch.problem, likelihoods[name]) for name in self._fit.solutions
         }
-        if AUXILIARY in self.private:  # It starts at 0, and is a running mean of the batches' solutions.
-            step_size = np.float32(self._context.batch_count / (batch_index + 2))
-            steps[AUXILIARY] = step_size * (self._inverses[AUXILIARY] @ dense[AUXILIARY])
+        if AUXILIARY in self.private:
+            steps[AUXILIARY] = clip_in_place(self._inverses[AUXILIARY] @ dense[AUXILIARY], MAX_AUXILIARY_STEP)
         for direction in (*dense.values(), *tables.values(), weighting):
             direction *= self._context.batch_count / math.sqrt(self.example_count)
         return Directions(dense, tables, weighting, steps)
@@ -146,9 +154,6 @@ class FraudObjective:
     @property
     def _own(self) -> Vector:
         return self.private.get(HEAD, self.private[OFFSETS])
-
-    def _smooth_gradient(self, likelihood: Likelihood) -> Vector:
-        return likelihood.smooth_logit_gradient(SMOOTH, self._fit.precision)
 
     def _run_forward(self, point: Arrays, rows: Rows) -> Outputs:
         encoded = EncodedRows(self._network, rows, self._context.tables)
@@ -184,7 +189,7 @@ class FraudObjective:
         options, likelihood, outputs = self._context.options, batch.likelihood, batch.outputs
         indirect = -INDIRECT_SHARE * options.trusted_weight * self._trusted_scale
         noisy = (
-            options.train_weight * self._smooth_gradient(likelihood)
+            options.train_weight * likelihood.logit_gradient
             + indirect * likelihood.logit_curvatures * batch.tangents
         )
         logit_gradient = np.concatenate([noisy, options.trusted_weight * batch.trusted_gradient])

@@ -29,7 +29,7 @@ from fallowmere.bilevel.problem import (
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.linear import GroupedLinear, create_membership
 from fallowmere.models.fraud.network import Activations, Network, compact_indices
-from fallowmere.models.fraud.weights import WEIGHTING_ROWS, ExampleWeights, get_weighting_indices
+from fallowmere.models.fraud.weights import ExampleWeights, get_weighting_indices
 from fallowmere.models.stratified import BatchLayout, apply_sigmoid
 
 RIDGE = 1e-3
@@ -51,15 +51,9 @@ class FraudSample:
 
     def __init__(self, network: Network, rows: Rows, layout: BatchLayout) -> None:
         self._network, self._rows, self._layout = network, rows, layout
-        embedding_rows, self._embedding_indices = compact_indices(
-            network.get_embedding_indices(rows), network.dimensions.embedding_rows
-        )
-        head_rows, self._head_indices = compact_indices(
-            network.get_head_indices(rows), 1 + network.dimensions.segment_rows, 1
-        )
-        weighting_rows, self._weighting_indices = compact_indices(
-            get_weighting_indices(rows), WEIGHTING_ROWS, 2
-        )
+        embedding_rows, self._embedding_indices = compact_indices(network.get_embedding_indices(rows))
+        head_rows, self._head_indices = compact_indices(network.get_head_indices(rows), 1)
+        weighting_rows, self._weighting_indices = compact_indices(get_weighting_indices(rows), 2)
         head = ActiveRows(head_rows, network.head_width)
         self.support = Support(
             {

@@ -14,7 +14,6 @@ from fallowmere.data.rows import Rows, concatenate_rows
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.stratified import apply_sigmoid
 
-INFO = 1
 MAX_SOURCE_COUNT = 32  # Sources are ranked, so up to this many have parameters of their own.
 LEGITIMATE_MASS = 10.0  # The total weight of the legitimate labels over that of the fraud labels.
 MAX_LEGITIMATE_RATIO, MIN_LEGITIMATE_ROWS = 32, 1000
@@ -58,8 +57,8 @@ def compute_source_rates(table: StratifiedRows, context: RoundContext, fraud_cou
     """
     fraud, legitimate = np.split(context.offset_means[2:], 2)
     omitted_share = max(1 - fraud_count / max(table.positive_count, 1), 0)
-    information = apply_sigmoid(fraud - legitimate - HALF_INFORMATION_LOGIT) ** (INFO * omitted_share)
-    return np.multiply(MIN_SOURCE_WEIGHT + apply_sigmoid(context.weighting), information, dtype=np.float32)
+    information = apply_sigmoid(fraud - legitimate - HALF_INFORMATION_LOGIT) ** omitted_share
+    return ((MIN_SOURCE_WEIGHT + apply_sigmoid(context.weighting)) * information).astype(np.float32)
 
 
 def is_validation_row(rows: Rows) -> NDArray[np.bool_]:
