@@ -35,8 +35,8 @@ from fallowmere.transport.sums import SumUnavailableError
 ISOLATION_SECONDS = 2.0
 # Before its first report, the aggregators may still be starting.
 INITIAL_ISOLATION_SECONDS = 15.0
-# A directive carries a round's client blobs up to this total size. Aggregators fetch the others.
-MAX_ATTACHED_BLOB_BYTES = 1_000_000
+# All directives of a round together carry this many bytes of client blobs. The others pass down the tree.
+MAX_ATTACHED_BLOB_BYTES = 8_000_000
 
 PushedSums = Sequence[tuple[SumRequest, bytes]]
 # Returns the total of the sums that it fetches for the requests, and of the pushed sums.
@@ -275,12 +275,12 @@ class EpochRunner:
         await evaluate_failpoint(RoundPhase.PUBLISH, seal.round)
         await self._announce_grants(write.entry)
         self.leader.confirm_commit(record, get_loop_time())
-        self._head_blobs = _select_small_blobs(merged.client_blobs)
+        self._head_blobs = _select_small_blobs(merged.client_blobs, MAX_ATTACHED_BLOB_BYTES // len(self._links))
         self._pushed_sums.clear()
 
 
-def _select_small_blobs(blobs: Mapping[str, Buffer]) -> dict[str, bytes]:
-    selected, remaining_bytes = {}, MAX_ATTACHED_BLOB_BYTES
+def _select_small_blobs(blobs: Mapping[str, Buffer], max_bytes: int) -> dict[str, bytes]:
+    selected, remaining_bytes = {}, max_bytes
     for digest, blob in blobs.items():
         if len(blob) <= remaining_bytes:
             selected[digest] = bytes(blob)
