@@ -56,7 +56,7 @@ def test_slow_bank_is_selected_when_the_quorum_needs_it():
 )
 def test_aggregator_is_suspended_only_if_it_is_later_than_the_others(slow_banks, expected):
     script = start_round("abc", "def", cohort_size=6, quorum=6)
-    run_timed_rounds(script, {bank: 2 if bank in slow_banks else 0.2 for bank in "abcdef"}, 3)
+    run_timed_rounds(script, {bank: 2 if bank in slow_banks else 0.2 for bank in "abcdef"}, 11)
     script.advance()
     assert script.suspensions == expected
 
@@ -130,7 +130,7 @@ def test_round_without_any_upload_is_topped_up():
 
 def test_aggregator_that_is_later_under_a_larger_load_is_not_suspended():
     script = start_round("abcdefgh", "ij", cohort_size=10, quorum=10)
-    run_timed_rounds(script, dict.fromkeys("abcdefgh", 1) | dict.fromkeys("ij", 0.2), 6)
+    run_timed_rounds(script, dict.fromkeys("abcdefgh", 1) | dict.fromkeys("ij", 0.2), 15)
     assert script.suspensions == []
 
 

@@ -275,7 +275,9 @@ class EpochRunner:
         await evaluate_failpoint(RoundPhase.PUBLISH, seal.round)
         await self._announce_grants(write.entry)
         self.leader.confirm_commit(record, get_loop_time())
-        self._head_blobs = _select_small_blobs(merged.client_blobs, MAX_ATTACHED_BLOB_BYTES // len(self._links))
+        self._head_blobs = _select_small_blobs(
+            merged.client_blobs, MAX_ATTACHED_BLOB_BYTES // len(self._links)
+        )
         self._pushed_sums.clear()
 
 

@@ -19,9 +19,9 @@ MAX_RETAINED_STRAGGLER_RATIO = 0.2
 WORK_TIME_ALLOWANCE = 1.2
 # That limit in an ordinary round, as a multiple of the typical time to the quorum.
 ORDINARY_WAIT_FACTOR = 1.5
-# Every round divisible by this also selects slow banks, and its limit is a multiple of a typical round.
+# Every round divisible by this also selects slow banks, and has a higher limit for them.
 EXTENDED_ROUND_INTERVAL = 8
-EXTENDED_WAIT_FACTOR = 2.2
+EXTENDED_WAIT_FACTOR = 2.0
 MIN_EXTENDED_WAIT_SECONDS = 0.5
 
 
@@ -33,13 +33,11 @@ class CohortPlanner:
 
     Attributes:
         quorum_durations: From a round's first grants to its quorum.
-        round_durations: From a round's first grants to its commit.
     """
 
     def __init__(self, policy: Policy, rng: random.Random, previous_cohort: Sequence[str]) -> None:
         """Continue the tenures of `previous_cohort`, whose banks have the current view."""
         self.quorum_durations = RecentDurations()
-        self.round_durations = RecentDurations()
         self._policy = policy
         self._selector = Selector(rng, previous_cohort)
         self._selector.select_cohort(len(previous_cohort))
@@ -59,7 +57,7 @@ class CohortPlanner:
     def max_work_seconds(self) -> float:
         """The longest assignment that gets its whole allowance in an extended round; 0 if unknown."""
         return (
-            self._extended_wait_seconds / WORK_TIME_ALLOWANCE if self.round_durations.median_seconds else 0.0
+            self._extended_wait_seconds / WORK_TIME_ALLOWANCE if self.quorum_durations.median_seconds else 0.0
         )
 
     def observe_bank(self, bank: str, work_seconds: float) -> None:
@@ -131,7 +129,7 @@ class CohortPlanner:
 
     def get_wait_seconds(self, bank: str, round_number: int) -> float:
         """Return how long round `round_number` waits for `bank`, or 0 to leave that to the cutoff."""
-        if self._missed_counts[bank] < 2 and not self.is_slow(bank):
+        if self._missed_counts[bank] < 2:
             return 0.0
         is_extended = self.is_slow(bank) and _is_extended_round(round_number)
         limit_seconds = self._extended_wait_seconds if is_extended else self._ordinary_wait_seconds
@@ -142,7 +140,7 @@ class CohortPlanner:
 
     @property
     def _max_slow_count(self) -> int:
-        return math.ceil(self._policy.cohort_size / 2)
+        return math.ceil(self._policy.cohort_size / 4)
 
     @property
     def _ordinary_wait_seconds(self) -> float:
@@ -150,13 +148,14 @@ class CohortPlanner:
 
     @property
     def _extended_wait_seconds(self) -> float:
-        return max(EXTENDED_WAIT_FACTOR * self.round_durations.median_seconds, MIN_EXTENDED_WAIT_SECONDS)
+        return max(EXTENDED_WAIT_FACTOR * self.quorum_durations.median_seconds, MIN_EXTENDED_WAIT_SECONDS)
 
     def _classify_bank(self, bank: str) -> None:
-        work_seconds, missed_count = self._work_seconds.get(bank, 0.0), self._missed_counts[bank]
-        # One miss by a small margin is chance.
-        min_seconds = self._ordinary_wait_seconds * (2 if missed_count == 1 else 1)
-        if missed_count and min_seconds < work_seconds <= self._extended_wait_seconds:
+        work_seconds = self._work_seconds.get(bank, 0.0)
+        if (
+            self._missed_counts[bank] > 1
+            and self._ordinary_wait_seconds < work_seconds <= self._extended_wait_seconds
+        ):
             self._slow_banks.setdefault(bank)
         else:
             self._slow_banks.pop(bank, None)

@@ -162,6 +162,7 @@ class Leader:
         self._inherited_sequence = self._ledger.sequence
         self._planner = CohortPlanner(policy, rng, [grant.bank for grant in self._ledger.round_grants])
         self._membership = Membership(epoch)
+        self._round_durations = RecentDurations()
         self._tree_durations = RecentDurations()
         self._elected_at = now
         self._suspended_at = -math.inf
@@ -269,7 +270,7 @@ class Leader:
         assert self.phase is Phase.MERGING and self._open.timer is not None
         assert record.round == self.round
         if self._is_measurable():
-            self._planner.round_durations.add_sample(now - self._open.timer.started_at)
+            self._round_durations.add_sample(now - self._open.timer.started_at)
         self.confirm_entry()
         self._open_round(record, now)
 
@@ -337,7 +338,7 @@ class Leader:
             attempt=self.attempt,
             phase=self.phase,
             round_seconds=now - self._open.opened_at,
-            typical_round_seconds=self._planner.round_durations.median_seconds,
+            typical_round_seconds=self._round_durations.median_seconds,
             resume_seconds=delays[missing_count - 1] if waits_for_budget else None,
             quorum=self._policy.quorum,
             contributed_count=len(tally.held),
@@ -662,8 +663,10 @@ class Leader:
             if grant.sequence == grants[0].sequence and not self._planner.is_slow(grant.bank)
         ]
         latencies = state.latencies.compute_latencies(first_grants, self._membership.members, started_at, now)
-        for name in self._membership.record_latencies(latencies, started_at, now):
-            self._suspend_aggregator(name, "its contributions keep arriving later than the others'", now)
+        # The first rounds' times mostly show which banks are still starting.
+        if self._planner.quorum_durations.is_settled:
+            for name in self._membership.record_latencies(latencies, started_at, now):
+                self._suspend_aggregator(name, "its contributions keep arriving later than the others'", now)
         merged_banks = {contribution.bank for contribution in state.seal.contributions}
         self._planner.observe_round((grant.bank for grant in grants), merged_banks)
 

@@ -18,7 +18,7 @@ LATENESS_MARGIN_SECONDS = 0.08
 # A peer with a smaller share of its grants is faster by load alone, and is not compared.
 MIN_PEER_LOAD_RATIO = 0.6
 # It is suspended after consecutive late rounds that reach all three of these totals.
-LATE_ROUND_COUNT = 2
+LATE_ROUND_COUNT = 3
 LATE_GRANT_COUNT = 8
 LATE_SECONDS = 1.5
 # The lengths of an aggregator's first, second and further suspensions.
