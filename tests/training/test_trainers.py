@@ -22,7 +22,6 @@ from fallowmere.training.quality import evaluate_predictions
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
-from fallowmere.training.views import ViewCache
 
 
 class PatchedAlgorithm:
@@ -263,11 +262,13 @@ def test_bank_can_score_with_the_model_of_a_view(create_simulator, algorithm, he
 
 
 @pytest.mark.parametrize("budget_bytes", [100_000, 40_000_000])
-def test_first_upload_fits_the_budget_twice(create_simulator, budget_bytes):
-    simulator, cache = create_simulator(), ViewCache()
-    cache.update(simulator.server.create_initial_round(budget_bytes).view, {})
-    payload, _ = simulator.clients[simulator.bank_ids[0]].train_on_view(cache.get_view(), None)
-    assert 2 * len(payload) < budget_bytes
+def test_every_upload_fits_the_budget_twice(data_directory, budget_bytes):
+    simulator = Simulator(TrainingSettings(), data_directory, data_directory.parent / "cache")
+    simulator.result = simulator.server.create_initial_round(budget_bytes)
+    simulator.state = simulator.server.load_state([simulator.result.state], simulator.result.view)
+    for _ in range(4):
+        assert 2 * simulator.result.layout.payload_size <= budget_bytes
+        assert not simulator.run_round(simulator.bank_ids[:3])["skipped"]
 
 
 def test_blobs_of_another_job_are_refused(create_simulator):

@@ -72,7 +72,9 @@ class ServerTrainer:
                 parameters, scaling = load_warm_start(path, parameters, self._schema)
             scaling = start_first_round(scaling, self._job.current, choose_token_capacity(budget_bytes))
             state = ServerState()
-            header = replace(self._create_next_header(state), dimensions=learner.dimensions)
+            header = replace(
+                self._create_next_header(state), dimensions=learner.dimensions, budget_bytes=budget_bytes
+            )
             delta = _create_snapshot(header, learner.algorithm.initialize(parameters), scaling)
             return self._create_result(state, delta, {})
 

@@ -18,6 +18,7 @@ from fallowmere.codec.container import ContainerError, NamedArrays, pack_contain
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.hashing import Buffer
 from fallowmere.models.dimensions import Dimensions
+from fallowmere.protocol.settings import FULL_BUDGET_BYTES
 from fallowmere.row_values import RowValues, overlay_rows
 
 # Bounds the memory that compacting a long chain takes.
@@ -34,6 +35,7 @@ class StateHeader(msgspec.Struct, frozen=True):
         needs_conversion: Whether the job digest and the algorithm's arrays are those of format version 1.
         zero_sizes: The size of each array that this blob sets to zeros.
         view_digests: The digest of each dense array of the view before its compression.
+        budget_bytes: A bank's upload budget when the run started.
     """
 
     job: str
@@ -46,6 +48,7 @@ class StateHeader(msgspec.Struct, frozen=True):
     needs_conversion: bool = True
     zero_sizes: dict[str, int] = {}
     view_digests: dict[str, str] = {}
+    budget_bytes: int = FULL_BUDGET_BYTES
 
     def check_parent(self, parent_round: int) -> None:
         """Raise `ContainerError` unless this blob applies to the state of `parent_round`, or -1 for none."""

@@ -9,7 +9,14 @@ from fallowmere.bilevel.algorithm import STATISTICS
 from fallowmere.bilevel.problem import ENCODER
 from fallowmere.bilevel.segments import Dense, SparseRows
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment, choose_bits
+from fallowmere.codec.layout import (
+    BLOCK_SIZE,
+    MAX_QUANTIZED_BITS,
+    UNCOMPRESSED_BITS,
+    Segment,
+    UploadLayout,
+    choose_bits,
+)
 from fallowmere.codec.norm_limits import INITIAL_LIMIT, assess_segment
 from fallowmere.codec.row_capacities import choose_encoding, estimate_row_count
 from fallowmere.training.settings import TrainingSettings
@@ -40,7 +47,10 @@ def create_segment(name: str, entry: Dense | SparseRows, default_bits: int, limi
 def create_segments(
     declarations: Declarations, header: StateHeader, settings: TrainingSettings
 ) -> tuple[Segment, ...]:
-    """Return the segments of the uploads that follow the state with `header`."""
+    """Return the segments of the uploads that follow the state with `header`.
+
+    Declared precisions of large dense segments are lowered until two uploads fit the budget.
+    """
     sizes = {name: entry if isinstance(entry, int) else entry.size for name, entry in declarations.items()}
     widths = choose_bits(sizes, settings.upload_bits, settings.small_upload_bits) | {
         STATISTICS: UNCOMPRESSED_BITS
@@ -52,6 +62,18 @@ def create_segments(
         if isinstance(entry, int) and (name in header.row_counts or not name.endswith(ENCODER)):
             segment = choose_encoding(segment, header.row_counts.get(name), settings.upload_bits)
         segments.append(segment)
+    reducible_names = {
+        name
+        for name, entry in declarations.items()
+        if isinstance(entry, Dense) and entry.bits and entry.size > BLOCK_SIZE
+    }
+    for max_bits in range(MAX_QUANTIZED_BITS, 0, -1):
+        if 2 * UploadLayout(tuple(segments), 0).payload_size <= header.budget_bytes:
+            break
+        segments = [
+            replace(segment, bits=min(segment.bits, max_bits)) if segment.name in reducible_names else segment
+            for segment in segments
+        ]
     return tuple(segments)
 
 
