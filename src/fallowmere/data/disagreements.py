@@ -53,7 +53,7 @@ def _describe_categories(hashes: NDArray[np.uint32], seed: int, vocabulary: Voca
         return None
     # A column of ids, such as card numbers, is expected to share no value with other banks.
     codes = np.unique(present)
-    if 1 < len(codes) <= _MAX_CODE_COUNT and not np.isin(codes, vocabulary.values).any():
+    if 1 < len(codes) <= _MAX_CODE_COUNT and not np.isin(codes, vocabulary.values, assume_unique=True).any():
         return f"has {len(codes)} codes, none of which the consortium uses, so they count as one"
     return None
 
