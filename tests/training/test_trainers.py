@@ -262,13 +262,14 @@ def test_bank_can_score_with_the_model_of_a_view(create_simulator, algorithm, he
 
 
 @pytest.mark.parametrize("budget_bytes", [100_000, 40_000_000])
-def test_every_upload_fits_the_budget_twice(data_directory, budget_bytes):
+def test_uploads_fit_the_budget(data_directory, budget_bytes):
     simulator = Simulator(TrainingSettings(), data_directory, data_directory.parent / "cache")
     simulator.result = simulator.server.create_initial_round(budget_bytes)
     simulator.state = simulator.server.load_state([simulator.result.state], simulator.result.view)
+    assert 2 * simulator.result.layout.payload_size <= budget_bytes
     for _ in range(4):
-        assert 2 * simulator.result.layout.payload_size <= budget_bytes
         assert not simulator.run_round(simulator.bank_ids[:3])["skipped"]
+        assert 3 * simulator.result.layout.payload_size <= budget_bytes
 
 
 def test_blobs_of_another_job_are_refused(create_simulator):

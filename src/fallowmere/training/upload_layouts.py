@@ -49,7 +49,7 @@ def create_segments(
 ) -> tuple[Segment, ...]:
     """Return the segments of the uploads that follow the state with `header`.
 
-    Declared precisions of large dense segments are lowered until two uploads fit the budget.
+    Declared precisions of large dense segments are lowered until three uploads fit the budget.
     """
     sizes = {name: entry if isinstance(entry, int) else entry.size for name, entry in declarations.items()}
     widths = choose_bits(sizes, settings.upload_bits, settings.small_upload_bits) | {
@@ -68,7 +68,7 @@ def create_segments(
         if isinstance(entry, Dense) and entry.bits and entry.size > BLOCK_SIZE
     }
     for max_bits in range(MAX_QUANTIZED_BITS, 0, -1):
-        if 2 * UploadLayout(tuple(segments), 0).payload_size <= header.budget_bytes:
+        if 3 * UploadLayout(tuple(segments), 0).payload_size <= header.budget_bytes:
             break
         segments = [
             replace(segment, bits=min(segment.bits, max_bits)) if segment.name in reducible_names else segment
