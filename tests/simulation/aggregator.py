@@ -18,7 +18,7 @@ from fallowmere.protocol.bank_messages import (
     Receipt,
     Refused,
 )
-from fallowmere.protocol.bank_session import BankSession
+from fallowmere.protocol.bank_session import BankSession, SendAssignment
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import check_partial_sum, compute_contributions_digest, list_contributions
 from fallowmere.transport.sums import SumUnavailableError
@@ -171,6 +171,8 @@ class Aggregator(AggregatorState):
 
     def _advance_session(self, session, socket):
         for action in session.advance(get_process_time()):
+            if isinstance(action, SendAssignment):
+                self._world.faults.inject_after_assignment(self._name)
             socket.send_message(
                 action, self._world.scenario.view_bytes if getattr(action, "blobs", ()) else 0
             )

@@ -146,5 +146,7 @@ def _check_private_states(history):
             if entry.bank == bank and not commit.record.metrics["skipped"]
         ]
         # A schedule that ends early can leave the bank without the outcome of its latest payload.
-        if bank not in history.restored_banks and applied not in (merged, merged[:-1]):
+        is_complete = applied in (merged, merged[:-1])
+        is_subsequence = applied == [value for value in merged if value in applied]
+        if not (is_subsequence if bank in history.restored_banks else is_complete):
             yield f"{bank} advanced its private state {len(applied)} times for {len(merged)} merged payloads"

@@ -64,15 +64,18 @@ class _ObservedLeadership:
 
     async def write(self, puts, deletes):
         await self._leadership.write(puts, deletes)
-        self._add_entries(puts)
+        self._add_entries(puts, deletes)
 
     async def commit_round(self, record, blobs, puts, deletes):
         replicas = await self._leadership.commit_round(record, blobs, puts, deletes)
         self._history.add_commit(record)
-        self._add_entries(puts)
+        self._add_entries(puts, deletes)
         return replicas
 
-    def _add_entries(self, values):
+    def _add_entries(self, values, deletes=()):
+        for key in deletes:
+            deleted_entry = self._history.entries[int(key.removeprefix("ledger/"))]
+            self._history.coverage["pruned_entry"] += bool(deleted_entry.grants)
         for key, value in values.items():
             if key.startswith("ledger/"):
                 entry = msgspec.msgpack.decode(value, type=LedgerEntry)

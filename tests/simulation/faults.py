@@ -48,6 +48,13 @@ class FaultInjector:
         ):
             self._schedule_call(0, self.restore_client, bank)
 
+    def inject_after_assignment(self, aggregator):
+        """Possibly isolate `aggregator` while it holds an unused grant."""
+        if "isolate_aggregator" in self._scenario.fault_kinds and self.draw_event(
+            self._scenario.step_fault_rate
+        ):
+            self.isolate_aggregator(aggregator)
+
     def draw_event(self, rate):
         return rate > 0 and self._is_active() and self._rng.random() < rate
 
@@ -77,9 +84,10 @@ class FaultInjector:
     def pause_aggregator(self):
         self._world.processes[self._rng.choice(list(self._scenario.parents))].pause(self._draw_outage())
 
-    def isolate_aggregator(self):
+    def isolate_aggregator(self, name=None):
         """Leave an aggregator serving its banks from the last directive that it received."""
-        name, directions = self._rng.choice(list(self._scenario.parents)), self._rng.choice(((-1,), (1, -1)))
+        name = name or self._rng.choice(list(self._scenario.parents))
+        directions = self._rng.choice(((-1,), (1, -1)))
         self.block_links([name], self._world.coordinator_names, directions, MAX_OUTAGE_SECONDS)
 
     def crash_client(self, name=None):

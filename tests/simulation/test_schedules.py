@@ -23,6 +23,7 @@ def test_promises_and_liveness_hold_under_mixed_faults():
         *(f"{fault}_at:{phase}" for fault in ("crash", "pause") for phase in RoundPhase),
         *(f"refusal:{reason}" for reason in ("budget_exceeded", "conflict", "invalid_grant", "wrong_base")),
         *("attempt_aborted", "aggregator_suspended", "certificates_revoked", "round_unsealed"),
+        *("failed_sum", "pruned_entry"),
         *("abstention", "duplicate", "lost_leadership", "missed", "pulled_sum", "refusal:stale"),
     }
     assert expected_paths <= coverage.keys()

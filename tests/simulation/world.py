@@ -121,6 +121,7 @@ class World:
 
     def _count_event(self, event, **fields):
         self.history.coverage.update({event: 1, "pulled_sum": fields.get("pulled_sum_count", 0)})
+        self.history.coverage["failed_sum"] += fields.get("cause", "").startswith("no partial sum")
 
     async def _run_program(self, name):
         try:
