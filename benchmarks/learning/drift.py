@@ -4,6 +4,7 @@ A cohort's error is drift plus sampling noise. `--stateless` isolates the drift 
 take part, so there is no sampling noise, but none keeps its cached direction.
 """
 
+import random
 from functools import partial
 from typing import Any
 
@@ -14,6 +15,7 @@ import numpy as np
 from benchmarks.learning.reporting import format_range, map_in_processes, print_table
 from benchmarks.learning.storage import REPORTED_SEEDS, load_or_compute
 from fallowmere.bilevel.registry import create_algorithm
+from fallowmere.protocol.selection import Selector
 from tests.support.federation import Federation
 from tests.support.quadratic import (
     DEFAULT_OPTIONS,
@@ -21,6 +23,7 @@ from tests.support.quadratic import (
     compute_outer_loss,
     create_banks,
     create_point,
+    get_point,
     join_outer,
 )
 
@@ -37,8 +40,7 @@ PUBLISHED_OPTIONS = {
 METHODS = {
     "Uncorrected local steps (FedBiO)": ("fedbio", PUBLISHED_OPTIONS),
     "FedBiOAcc": ("fedbioacc", PUBLISHED_OPTIONS | {"fresh_weight": 0.1, "schedule_steps": 4000}),
-    "Default, neither": ("default", DEFAULT_OPTIONS | {"correction": 0.0, "local_decay_rounds": 1e9}),
-    "Default, correction only": ("default", DEFAULT_OPTIONS | {"local_decay_rounds": 1e9}),
+    "Default without variance reduction": ("default", DEFAULT_OPTIONS | {"correction": 0.0}),
     "Default": ("default", DEFAULT_OPTIONS),
 }
 
@@ -72,21 +74,23 @@ def simulate_drift(
 ) -> DriftResult:
     """Train one of METHODS with one seed and a global head."""
     name, options = METHODS[method]
+    if name == "default":
+        options = options | {"max_rounds": round_count}
     rng = np.random.default_rng(seed)
     banks, start = create_banks(rng, bank_count), create_point(rng)
     federation = Federation(create_algorithm(name, "global", LOCAL_STEPS, options), banks, start)
     losses, errors, norms = [compute_outer_loss(banks, "global", join_outer(start))], [], []
+    selector = Selector(random.Random(seed), [str(index) for index in range(bank_count)])
     for round_index in range(round_count):
-        federation.run_round(rng.choice(bank_count, cohort_size, replace=False))
+        federation.run_round([int(bank) for bank in selector.select_cohort(cohort_size)])
         if is_stateless:
             federation.discard_private_states()
-        x = join_outer(federation.state)
+        point = get_point(federation)
+        x = join_outer(point)
         losses.append(compute_outer_loss(banks, "global", x))
         if round_index >= 0.9 * round_count:
             exact = compute_hypergradient(banks, "global", x)
-            estimate = np.mean(
-                [join_outer(bank.compute_directions(federation.state, 0)) for bank in banks], axis=0
-            )
+            estimate = np.mean([join_outer(bank.compute_directions(point, 0)) for bank in banks], axis=0)
             errors.append(np.linalg.norm(estimate - exact))
             norms.append(np.linalg.norm(exact))
     initial_norm = np.linalg.norm(compute_hypergradient(banks, "global", join_outer(start)))

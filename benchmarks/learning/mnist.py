@@ -13,6 +13,8 @@ from benchmarks.learning.mnist_data import Digits, load_mnist
 from benchmarks.learning.mnist_problem import ENCODER_SHAPES, DigitProblem, ForwardPass, initialize_parameters
 from benchmarks.learning.reporting import format_range, map_in_processes, print_table
 from benchmarks.learning.storage import REPORTED_SEEDS, load_or_compute
+from fallowmere.bilevel.default.structure import Structure
+from fallowmere.bilevel.problem import ENCODER
 from fallowmere.bilevel.registry import create_algorithm
 from tests.support.federation import Federation
 
@@ -73,7 +75,7 @@ def train_classifier(method: Method, seed: int) -> dict[int, float]:
     rng = np.random.default_rng(seed)
     train, test = load_mnist()
     algorithm = create_algorithm(
-        method.algorithm, "global", method.local_steps, method.options, ENCODER_SHAPES
+        method.algorithm, "global", method.local_steps, method.options, Structure({ENCODER: ENCODER_SHAPES})
     )
     federation = Federation(algorithm, create_clients(train, rng), initialize_parameters(rng), seed)
     accuracies = {}

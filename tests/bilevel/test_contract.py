@@ -5,19 +5,25 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.baselines.private_heads import PRIVATE_HEAD_DEFAULTS
-from fallowmere.bilevel.default.server import FULL_COHORT_SIZE
-from fallowmere.bilevel.default.state import DISTINCT_BATCHES
-from fallowmere.bilevel.problem import AUXILIARY, HEAD, OFFSETS, POSITIVE_RATIO, SCORED_BLOCKS, Support
+from fallowmere.bilevel.problem import (
+    AUXILIARY,
+    EFFECTS,
+    HEAD,
+    OFFSETS,
+    POSITIVE_RATIO,
+    SCORED_BLOCKS,
+    Support,
+)
 from fallowmere.bilevel.registry import ALGORITHMS, complete_options, create_algorithm, parse_options
+from fallowmere.bilevel.segments import SparseRows
 from fallowmere.data.bank import BankData, compute_histograms
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.layout import list_banks
 from fallowmere.data.scaling import fit_scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.errors import InputError
-from fallowmere.models.fraud import create_fraud_model
+from fallowmere.models.fraud import restore_fraud_model
 from fallowmere.training.quality import compute_bank_quality
 from tests.support.federation import Federation
 from tests.support.quadratic import create_banks, create_point
@@ -35,7 +41,7 @@ def consortium(tmp_path_factory):
     )
     scaling = fit_scaling(histograms)
     banks = [BankData(directory / name, schema, scaling, cache_directory / name) for name in bank_ids]
-    return create_fraud_model("small", schema), banks
+    return restore_fraud_model("small", schema, None), banks
 
 
 @pytest.fixture(params=ALGORITHMS)
@@ -55,7 +61,7 @@ def create_federation(consortium, name, head):
 
     def create(local_steps=2):
         options = complete_options(name, {}, round_count=3 * ROUND_COUNT, bank_count=len(banks))
-        algorithm = create_algorithm(name, head, local_steps, options)
+        algorithm = create_algorithm(name, head, local_steps, options, model.structure)
         problems = [model.create_problem(bank) for bank in banks]
         return Federation(algorithm, problems, model.initialize(np.random.default_rng(0)))
 
@@ -74,7 +80,14 @@ def test_uploads_have_announced_sizes_and_all_arrays_are_float32_vectors(create_
     for _ in range(ROUND_COUNT):
         sizes = algorithm.get_upload_sizes(federation.state)
         [upload] = federation.run_round([0])
-        assert {key: vector.size for key, vector in upload.items()} == sizes
+        assert upload.keys() == sizes.keys()
+        for key, declaration in sizes.items():
+            if isinstance(declaration, SparseRows):
+                assert upload[key].width == declaration.width
+                assert (upload[key].indices < declaration.row_count).all()
+                upload[key] = upload[key].values.ravel()
+            else:
+                assert upload[key].size == getattr(declaration, "size", declaration)
         state = federation.state
         for arrays in (
             upload,
@@ -98,24 +111,22 @@ def test_new_instance_continues_bit_for_bit_from_explicit_state(create_federatio
         np.testing.assert_equal(resumed.private_states, original.private_states)
 
 
-def test_server_update_depends_on_mean_upload_and_not_on_cohort_size(create_federation, name):
+@pytest.mark.parametrize("name", sorted(set(ALGORITHMS) - {"default"}))
+def test_baseline_update_depends_on_mean_upload_and_not_on_cohort_size(create_federation):
     def merge_copies(state, upload, count):
         sums = {key: count * value for key, value in upload.items()}
         return federation.algorithm.get_model(federation.algorithm.update_server(state, sums, count)[0])
 
     federation = create_federation()
-    cohort_size = FULL_COHORT_SIZE if name == "default" else 1
-    if name == "default":
-        # Its regularization follows the number of examples, so make one more cohort's negligible.
-        federation.state = federation.state | {DISTINCT_BATCHES: create_scalar(1e9)}
     for _ in range(ROUND_COUNT):
         state = federation.state
         [upload] = federation.run_round([0])
-        smaller, larger = (merge_copies(state, upload, count * cohort_size) for count in (1, 2))
+        smaller, larger = (merge_copies(state, upload, count) for count in (1, 2))
         for key in SCORED_BLOCKS:
             np.testing.assert_allclose(larger[key], smaller[key], atol=1e-5)
 
 
+@pytest.mark.parametrize("name", sorted(set(ALGORITHMS) - {"default"}))  # See test_default.py for that one.
 def test_private_blocks_are_never_uploaded(create_federation, head):
     private_blocks = {OFFSETS, HEAD, AUXILIARY} if head == "local" else {OFFSETS}
     federation = create_federation()
@@ -129,7 +140,7 @@ def test_bank_that_never_contributed_gets_a_model(create_federation, consortium,
     for _ in range(2 * ROUND_COUNT):
         federation.run_round([0])
     member, outsider = federation.personalize(0), federation.personalize(1)
-    assert {key: vector.size for key, vector in outsider.items() if key != POSITIVE_RATIO} == {
+    assert {key: vector.size for key, vector in outsider.items() if key not in (EFFECTS, POSITIVE_RATIO)} == {
         key: consortium[0].block_sizes[key] for key in SCORED_BLOCKS
     }
     assert_finite_vectors(outsider)

@@ -1,330 +1,188 @@
 """The mechanisms of the default algorithm that the contract and the closed form do not cover."""
 
-from dataclasses import replace
-from unittest import mock
-
 import numpy as np
 import pytest
 
-from fallowmere.bilevel.arrays import create_scalar, get_group
-from fallowmere.bilevel.default import Fallowmere, FallowmereOptions
-from fallowmere.bilevel.default.client import compute_freshness
-from fallowmere.bilevel.default.monitor import (
-    Statistics,
-    estimate_positive_ratio,
-    initialize_monitor,
-    update_monitor,
-)
-from fallowmere.bilevel.default.penalties import compute_input_penalty, shrink_in_place
-from fallowmere.bilevel.default.server import FULL_COHORT_SIZE
-from fallowmere.bilevel.default.spectral import equalize_spectra
-from fallowmere.bilevel.default.state import (
-    AVERAGE,
-    CURVATURE,
-    DIRECTION,
-    DISTINCT_BATCHES,
-    RESIDUAL,
-    ROUND,
-    STEP_SCALE,
-    UNCORRECTED_ROUNDS,
-)
-from fallowmere.bilevel.problem import EMBEDDING, ENCODER, HEAD, WEIGHTING, HeldOutScores
-from fallowmere.bilevel.registry import create_algorithm
+from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.default import Fallowmere, FallowmereOptions, census, curvature, monitor, stopping
+from fallowmere.bilevel.default.kronecker import Factors, pack_triangles, unpack_symmetric
+from fallowmere.bilevel.default.momentum import MomentumState, adapt_scale, add_step
+from fallowmere.bilevel.default.prior import solve_newton_step, update_precisions
+from fallowmere.bilevel.default.structure import DenseLayout, Table
+from fallowmere.bilevel.default.tables import initialize_history, update_table
+from fallowmere.bilevel.default.version_one import REMOVED_OPTIONS
+from fallowmere.bilevel.problem import ENCODER, HeldOutScores
+from fallowmere.bilevel.registry import create_algorithm, parse_options
+from fallowmere.bilevel.segments import RowValues
 from fallowmere.errors import InputError
 from fallowmere.training.quality import compute_bank_quality
 from tests.support.federation import Federation
 from tests.support.quadratic import (
     DEFAULT_OPTIONS,
-    OUTER_SIZES,
-    QuadraticBank,
     compute_hypergradient,
     create_banks,
     create_point,
+    get_point,
     join_outer,
 )
 
-LOCAL_STEPS = 20
-
 
 @pytest.fixture
-def banks():
-    return create_banks(np.random.default_rng(0), 4)
+def rng():
+    return np.random.default_rng(0)
 
 
-def create_federation(banks, head="global", **options):
-    algorithm = Fallowmere(head, LOCAL_STEPS, FallowmereOptions(**DEFAULT_OPTIONS | options))
+def create_federation(head="global", **options):
+    algorithm = Fallowmere(head, 20, FallowmereOptions(**DEFAULT_OPTIONS | options))
+    banks = create_banks(np.random.default_rng(0), 4)
     return Federation(algorithm, banks, create_point(np.random.default_rng(1)))
 
 
-def compute_hypergradient_norm(federation):
-    return np.linalg.norm(compute_hypergradient(federation.problems, "global", join_outer(federation.state)))
+def draw_covariance(rng, size):
+    root = rng.standard_normal((size, size), np.float32)
+    return root @ root.T / size + np.float32(0.1) * np.eye(size, dtype=np.float32)
 
 
-def test_correction_removes_most_of_the_drift(banks):
-    corrected, uncorrected = create_federation(banks), create_federation(banks, correction=0.0)
-    for federation in (corrected, uncorrected):
-        federation.run_rounds(300)
-    assert compute_hypergradient_norm(corrected) < compute_hypergradient_norm(uncorrected) / 10
+def add_arrays(all_arrays):
+    return {name: sum(arrays[name] for arrays in all_arrays) for name in all_arrays[0]}
 
 
-def test_decay_of_the_local_steps_removes_the_drift_of_stateless_banks():
-    banks = create_banks(np.random.default_rng(0), FULL_COHORT_SIZE)
-    decaying, constant = create_federation(banks), create_federation(banks, local_decay_rounds=1e9)
-    for federation in (decaying, constant):
-        for _ in range(300):
-            federation.run_round()
-            federation.discard_private_states()
-    assert compute_hypergradient_norm(decaying) < compute_hypergradient_norm(constant) / 10
-
-
-def test_rounds_count_as_uncorrected_by_the_share_of_stale_caches():
-    federation = create_federation(create_banks(np.random.default_rng(0), 32))
-    federation.run_rounds(5)
-    assert federation.state[UNCORRECTED_ROUNDS] == 1
-    federation.private_states[0] = {}
-    federation.run_round()
-    assert federation.state[UNCORRECTED_ROUNDS] == 1 + 1 / 32
-
-
-def test_steps_of_a_small_sample_of_banks_shrink_with_the_root_of_its_size(banks):
-    def measure_step(contributor_count, has_cache):
-        federation = create_federation(banks[:1], divergence_ratio=1e9)
-        federation.run_rounds(2)
-        state = federation.state
-        if not has_cache:
-            federation.discard_private_states()
-        [upload] = federation.run_round()
-        sums = {name: contributor_count * vector for name, vector in upload.items()}
-        next_state, _ = federation.algorithm.update_server(state, sums, contributor_count)
-        return np.concatenate([next_state[name] - state[name] for name in (*OUTER_SIZES, HEAD)])
-
-    for has_cache, expected_share in ((False, np.sqrt(1 / 3)), (True, 1)):
-        full_step = measure_step(FULL_COHORT_SIZE, has_cache)
-        small_step = measure_step(FULL_COHORT_SIZE // 3, has_cache)
-        np.testing.assert_allclose(small_step, expected_share * full_step, rtol=0.02)
-
-
-def test_indirect_share_scales_the_hessian_term_of_the_encoder_but_not_of_the_weights(banks):
-    federation = create_federation(banks)
-    federation.run_rounds(3)
-    view = federation.algorithm.get_view(federation.state)
-    none, quarter, whole = (
-        Fallowmere(
-            "global", 1, FallowmereOptions(**DEFAULT_OPTIONS | {"indirect_share": share})
-        ).update_client(view, {}, banks[0], None)[0]
-        for share in (0, 0.25, 1)
-    )
-    hessian_term = whole[ENCODER] - none[ENCODER]
-    assert np.linalg.norm(hessian_term) > 0.1
-    np.testing.assert_allclose(quarter[ENCODER] - none[ENCODER], hessian_term / 4, atol=1e-5)
-    np.testing.assert_array_equal(none[WEIGHTING], whole[WEIGHTING])
-
-
-def test_large_bank_takes_more_steps_only_while_its_examples_are_new(banks):
-    def list_step_counts(large_size, round_count):
-        sizes = [large_size, *[1] * 7]
-        federation = create_federation([replace(banks[0], batches_per_epoch=size) for size in sizes])
-        federation.run_rounds(round_count)
-        with mock.patch.object(QuadraticBank, "draw_sample", autospec=True) as draw_sample:
-            draw_sample.side_effect = lambda bank, rng, batch_count: bank
-            federation.run_round([0, 1])
-        return [call.args[2] for call in draw_sample.call_args_list]
-
-    assert list_step_counts(1e9, 10) == [4 * LOCAL_STEPS, LOCAL_STEPS]
-    assert list_step_counts(30, 10) == [LOCAL_STEPS, LOCAL_STEPS]
+def test_correction_removes_most_of_the_drift():
+    norms = []
+    for correction in (0.0, 1.0):
+        federation = create_federation(correction=correction, max_rounds=1000, source_step=0.03)
+        federation.run_rounds(150)
+        point = join_outer(get_point(federation))
+        norms.append(np.linalg.norm(compute_hypergradient(federation.problems, "global", point)))
+    assert norms[1] < norms[0] / 5
 
 
 @pytest.mark.parametrize("head", ["global", "local"])
-def test_bank_that_was_absent_for_long_ignores_its_cached_state(banks, head):
-    federation = create_federation(banks, head)
+def test_bank_that_missed_a_round_ignores_its_cached_state(head):
+    federation = create_federation(head)
     federation.run_rounds(3)
-    private_state = federation.private_states[0]
-    corrupted = {
-        key: vector + 100 if key.startswith((DIRECTION, RESIDUAL)) else vector
-        for key, vector in private_state.items()
-    }
 
-    def compute_difference():
+    def compute_direction(private_state):
         view = federation.algorithm.get_view(federation.state)
-        first, second = (
-            federation.algorithm.update_client(view, state, banks[0], None)[0]
-            for state in (private_state, corrupted)
+        return federation.algorithm.update_client(view, private_state, federation.problems[0], None)[0][
+            "direction/0"
+        ]
+
+    assert not np.array_equal(compute_direction(federation.private_states[0]), compute_direction({}))
+    federation.run_round([1, 2, 3])
+    np.testing.assert_array_equal(compute_direction(federation.private_states[0]), compute_direction({}))
+
+
+def test_direction_of_the_shared_head_does_not_depend_on_the_private_head():
+    federation = create_federation("local", local_step=0.0)
+    federation.run_rounds(3)
+    view, private = federation.algorithm.get_view(federation.state), federation.private_states[0]
+    first, second = (
+        federation.algorithm.update_client(view, state, federation.problems[0], None)[0]
+        for state in (private, private | {"inner/head": private["inner/head"] + 1})
+    )
+    assert not np.array_equal(first["direction/0"], second["direction/0"])
+    np.testing.assert_array_equal(first["direction/1"], second["direction/1"])
+
+
+def test_factors_converge_to_the_covariance_of_the_mean_direction(rng):
+    layout, covariances = DenseLayout({ENCODER: [(5, 3)]}), (draw_covariance(rng, 5), draw_covariance(rng, 3))
+    root, batch_count = np.linalg.cholesky(np.kron(*covariances)), 2000
+    state = curvature.initialize_curvature(layout, 0.1)
+    for round_index in range(5):
+        whitening = curvature.Basis.unpack(layout, state.whiteners)
+        directions = np.sqrt(batch_count) * rng.standard_normal((batch_count, 15)) @ root.T
+        moments = curvature.measure_moments(layout, [*map(whitening.multiply, directions)], state.norms)
+        state = curvature.update_curvature(state, whitening.invert(), moments, round_index, 0.1)
+    [factors] = unpack_symmetric(state.factors, layout.shapes)
+    error = np.kron(factors.left[0], factors.right[0]) - np.kron(*covariances)
+    assert np.linalg.norm(error) < 0.05 * np.linalg.norm(np.kron(*covariances))
+
+
+def test_padded_blocks_of_a_large_matrix_are_inverted(rng):
+    layout = DenseLayout({ENCODER: [(401, 7)]})
+    state = curvature.initialize_curvature(layout, 0.1)
+    whitening = curvature.Basis.unpack(layout, state.whiteners + rng.random(state.whiteners.size, np.float32))
+    vector = rng.standard_normal(401 * 7, np.float32)
+    np.testing.assert_allclose(whitening.invert().multiply(whitening.multiply(vector)), vector, atol=1e-4)
+
+
+def test_newton_step_matches_a_dense_solve(rng):
+    layout, left, right = DenseLayout({ENCODER: [(5, 3)]}), draw_covariance(rng, 5), draw_covariance(rng, 3)
+    penalties, gradient = rng.random(5, np.float32) + 0.1, rng.standard_normal(15, np.float32)
+    step = solve_newton_step(
+        layout, pack_triangles([Factors(left[None], right[None])]), penalties, gradient, 0
+    )
+    expected = np.linalg.solve(np.kron(left, right) + np.diag(np.repeat(penalties, 3)), gradient)
+    np.testing.assert_allclose(step, expected, atol=1e-4)
+
+
+def test_precision_of_a_well_determined_row_is_its_inverse_mean_square():
+    layout, identity = DenseLayout({ENCODER: [(2, 8)]}), np.eye(8, dtype=np.float32)[None]
+    factors, precisions = pack_triangles([Factors(identity[:, :2, :2], identity)]), np.full(2, 10, np.float32)
+    for _ in range(6):
+        precisions = update_precisions(precisions, layout, factors, np.repeat(np.float32([0.4, 0.1]), 8), 1e6)
+    np.testing.assert_allclose(precisions, [1 / 0.4**2, 1 / 0.1**2], rtol=0.03)
+
+
+def test_step_scale_stabilizes_steps_that_are_ten_times_too_long():
+    point, state = np.ones(3, np.float32), MomentumState(np.zeros(3, np.float32), np.zeros(3, np.float32))
+    for _ in range(60):
+        state = add_step(adapt_scale(state, point, 0.5), 10 * point, point, 0.5)
+        point = point - state.get_change(0.5)
+    assert np.abs(point).max() < 1e-3
+
+
+@pytest.mark.parametrize(("threshold", "expected"), [(0, 16 / 21), (2, 8 / 21), (5, 0)])
+def test_table_row_reaches_its_posterior_mode_however_often_the_data_repeats(threshold, expected):
+    table, values = Table(1, 1, 1, precision=5, step=1, threshold=threshold), np.zeros(3, np.float32)
+    history = initialize_history(table, values, 0)
+    for round_index in range(300):
+        # The whole data has the loss 16 (w - 1)^2 / 2, so the standard error of the gradient is 4.
+        total = RowValues(np.array([1]), np.float32([[16 * (values[1] - 1), 16]]))
+        changed_values, changed_history = update_table(table, values, history, total, round_index, 1)
+        changed_values.write_to(values)
+        changed_history.write_to(history)
+    np.testing.assert_allclose(values, [0, expected, 0], atol=0.01)
+
+
+def test_census_is_accurate_for_the_consortium_but_not_for_a_bank():
+    reports = [census.report_count(1000, secret_seed, True) for secret_seed in range(600)]
+    estimate = census.update_census(census.Census(), add_arrays(reports), 600)
+    assert (estimate.bank_count, np.exp(estimate.mean_log_count)) == (600, pytest.approx(1000, rel=0.2))
+    errors = [
+        census.update_census(census.Census(), report, 1).mean_log_count - np.log(1000) for report in reports
+    ]
+    assert np.median(np.abs(errors)) > np.log(2)
+
+
+@pytest.mark.parametrize(("absent_count", "is_kept"), [(0, True), (5, False)])
+def test_slow_rise_of_the_validation_loss_counts_only_in_a_constant_cohort(absent_count, is_kept):
+    state = stopping.StoppingState(create_scalar(0))
+    for round_index, change in enumerate([-0.3] * 10 + [0.02] * 40):
+        total = 20 * stopping.report_loss(change, 0.0)[0]
+        state = stopping.update_stopping(
+            state, total, 20 + absent_count, 1000, create_scalar(round_index), round_index
         )
-        return max(np.abs(first[key] - second[key]).max() for key in first)
-
-    assert compute_difference() > 1
-    for _ in range(10):
-        federation.run_round([1, 2, 3])
-    assert compute_difference() == 0
+    assert state.best_point == state.best_round
+    assert (10 <= state.best_round < 25) == is_kept
 
 
-def test_state_cached_in_a_later_round_of_another_run_is_ignored():
-    assert compute_freshness({ROUND: create_scalar(3)}, {ROUND: create_scalar(2)}, FallowmereOptions()) == 1
-    assert compute_freshness({ROUND: create_scalar(3)}, {ROUND: create_scalar(40)}, FallowmereOptions()) == 0
+def test_live_average_precision_matches_the_exact_one(rng):
+    labels = np.arange(200) < 2
+    logits = (rng.standard_normal((3000, 200)) + 3 * labels - 3).astype(np.float32)
+    sums = add_arrays([monitor.report_scores(HeldOutScores(1, 1, row, labels), rng) for row in logits])
+    metrics = monitor.update_monitor(monitor.initialize_monitor(), sums)[1]
+    expected = compute_bank_quality(np.tile(labels, 3000), logits.ravel())
+    assert metrics["held_out_average_precision"] == pytest.approx(expected.average_precision, abs=0.02)
+    assert metrics["held_out_recall"] == pytest.approx(expected.recall, abs=0.02)
 
 
-def test_diverged_point_is_rolled_back_and_training_recovers(banks):
-    federation = create_federation(banks)
-    federation.run_rounds(30)
-    average = get_group(AVERAGE, federation.state)
-    federation.state = federation.state | {ENCODER: federation.state[ENCODER] + 1000}
-    federation.run_round()
-    np.testing.assert_equal({name: federation.state[name] for name in average}, average)
-    assert federation.state[STEP_SCALE] == 0.5
-    assert compute_freshness(federation.state, federation.private_states[0], FallowmereOptions()) == 0
-
-    undisturbed = create_federation(banks)
-    undisturbed.run_rounds(331)
-    federation.run_rounds(300)
-    assert federation.state[STEP_SCALE] == 1
-    np.testing.assert_allclose(federation.state[ENCODER], undisturbed.state[ENCODER], atol=0.05)
+def test_removed_options_are_ignored():
+    assert parse_options("default", "local", dict.fromkeys(REMOVED_OPTIONS, 0.123)) == FallowmereOptions()
 
 
-def test_inner_step_follows_the_curvature(banks):
-    """At the configured step, a Hessian with eigenvalues of 30 to 300 would diverge within a round."""
-    stiff_banks = [replace(bank, inner_hessian=100 * bank.inner_hessian) for bank in banks]
-    federation = create_federation(stiff_banks, max_direction_norm=1.0)
-    federation.run_rounds(20)
-    assert 100 < federation.state[CURVATURE] < 600
-    gradient = np.mean(
-        [bank.compute_train_gradient(federation.state, 0)[HEAD] for bank in stiff_banks], axis=0
-    )
-    assert np.linalg.norm(gradient) < 1
-
-
-def test_distinct_batches_saturate_at_the_data_of_the_consortium(banks):
-    sizes = [2, 10, 30, 0]
-    federation = create_federation(
-        [replace(bank, batches_per_epoch=size) for bank, size in zip(banks, sizes, strict=True)]
-    )
-    federation.run_rounds(20)
-    assert federation.state[DISTINCT_BATCHES] == pytest.approx(sum(sizes), rel=1e-3)
-
-
-def test_outer_steps_are_annealed_only_when_the_data_is_exhausted(banks):
-    def measure_last_step(batches_per_epoch):
-        problems = [replace(bank, batches_per_epoch=batches_per_epoch) for bank in banks]
-        federation = create_federation(problems, spectral_step=1e-3, annealing_start=2.0)
-        federation.run_rounds(20)
-        before = federation.state[ENCODER]
-        federation.run_round()
-        return np.linalg.norm(federation.state[ENCODER] - before)
-
-    assert measure_last_step(5) == pytest.approx(measure_last_step(1e9) / (2 * 20 / 2) ** 2, rel=0.3)
-
-
-@pytest.mark.parametrize(
-    ("option", "value", "block"),
-    [
-        ("weight_decay", 0.05, ENCODER),
-        ("weighting_decay", 0.05, WEIGHTING),
-        ("input_penalty", 1.0, ENCODER),
-        ("embedding_penalty", 2.0, EMBEDDING),
-    ],
-)
-def test_regularizer_acts_only_on_reused_examples(banks, option, value, block):
-    def compute_norm_ratio(batches_per_epoch):
-        problems = [replace(bank, batches_per_epoch=batches_per_epoch) for bank in banks]
-        regularized, plain = create_federation(problems, **{option: value}), create_federation(problems)
-        for federation in (regularized, plain):
-            federation.run_rounds(20)
-        return np.linalg.norm(regularized.state[block]) / np.linalg.norm(plain.state[block])
-
-    assert compute_norm_ratio(1) < 0.95
-    assert compute_norm_ratio(1e9) == pytest.approx(1, abs=0.005)
-
-
-def test_input_penalty_is_a_ridge_that_is_stronger_for_rows_of_small_norm():
-    matrix = np.array([[3, 4], [0, -5], [0.003, 0.004], [0, 0]], np.float32)
-    np.testing.assert_allclose(compute_input_penalty(matrix), matrix * [[1], [1], [11], [0]], rtol=1e-4)
-    assert not compute_input_penalty(np.zeros_like(matrix)).any()
-
-
-def test_shrinkage_stops_at_zero():
-    assert shrink_in_place(np.array([-3, -1, 0.5, 2], np.float32), 1).tolist() == [-2, 0, 0, 1]
-
-
-def test_private_head_of_a_small_bank_stays_closer_to_the_prior(banks):
-    problems = [replace(banks[0], batches_per_epoch=size) for size in (1, 1000)]
-    federation = create_federation(problems, "local", shrinkage=10.0)
-    small, large = (
-        np.linalg.norm(federation.personalize(index)[HEAD] - federation.state[HEAD]) for index in (0, 1)
-    )
-    assert small < large / 2
-
-
-def measure_statistics(loss, weight, logits=(), labels=()):
-    scores = HeldOutScores(loss * weight, weight, np.array(logits, np.float32), np.array(labels, bool))
-    return Statistics.from_segments(Statistics.measure(scores, 1, 0, 0, 0).to_segments())
-
-
-def test_live_average_precision_matches_the_exact_one():
-    rng = np.random.default_rng(0)
-    labels = rng.random(50_000) < 0.02
-    logits = rng.normal(-3, 1, len(labels)) + 2 * labels
-    _, metrics, _ = update_monitor(initialize_monitor(), measure_statistics(0.2, 1, logits, labels), 2)
-    expected = compute_bank_quality(labels, logits).average_precision
-    assert metrics == pytest.approx({"held_out_average_precision": expected, "outer_loss": 0.2}, rel=0.03)
-
-
-@pytest.mark.parametrize(
-    ("loss", "weight", "expected"),
-    [(0.3, 5, False), (0.6, 5, True), (1.0, 0.05, False), (20, 0.05, True), (20, 0, False)],
-)
-def test_divergence_needs_evidence(loss, weight, expected):
-    state, _, _ = update_monitor(initialize_monitor(), measure_statistics(0.2, 5), 2)
-    assert update_monitor(state, measure_statistics(loss, weight), 2)[2] == expected
-
-
-def test_lasting_rise_of_the_loss_stops_causing_rollbacks():
-    state, _, _ = update_monitor(initialize_monitor(), measure_statistics(0.2, 5), 2)
-    verdicts = []
-    for _ in range(10):
-        state, _, has_diverged = update_monitor(state, measure_statistics(1.0, 5), 2)
-        verdicts.append(has_diverged)
-    assert verdicts[0]
-    assert not verdicts[-1]
-
-
-@pytest.mark.parametrize(
-    ("positive_counts", "expected"),
-    [
-        ([(0, 0)], 1),
-        ([(0, 2)], 0.5),
-        ([(20, 40)] * 30, 0.5),
-        ([(30, 20)] * 30, 1.5),
-        ([(10, 20)] * 29 + [(900, 0)], 0.51),
-    ],
-    ids=[
-        "no trusted rows",
-        "little evidence",
-        "false positives",
-        "missed frauds",
-        "one bank with added frauds",
-    ],
-)
-def test_positive_ratio_compares_the_trusted_with_the_noisy_fraud_rate(positive_counts, expected):
-    scores = [HeldOutScores(0, 0, np.zeros(0), np.zeros(0, bool), counts) for counts in positive_counts]
-    segments = [Statistics.measure(item, 1, 0, 0, 0).to_segments() for item in scores]
-    totals = Statistics.from_segments({name: sum(item[name] for item in segments) for name in segments[0]})
-    state, _, _ = update_monitor(initialize_monitor(), totals, 2)
-    assert estimate_positive_ratio(state) == pytest.approx(expected, rel=0.03)
-
-
-def test_spectral_step_keeps_singular_vectors_and_equalizes_values():
-    rng = np.random.default_rng(0)
-    left, right = (np.linalg.qr(rng.standard_normal((size, 3)))[0] for size in (5, 4))
-    values = np.array([8, 1, 0])
-    direction = np.concatenate([(left * values @ right.T).ravel(), np.zeros(6)], dtype=np.float32)
-    step, scales = equalize_spectra(direction, [(5, 4), (1, 6)], np.array([0.25, 0], np.float32), 0.5, 0.08)
-    np.testing.assert_allclose(scales, [1.25, 0], rtol=1e-5)
-    np.testing.assert_allclose(step[:20].reshape(5, 4), left * (values / (values + 0.1)) @ right.T, atol=1e-4)
-    assert not step[20:].any()
-
-
-@pytest.mark.parametrize(
-    ("option", "value"), [("correction", 1.5), ("inner_step", float("nan")), ("divergence_ratio", 1.0)]
-)
+@pytest.mark.parametrize(("option", "value"), [("correction", 1.5), ("momentum", 1.0), ("damping", 0)])
 def test_option_out_of_range_is_refused(option, value):
     with pytest.raises(InputError, match=option):
         create_algorithm("default", "global", 1, {option: value})

@@ -14,6 +14,7 @@ from tests.support.quadratic import (
     compute_outer_loss,
     create_banks,
     create_point,
+    get_point,
     join_outer,
 )
 
@@ -31,7 +32,7 @@ STEPS = {
 FEDBIO_OPTIONS = {"neumann_terms": 30}
 # Local steps and options. Methods without drift correction are unbiased only with one local step.
 CONFIGURATIONS = {
-    "default": (20, DEFAULT_OPTIONS | {"correction": 1.0}),
+    "default": (20, DEFAULT_OPTIONS),
     "fedbio": (1, STEPS | FEDBIO_OPTIONS),
     "fedbioacc": (1, STEPS | FEDBIO_OPTIONS),
     "simfbo": (1, STEPS | dict.fromkeys(SERVER_SCALES, 0.5)),
@@ -100,7 +101,7 @@ def test_training_reaches_stationary_point_of_outer_loss(banks, start, name, hea
     federation = create_federation(name, head, banks, start)
     federation.run_rounds(50 * len(federation.algorithm.phases) if name == "fednest" else 200)
     initial, final = (
-        compute_hypergradient(banks, head, join_outer(point)) for point in (start, federation.state)
+        compute_hypergradient(banks, head, join_outer(point)) for point in (start, get_point(federation))
     )
     assert np.linalg.norm(final) < 0.03 * np.linalg.norm(initial)
 

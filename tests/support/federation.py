@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from fallowmere.bilevel.segments import RowValues, apply_changes
+
 
 def freeze(arrays):
     """Return read-only copies, so that a function that modifies its arguments raises."""
@@ -9,6 +11,16 @@ def freeze(arrays):
     for vector in copies.values():
         vector.flags.writeable = False
     return copies
+
+
+def add_segments(segments):
+    """Return the sum of vectors, or of `RowValues`."""
+    if not isinstance(segments[0], RowValues):
+        return sum(segments)
+    indices, inverse = np.unique(np.concatenate([rows.indices for rows in segments]), return_inverse=True)
+    values = np.zeros((len(indices), segments[0].width), np.float32)
+    np.add.at(values, inverse, np.vstack([rows.values for rows in segments]))
+    return RowValues(indices, values)
 
 
 class Federation:
@@ -30,8 +42,10 @@ class Federation:
             )
             self.private_states[index] = freeze(private_state)
             uploads.append(upload)
-        sums = freeze({name: sum(upload[name] for upload in uploads) for name in uploads[0]})
-        self.state = freeze(self.algorithm.update_server(self.state, sums, len(uploads))[0])
+        sums = {name: add_segments([upload[name] for upload in uploads]) for name in uploads[0]}
+        sums |= freeze({name: total for name, total in sums.items() if not isinstance(total, RowValues)})
+        changes, self.metrics = self.algorithm.update_server(self.state, sums, len(uploads))
+        self.state = freeze(apply_changes(self.state, changes))
         return uploads
 
     def run_rounds(self, round_count):

@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from fallowmere.bilevel.default import Fallowmere
+from fallowmere.bilevel.default.gradient_objective import TRUSTED_SHARE
 from fallowmere.bilevel.problem import (
     AUXILIARY,
     EMBEDDING,
@@ -30,24 +32,24 @@ INNER_SIZE = 10
 # The default algorithm without its regularizers, so that its fixed point is that of the closed form, and
 # with outer steps on the scale of this problem. The drift correction keeps its default.
 DEFAULT_OPTIONS = {
-    "train_coefficient": 0.0,
-    "indirect_share": 1.0,
-    "trusted_half_life": 1e9,
-    "trusted_embedding_share": 1.0,
-    "weight_decay": 0.0,
-    "weighting_decay": 0.0,
-    "input_penalty": 0.0,
-    "embedding_penalty": 0.0,
-    "shrinkage": 0.0,
-    "max_direction_norm": 1e9,
-    "auxiliary_radius": 1e3,
-    "encoder_step": 0.01,
-    "weighting_step": 0.01,
-    "weighting_scale": 1.0,
-    "inner_step": 0.05,
-    "embedding_step": 0.2,
-    "spectral_step": 0.05,
+    "train_weight": 0.0,
+    "trusted_weight": 1 / TRUSTED_SHARE,
+    "prior_scale": 1e-15,
+    "max_rounds": 200,
+    "server_step": 3.0,
+    "local_step": 1.0,
+    "table_step": 3000.0,
+    "source_step": 0.1,
 }
+
+
+def get_point(federation):
+    """Return the server's current blocks, for any algorithm."""
+    if not isinstance(federation.algorithm, Fallowmere):
+        return federation.state
+    view = federation.algorithm.get_view(federation.state)
+    # With a global head, the auxiliary vector is the last matrix of the default algorithm's point.
+    return federation.algorithm.get_view_model(view) | {AUXILIARY: view["point"][-INNER_SIZE:]}
 
 
 def join_outer(point):

@@ -102,7 +102,7 @@ def _create_algorithm(settings: TrainingSettings, model: Model) -> Algorithm:
         model.structure if isinstance(model, FraudModel) else Structure({ENCODER: model.encoder_shapes})
     )
     return create_algorithm(
-        settings.algorithm, settings.head_mode, settings.local_steps, settings.options, structure
+        settings.algorithm, settings.head_mode, settings.local_step_count, settings.options, structure
     )
 
 

@@ -23,7 +23,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             asks, and the baselines a shared head.
         model: `small`, `full`, or `module:factory`, where `factory(schema)` returns a `Model`.
         seed: Determines the initial parameters, the batches and the codec's rotations.
-        local_steps: Steps that a bank takes in one round.
+        local_steps: Steps that a bank takes in one round; if omitted, 8 for `default` and otherwise 20.
         upload_bits: Bits per uploaded value of the large segments, 1 to 8, or 32 for no compression.
         small_upload_bits: The least bits per uploaded value of the small dense segments, such as the
             built-in models' dense layers. journal/upload-size.md has the quality at each value.
@@ -36,7 +36,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     head: HeadMode = "auto"
     model: str = "small"
     seed: int = 0
-    local_steps: int = 20
+    local_steps: int | None = None
     upload_bits: int = 1
     small_upload_bits: int = 3
     download_bits: int = 4
@@ -47,10 +47,15 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         for name in ("upload_bits", "small_upload_bits", "download_bits"):
             if (bits := getattr(self, name)) not in SUPPORTED_BITS:
                 raise ValueError(f"{name} must be 1 to 8 or 32, not {bits}")
-        if self.local_steps < 1:
+        if self.local_steps is not None and self.local_steps < 1:
             raise ValueError(f"local_steps must be at least 1, not {self.local_steps}")
         if not 0 <= self.seed < 2**63:
             raise ValueError(f"seed must be between 0 and 2**63 - 1, not {self.seed}")
+
+    @property
+    def local_step_count(self) -> int:
+        """`local_steps`, or the algorithm's default."""
+        return self.local_steps or (8 if self.algorithm == "default" else 20)
 
     @property
     def head_mode(self) -> Literal["global", "local"]:

@@ -23,7 +23,6 @@ from fallowmere.bilevel.default.packing import pack_state, unpack_state
 from fallowmere.bilevel.default.prior import initialize_precisions
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
-    CENSUS,
     HEAD_PRECISION,
     HISTORY,
     PRIOR_DIRECTION,
@@ -133,15 +132,16 @@ class Fallowmere:
             **declare_segments(layout, current.curvature, current.round),
             WEIGHTING_DIRECTION: Dense(current.weighting.logits.size, 16, WEIGHTING_NORM_LIMIT),
             PRIOR_DIRECTION: Dense(prior_size, 16, math.sqrt(prior_size)),
-            CENSUS: Dense(census.SEGMENT_SIZE, 32, census.NORM_LIMIT),
+            **census.SEGMENTS,
             VALIDATION: stopping.SEGMENT,
             **monitor.SEGMENTS,
         }
+        norm_limit = tables.NORM_LIMIT_SHARE * server.compute_mean_weight(self._settings, current)
         for name, values in self._settings.select_tables(state).items():
             table = self._settings.structure.tables[name]
             row_count = values.size // table.width
             segments[name] = SparseRows(
-                row_count, table.width + 1, min(table.upload_rows, row_count), 16, tables.UPLOAD_NORM_LIMIT
+                row_count, table.width + 1, min(table.upload_rows, row_count), 16, norm_limit
             )
         return segments
 

@@ -5,11 +5,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fallowmere.bilevel.problem import Vector
+from fallowmere.bilevel.arrays import create_scalar, get_scalar
+from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.segments import Dense
 
-SEGMENT_SIZE, NORM_LIMIT = 2, 2.0
+LOG_COUNT, NEW_BANK = "log_example_count", "new_bank"
+CENTRAL_LOG_COUNT = 7.0  # A logarithm is sent minus this value, which limits what one bank can distort.
+SEGMENTS = {LOG_COUNT: Dense(1, 32, CENTRAL_LOG_COUNT), NEW_BANK: Dense(1, 32, 1.0)}
 LOG_FACTOR_DEVIATION = 1.7  # A bank multiplies its count by a secret log-normal factor.
-LOG_UNIT = 10.0
 MEAN_TO_MEDIAN = 1.5  # (mean of sqrt(count))^2 over the median count, if log(count) has a deviation of 1.3.
 
 
@@ -32,18 +35,20 @@ class Census:
         return self.bank_count * self.bank_example_count
 
 
-def report_count(example_count: float, secret_seed: int, is_first_contribution: bool) -> Vector:
+def report_count(example_count: float, secret_seed: int, is_first_contribution: bool) -> Arrays:
     """Return a bank's upload. The factor is the same in every round, so that it cannot be averaged out."""
     log_factor = np.random.default_rng(secret_seed).normal(0, LOG_FACTOR_DEVIATION)
-    log_count = math.log(min(max(example_count, 1), 1e6)) + log_factor
-    return np.array([log_count / LOG_UNIT, is_first_contribution], np.float32)
+    log_count = math.log(max(example_count, 1)) + log_factor - CENTRAL_LOG_COUNT
+    return {LOG_COUNT: create_scalar(log_count), NEW_BANK: create_scalar(is_first_contribution)}
 
 
-def update_census(census: Census, total: Vector, contributor_count: int) -> Census:
-    """Return `census` with a round's sum of `report_count`."""
-    log_total, new_count = total.tolist()
-    contribution_count = census.contribution_count + contributor_count
-    excess = LOG_UNIT * log_total - contributor_count * census.mean_log_count
+def update_census(census: Census, sums: Arrays, contributor_count: int) -> Census:
+    """Return `census` with a round's `sums` of `report_count`."""
+    contribution_count, new_count = (
+        census.contribution_count + contributor_count,
+        round(get_scalar(sums, NEW_BANK)),
+    )
+    excess = get_scalar(sums, LOG_COUNT) + contributor_count * (CENTRAL_LOG_COUNT - census.mean_log_count)
     return Census(
         bank_count=max(census.bank_count + max(new_count, 0), contributor_count),
         contribution_count=contribution_count,

@@ -25,7 +25,6 @@ from fallowmere.bilevel.default.monitor import report_scores
 from fallowmere.bilevel.default.objective import Directions, Objective, ObjectiveSource, RoundContext
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
-    CENSUS,
     PRIOR_DIRECTION,
     VALIDATION,
     WEIGHTING_DIRECTION,
@@ -67,8 +66,8 @@ def run_local_steps(
     )
     objective = source.create_objective(blocks, context, rng)
     upload: Segments = report_scores(objective.score_held_out(blocks), rng)
-    loss = objective.compute_validation_loss(blocks)
-    upload[VALIDATION] = report_loss(loss, private.validation_loss if is_fresh else None)
+    reported_loss = private.validation_loss if is_fresh else None
+    upload[VALIDATION], loss = report_loss(objective.compute_validation_loss(blocks), reported_loss)
 
     whitening = Basis.unpack(layout, view.whiteners)
     preconditioning = whitening.transpose()
@@ -88,10 +87,10 @@ def run_local_steps(
         for name, step in steps[-1].private_steps.items():
             objective.private[name] -= step
 
-    upload |= _summarize_tables(objective, steps) | {
+    upload |= _summarize_tables(settings, objective, steps) | {
         WEIGHTING_DIRECTION: (np.mean([step.weighting for step in steps], axis=0)),
         PRIOR_DIRECTION: objective.prior_direction,
-        CENSUS: report_count(objective.total_example_count, objective.secret_seed, private.round < 0),
+        **report_count(objective.total_example_count, objective.secret_seed, private.round < 0),
     }
     direction = np.mean(whitened, axis=0) + options.direction_momentum * correction
     upload |= create_segments(layout, direction)
@@ -100,12 +99,14 @@ def run_local_steps(
     return upload, PrivateState(view.round, loss, total / np.float32(step_count), objective.private)
 
 
-def _summarize_tables(objective: Objective, steps: list[Directions]) -> Segments:
+def _summarize_tables(settings: Settings, objective: Objective, steps: list[Directions]) -> Segments:
     """Return each table's upload. A row's curvature is the empirical Fisher information of the batches."""
     uploads = {}
     for name, indices in objective.table_rows.items():
         gradients = np.stack([step.tables[name] for step in steps])
         scale = np.float32(math.sqrt(objective.example_count) / len(steps) ** 2)
         curvatures = scale * np.einsum("kwr,kwr->r", gradients, gradients)
-        uploads[name] = create_table_upload(indices, gradients.mean(axis=0).T, curvatures)
+        uploads[name] = create_table_upload(
+            settings.structure.tables[name], indices, gradients.mean(axis=0).T, curvatures
+        )
     return uploads

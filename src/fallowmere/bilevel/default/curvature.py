@@ -13,6 +13,7 @@ preconditioner of K-FAC (Martens and Grosse, 2015) without access to a model's a
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -35,14 +36,14 @@ from fallowmere.bilevel.segments import Dense, round_to_bfloat16
 DIRECTION, MOMENTS, SCALE = "direction", "moments", "moment_scale"
 DIRECTION_BITS, MOMENT_BITS = 4, 6
 MAX_UNQUANTIZED_SIZE = 2048
-SCALE_POWER, MAX_SCALE = 2, 8.0
+MAX_SCALE = 6.0  # A scale is sent minus half of this, so that the norm limit also keeps it positive.
 NORM_MARGIN = 4.0  # Norm limits, as multiples of the predicted norms.
 MEAN_SHARE = 0.1  # What stays of the mean direction in the moments, for problems without sampling noise.
 INITIAL_TRACE = 30.0
 MIN_TRACE = 1e-6  # Keeps the whiteners finite for a matrix without any gradient.
 MAX_DAMPING_MULTIPLE = 8
 FACTOR_DECAY = 0.4
-FIRST_SPARSE_REFRESH, REFRESH_INTERVAL = 9, 3
+FIRST_SPARSE_REFRESH, REFRESH_INTERVAL = 12, 3
 
 
 @dataclass(frozen=True)
@@ -93,10 +94,9 @@ def declare_segments(layout: DenseLayout, state: CurvatureState, round_index: in
         parts = [(DIRECTION, math.prod(shape), DIRECTION_BITS, norm_limit)]
         if is_refresh_round(round_index):
             parts.append((MOMENTS, count_triangle_values(shape), MOMENT_BITS, math.sqrt(2)))
-            parts.append((SCALE, 1, 16, MAX_SCALE))
+            parts.append((SCALE, 1, 32, MAX_SCALE / 2))
         for name, size, bits, norm_limit in parts:
-            is_quantized = round_index > 0 and size > MAX_UNQUANTIZED_SIZE
-            segments[f"{name}/{index}"] = Dense(size, bits if is_quantized else 16, norm_limit)
+            segments[f"{name}/{index}"] = Dense(size, bits if size > MAX_UNQUANTIZED_SIZE else 16, norm_limit)
     return segments
 
 
@@ -111,7 +111,7 @@ def create_segments(layout: DenseLayout, direction: Vector) -> Arrays:
 def measure_moments(layout: DenseLayout, batch_directions: Sequence[Vector], norms: Vector) -> Arrays:
     """Return the covariance of the mean of `batch_directions`: its shape, and its size relative to `norms`.
 
-    The size can change a hundredfold in an early round. Its root needs no clipping.
+    The size can change a hundredfold in an early round. Clipping both together would lose that.
     """
     centered, count, segments = np.array(batch_directions), len(batch_directions), {}
     centered -= (1 - MEAN_SHARE) * centered.mean(axis=0)
@@ -120,7 +120,7 @@ def measure_moments(layout: DenseLayout, batch_directions: Sequence[Vector], nor
         trace = compute_trace(moments.left)
         segments[f"{MOMENTS}/{index}"] = pack_triangles([moments]) / np.float32(trace + 1e-30)
         variance = trace / count / max(count - 1, MEAN_SHARE**2)
-        segments[f"{SCALE}/{index}"] = create_scalar(math.pow(variance / norms[index] ** 2, 1 / SCALE_POWER))
+        segments[f"{SCALE}/{index}"] = create_scalar(math.sqrt(variance) / norms[index] - MAX_SCALE / 2)
     return segments
 
 
@@ -140,7 +140,7 @@ def update_curvature(
 ) -> CurvatureState:
     """Return the state after a round with these `means` of `measure_moments`. `inverse` undoes whitening."""
     layout, measured = inverse.layout, []
-    variances = np.square(state.norms) * np.maximum(join_segments(layout, means, SCALE), 0) ** SCALE_POWER
+    variances = np.square(state.norms * np.maximum(join_segments(layout, means, SCALE) + MAX_SCALE / 2, 1e-3))
     all_moments = unpack_symmetric(join_segments(layout, means, MOMENTS), layout.shapes)
     for moments, basis, variance in zip(all_moments, inverse.factors, variances.tolist(), strict=True):
         factors = _normalize_factors(moments, 1).change_basis(basis)
@@ -171,18 +171,30 @@ def _normalize_factors(factors: Factors, trace: float) -> Factors:
     return Factors(np.float32(trace) * normalize(factors.left), normalize(factors.right))
 
 
-def _compute_whitener(factor: Matrix, damping: float) -> Matrix:
+def _repair_factor(factor: Matrix, damping: float) -> Matrix:
+    """Return `factor`, with absolute eigenvalues if rounding or a dishonest bank made one negative."""
     try:
-        root = np.linalg.cholesky(add_damping(factor, damping))
-    except np.linalg.LinAlgError:  # Quantization or a dishonest bank has made an eigenvalue negative.
+        np.linalg.cholesky(add_damping(factor, damping / 2))
+    except np.linalg.LinAlgError:
         values, vectors = np.linalg.eigh(factor)
-        root = np.linalg.cholesky(add_damping(vectors * np.abs(values)[:, None] @ vectors.mT, damping))
-    return round_to_bfloat16(np.linalg.inv(root).astype(np.float32))
+        factor = vectors * np.abs(values)[:, None] @ vectors.mT
+    return factor
+
+
+def _compute_whitener(factor: Matrix, damping: float) -> Matrix:
+    return round_to_bfloat16(
+        np.linalg.inv(np.linalg.cholesky(add_damping(factor, damping))).astype(np.float32)
+    )
 
 
 def _create_state(layout: DenseLayout, packed_factors: Vector, damping: float) -> CurvatureState:
-    whiteners, variances = [], []
-    for factors in unpack_symmetric(packed_factors, layout.shapes):
-        whiteners.append(factors.transform(lambda factor: _compute_whitener(factor, damping)))
-        variances.append(abs(math.prod(map(compute_trace, factors.change_basis(whiteners[-1])))))
-    return CurvatureState(packed_factors, pack_triangles(whiteners), np.sqrt(variances, dtype=np.float32))
+    factors = [
+        pair.transform(partial(_repair_factor, damping=damping))
+        for pair in unpack_symmetric(packed_factors, layout.shapes)
+    ]
+    whiteners = [pair.transform(partial(_compute_whitener, damping=damping)) for pair in factors]
+    variances = [
+        math.prod(map(compute_trace, pair)) for pair in map(Factors.change_basis, factors, whiteners)
+    ]
+    norms = np.sqrt(np.maximum(variances, 0.25), dtype=np.float32)
+    return CurvatureState(pack_triangles(factors), pack_triangles(whiteners), norms)

@@ -20,7 +20,6 @@ from fallowmere.bilevel.default.momentum import adapt_scale, add_step
 from fallowmere.bilevel.default.prior import compute_prior_gradient, solve_newton_step, update_precisions
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
-    CENSUS,
     HISTORY,
     PRIOR_DIRECTION,
     VALIDATION,
@@ -38,6 +37,7 @@ from fallowmere.bilevel.segments import RowValues
 STEP_SHARES = {CORRECTION: 0.5}
 CORRECTION_PRECISION = 50.0  # A prior precision over the root of a typical bank's trusted frauds.
 INITIAL_OFFSET_BANKS = 4.0  # In each round, the initial offsets count as much as this many banks.
+FREE_OFFSET_COUNT = 2  # The leading offsets, which do not describe a source, are exempt.
 WORSE_ROUND_COUNT = 20
 HORIZON_SCALE, HORIZON_POWER = 3.3, 0.3
 FINAL_STEP_SHARE = 0.1
@@ -92,7 +92,7 @@ def compute_penalties(settings: Settings, state: ServerState) -> Vector:
 
 def count_examples(state: ServerState, current: Round) -> ServerState:
     """Update the number of banks and of examples."""
-    return replace(state, census=update_census(state.census, current.sums[CENSUS], current.contributor_count))
+    return replace(state, census=update_census(state.census, current.sums, current.contributor_count))
 
 
 def track_curvature(state: ServerState, current: Round) -> ServerState:
@@ -111,9 +111,9 @@ def adapt_private_prior(state: ServerState, current: Round) -> ServerState:
     direction, prior = current.means[PRIOR_DIRECTION], state.private_prior
     precision = prior.head_precision * math.exp(PRECISION_STEP * direction[0])
     means = prior.offset_means + np.float32(OFFSET_STEP) * direction[1:]
-    # Few banks cannot tell frauds from false positives that resemble them. The first entry is a free bias.
+    # Few banks cannot tell frauds from false positives that resemble them.
     decay = state.census.bank_count / (state.census.bank_count + INITIAL_OFFSET_BANKS)
-    means[1:] = update_average(means, state.initial_offset_means, decay)[1:]
+    means[FREE_OFFSET_COUNT:] = update_average(means, state.initial_offset_means, decay)[FREE_OFFSET_COUNT:]
     precision = min(max(precision, MIN_HEAD_PRECISION), MAX_HEAD_PRECISION)
     return replace(state, private_prior=PrivatePrior(means, precision))
 

@@ -14,7 +14,7 @@ from fallowmere.bilevel.problem import Arrays, Vector
 
 # The segments of an upload, besides those of the matrices, the tables and the monitor.
 WEIGHTING_DIRECTION = "weighting"
-PRIOR_DIRECTION, CENSUS, VALIDATION = "prior_direction", "example_count", "validation"
+PRIOR_DIRECTION, VALIDATION = "prior_direction", "validation"
 HISTORY = "history"  # The group of the state that has the history of each table.
 HEAD_PRECISION = "head_precision"  # In a model.
 

@@ -13,7 +13,8 @@ import numpy as np
 from fallowmere.bilevel.problem import Vector
 from fallowmere.bilevel.segments import Dense
 
-SEGMENT = Dense(2, 32, 4.0)
+MAX_CHANGE, COUNT_UNIT = 0.5, 1 / 64  # The limit keeps one bank from stopping the run.
+SEGMENT = Dense(2, 32, MAX_CHANGE + COUNT_UNIT)
 VALIDATION_SHARE = 0.08  # The share of the noisy rows that no round trains on.
 MAX_VALIDATION_EXAMPLES = 128
 TOLERANCE = 0.3  # A difference counts if it exceeds this number over the root of the held-out examples.
@@ -37,9 +38,12 @@ class StoppingState:
     best_round: int = 0
 
 
-def report_loss(loss: float, previous_loss: float | None) -> Vector:
-    """Return a bank's upload, given results of `Objective.compute_validation_loss`."""
-    return np.array([0, 0] if previous_loss is None else [loss - previous_loss, 1], np.float32)
+def report_loss(loss: float, reported_loss: float | None) -> tuple[Vector, float]:
+    """Return a bank's upload, and the loss that it has then reported. A large change takes several rounds."""
+    if reported_loss is None:
+        return np.zeros(2, np.float32), loss
+    change = min(max(loss - reported_loss, -MAX_CHANGE), MAX_CHANGE)
+    return np.array([change, COUNT_UNIT], np.float32), reported_loss + change
 
 
 def update_stopping(
@@ -51,7 +55,7 @@ def update_stopping(
     round_index: int,
 ) -> StoppingState:
     """Return the state after a round whose sum of `report_loss` is `total`."""
-    change, report_count = total.tolist()
+    change, report_count = float(total[0]), min(float(total[1]) / COUNT_UNIT, contributor_count)
     root = math.sqrt(min(VALIDATION_SHARE * bank_example_count, MAX_VALIDATION_EXAMPLES))
     loss = state.loss + change / max(report_count, 1) / root
     smoothed_loss = loss + SMOOTHING_DECAY * (state.smoothed_loss - loss)

@@ -1,5 +1,6 @@
 """How the default algorithm divides a model's blocks into dense matrices and tables."""
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
@@ -21,6 +22,7 @@ class Table:
         precision: The precision of the zero-mean Gaussian prior on each value.
         step: The multiple of a row's Newton step that enters its running mean.
         threshold: A row is shrunk toward 0 by this many standard errors.
+        max_curvature: A bank scales down the rows of its upload that have more curvature than this.
     """
 
     width: int
@@ -29,6 +31,7 @@ class Table:
     precision: float
     step: float
     threshold: float = 0.0
+    max_curvature: float = math.inf
 
 
 @dataclass(frozen=True)

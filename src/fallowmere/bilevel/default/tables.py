@@ -19,8 +19,8 @@ from fallowmere.bilevel.segments import RowValues
 HISTORY_WIDTH = 2  # A row's h, and the round of its last update.
 WINDOW_OFFSET, WINDOW_POWER = 3, 2  # A round's weight is (round + offset)^power.
 MAX_CHANGE = 0.4
-MAX_ROW_CURVATURE = 4.0
-UPLOAD_NORM_LIMIT = 80.0
+MIN_CURVATURE = 1e-3
+NORM_LIMIT_SHARE = 0.6  # An upload's norm limit, as a share of the banks' mean weight.
 
 
 def initialize_history(table: Table, values: Vector, warm_rounds: int) -> Vector:
@@ -31,9 +31,11 @@ def initialize_history(table: Table, values: Vector, warm_rounds: int) -> Vector
     return history.ravel()
 
 
-def create_table_upload(indices: NDArray[np.intp], gradients: Matrix, curvatures: Vector) -> RowValues:
+def create_table_upload(
+    table: Table, indices: NDArray[np.intp], gradients: Matrix, curvatures: Vector
+) -> RowValues:
     """Return each row's gradient and curvature. Frequent rows are scaled down, which bounds the norm."""
-    scales = MAX_ROW_CURVATURE / np.maximum(curvatures, MAX_ROW_CURVATURE)
+    scales = 1 / np.maximum(curvatures / table.max_curvature, 1)
     return RowValues(indices, np.column_stack([gradients, curvatures]) * scales[:, None])
 
 
@@ -46,14 +48,15 @@ def update_table(
     window_end = round_index + 1 + WINDOW_OFFSET
     decays = ((last_rounds + WINDOW_OFFSET) / window_end) ** WINDOW_POWER
     prior_scale = table.step * max(1, round_passes * window_end / WINDOW_POWER) + 1e-9
-    curvatures = decays * curvatures + np.maximum(total.values[:, -1], 0)
-    inverses = 1 / (curvatures + prior_scale * table.precision)
+    curvatures = decays * curvatures + np.abs(total.values[:, -1])
+    inverses = 1 / (curvatures + prior_scale * table.precision + MIN_CURVATURE)
     shares = prior_scale * (1 - decays) * inverses
     steps = (table.step * inverses)[:, None] * total.values[:, :-1] + (table.precision * shares)[
         :, None
     ] * rows
     rows -= steps.clip(-MAX_CHANGE, MAX_CHANGE)
-    thresholds = table.threshold * shares * np.sqrt(curvatures * table.step / prior_scale)
+    passes = max(1, round_passes * window_end / (WINDOW_POWER + 1))
+    thresholds = table.threshold * shares * np.sqrt(curvatures / passes)
     rows *= np.maximum(1 - thresholds / (np.linalg.norm(rows, axis=1) + 1e-20), 0)[:, None]
     return (
         RowValues(total.indices, rows),

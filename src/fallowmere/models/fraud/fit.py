@@ -17,7 +17,13 @@ from fallowmere.bilevel.problem import (
     Vector,
 )
 from fallowmere.models.fraud.encoded_rows import Center, EncodedRows, Outputs
-from fallowmere.models.fraud.inner import InnerProblem, Prior, create_prior, get_offset_indices
+from fallowmere.models.fraud.inner import (
+    InnerProblem,
+    Prior,
+    create_prior,
+    get_log_rate_ratio,
+    get_offset_indices,
+)
 from fallowmere.models.fraud.likelihood import Observations
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS, NoisyRows
@@ -46,6 +52,7 @@ class PrivateFit:
         curvature_means: The curvature-weighted mean of the centered features.
         hessian: The Fisher information of the feature coefficients, given a free bias.
         precision: The estimated share of true frauds among the sampled fraud labels.
+        fraud_odds: The bank's estimated true odds of fraud.
     """
 
     solutions: dict[str, Solution]
@@ -54,6 +61,7 @@ class PrivateFit:
     curvature_means: Vector
     hessian: Matrix
     precision: float
+    fraud_odds: float
 
     @property
     def own(self) -> Solution:
@@ -77,7 +85,7 @@ class PrivateFit:
         count, precision = len(differences) - len(indices), context.head_precision
         direction = np.zeros(1 + context.offset_means.size, np.float32)
         direction[1 + indices] = differences[count:]
-        direction[2] = 0  # f_0 follows the fraud rate, which must stay private.
+        direction[1 + indices[1]] = 0  # f_0 follows the fraud rate, which must stay private.
         determined = np.eye(count) - precision * self.own.compute_covariance(1)[:count, :count]
         excess = determined.trace() - precision * differences[:count] @ differences[:count]
         direction[0] = excess / math.sqrt(8 * np.square(determined).sum() + 1e-6)
@@ -130,6 +138,8 @@ def fit_private(
     moments = scaled @ scaled.T
     curvature_means = moments[-1, :-1] / (moments[-1, -1] + np.float32(1e-9))
     masses = weights * (1 - problem.observations.indicators[0])
+    by_source = problem.observations.indicators[1:] @ (masses * likelihood.fraud_probabilities)
+    odds = by_source @ np.exp(sample.log_odds - sample.log_masses) / (LEGITIMATE_MASS * masses.sum() + 1e-9)
     return PrivateFit(
         solutions,
         sample.sources,
@@ -137,4 +147,5 @@ def fit_private(
         curvature_means,
         hessian=moments[:-1, :-1] - np.outer(curvature_means, moments[-1, :-1]),
         precision=float((masses @ likelihood.fraud_probabilities + 1) / (masses.sum() + 1.5)),
+        fraud_odds=float(odds) * math.exp(get_log_rate_ratio(context.offset_means)),
     )

@@ -16,18 +16,26 @@ from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows
 # Initial means and prior precisions of the bias, f_0, each f_s and each l_s.
 INITIAL_OFFSETS = (-0.5, -1.0, 0.0, -1.2)
 OFFSET_PRECISIONS = (0.25, 8.0, 4.0, 2.0)
+RATE_INDEX = 1  # In OFFSET_MEANS: the logarithm of all frauds over those that have a fraud label.
+MAX_LOG_RATE_RATIO = 1.5
 MAX_LOGIT_CHANGE = 1.5  # The limit on one iteration's change of an intercept, and of the frauds' logits.
 TOLERANCE = 0.5  # The fit stops once an iteration is expected to lower the loss by less.
 
 
 def initialize_offset_means() -> Vector:
     """Return the OFFSET_MEANS block."""
-    return np.repeat(np.array(INITIAL_OFFSETS, np.float32), [1, 1, MAX_SOURCE_COUNT, MAX_SOURCE_COUNT])
+    offsets = np.repeat(np.array(INITIAL_OFFSETS, np.float32), [1, 1, MAX_SOURCE_COUNT, MAX_SOURCE_COUNT])
+    return np.insert(offsets, RATE_INDEX, 0)
 
 
 def get_offset_indices(sources: Indices) -> Indices:
     """Return the index in OFFSET_MEANS of the bias and of each intercept of a bank with these `sources`."""
-    return np.concatenate([[0, 1], 2 + sources, 2 + MAX_SOURCE_COUNT + sources])
+    return np.concatenate([[0, 2], 3 + sources, 3 + MAX_SOURCE_COUNT + sources])
+
+
+def get_log_rate_ratio(offset_means: Vector) -> float:
+    """Return the entry RATE_INDEX, within a limit for validation tables that were enriched with frauds."""
+    return float(offset_means[RATE_INDEX].clip(-MAX_LOG_RATE_RATIO, MAX_LOG_RATE_RATIO))
 
 
 @dataclass(frozen=True)

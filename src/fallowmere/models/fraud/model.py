@@ -45,7 +45,7 @@ ModelSize: TypeAlias = Literal["small", "full"]
 
 FULL_ENCODER_SIZE = 5_000_000
 FULL_HEAD_SIZE = 200_000
-HIDDEN_WIDTHS = (64, 64, 64)
+HIDDEN_WIDTHS = {"small": (64, 64, 64), "full": (128, 128, 64)}
 WIDE_SCHEMA_WIDTHS, MAX_NARROW_COUNT = (32, 64, 64), 200
 MAX_DIRECT_COUNT = 48
 VERSION_ONE_DIMENSIONS = Dimensions(
@@ -53,8 +53,9 @@ VERSION_ONE_DIMENSIONS = Dimensions(
 )
 VERSION_ONE_FULL_WIDTHS = (256, 256)
 MAX_KNOT_COUNT, MAX_RAMP_COUNT = 8, 128
-TABLES = {EFFECTS: Table(1, 1024, 6000, 5.0, 0.8), EMBEDDING: Table(4, 192, 1000, 100.0, 2.0)}
-THRESHOLD_SCALE, UNPENALIZED_COLUMN_COUNT = 0.8, 5
+TABLES = {EFFECTS: Table(1, 1024, 6000, 5.0, 0.8), EMBEDDING: Table(4, 192, 1000, 300.0, 15.0)}
+THRESHOLD_SCALE, UNPENALIZED_COLUMN_COUNT = 0.7, 5
+MAX_ROW_CURVATURE = 4.0
 SEGMENT_PRECISION = 300.0
 # Norms of a head's feature coefficients. A larger one learns faster, and overfits a small consortium sooner.
 PRIOR_NORM, INITIAL_HEAD_NORM = 1.0, 2.0
@@ -106,7 +107,10 @@ class FraudModel:
                 AUXILIARY: [(1, width - 1)],
                 CORRECTION: [(1, width - 1), (1, DENSE_HEAD_ROWS - 1)],
             },
-            tables={name: replace(table, threshold=threshold) for name, table in TABLES.items()}
+            tables={
+                name: replace(table, threshold=threshold, max_curvature=MAX_ROW_CURVATURE)
+                for name, table in TABLES.items()
+            }
             | {HEAD: Table(width, 16, 32, SEGMENT_PRECISION, 1.0)},
             weighting_block=SOURCE_WEIGHTS,
             create_optional_blocks=self._create_optional_blocks,
@@ -195,7 +199,7 @@ def create_fraud_model(size: ModelSize, schema: Schema) -> FraudModel:
     knot_count = min(MAX_KNOT_COUNT, MAX_RAMP_COUNT // max(column_count, 1))
     small = msgspec.structs.replace(
         VERSION_ONE_DIMENSIONS,
-        hidden_widths=HIDDEN_WIDTHS if column_count <= MAX_NARROW_COUNT else WIDE_SCHEMA_WIDTHS,
+        hidden_widths=HIDDEN_WIDTHS[size] if column_count <= MAX_NARROW_COUNT else WIDE_SCHEMA_WIDTHS,
         knot_count=knot_count if knot_count > 1 else 0,
         direct_count=column_count if column_count <= MAX_DIRECT_COUNT else 0,
     )

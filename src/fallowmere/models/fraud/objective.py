@@ -30,7 +30,7 @@ from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows, concatenate_rows
 from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
 from fallowmere.models.fraud.fit import create_inner_problem, fit_private
-from fallowmere.models.fraud.inner import InnerProblem
+from fallowmere.models.fraud.inner import RATE_INDEX, InnerProblem
 from fallowmere.models.fraud.likelihood import Likelihood
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.sampling import draw_training_rows, draw_validation_rows
@@ -39,6 +39,7 @@ from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_secret_seed,
 
 FIT_EXAMPLE_COUNT = 600  # The private parameters are first fitted on batches with this many examples.
 FIT_ITERATIONS = 6
+RATE_STEP = 0.1
 MAX_AUXILIARY_STEP = 1.0
 AUXILIARY_DAMPING = 0.3  # The share of its mean eigenvalue that is added to H_yy g.
 INDIRECT_SHARE = 0.25  # The share of the hypergradient's Hessian term that the encoder follows.
@@ -87,6 +88,7 @@ class FraudObjective:
         self._fit = fit = fit_private(self._rows, noisy, batches, point, context, FIT_ITERATIONS)
         self.private = {name: solution.parameters.copy() for name, solution in fit.solutions.items()}
         self.prior_direction = fit.compute_prior_direction(context)
+        self.prior_direction[1 + RATE_INDEX] = RATE_STEP * self._compare_fraud_counts()
         self._inverses = {
             name: solution.compute_covariance(count / fit_count) for name, solution in fit.solutions.items()
         }
@@ -154,6 +156,14 @@ class FraudObjective:
     @property
     def _own(self) -> Vector:
         return self.private.get(HEAD, self.private[OFFSETS])
+
+    def _compare_fraud_counts(self) -> int:
+        """Return the sign of the trusted frauds minus a secret draw of their predicted number."""
+        trusted = self._bank.trusted
+        drawn = np.random.default_rng([self.secret_seed, 1]).poisson(
+            np.nan_to_num(self._fit.fraud_odds) * trusted.negative_count
+        )
+        return int(np.sign(trusted.positive_count - drawn))
 
     def _run_forward(self, point: Arrays, rows: Rows) -> Outputs:
         encoded = EncodedRows(self._network, rows, self._context.tables)

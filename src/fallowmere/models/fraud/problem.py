@@ -10,6 +10,7 @@ from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.problem import CORRECTION, HEAD, POSITIVE_RATIO, Arrays
 from fallowmere.models.fraud.encoded_rows import EncodedRows
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
+from fallowmere.models.fraud.inner import get_log_rate_ratio
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.objective import FraudObjective
 from fallowmere.models.fraud.sampling import NoisyRows, compute_source_rates, draw_noisy_rows
@@ -58,7 +59,11 @@ class FraudProblem(StratifiedProblem):
         correction, biases = np.split(point[CORRECTION], [len(fit.center.features)])
         difference = correction + np.pad(coefficients[:-1], (0, self.network.head_width - coefficients.size))
         shift = coefficients[-1] - difference @ fit.center.features - fit.center.logit
-        shift += np.logaddexp.reduce(intercepts + np.pad(sample.log_odds - sample.log_masses, (1, 0)))
+        if len(sample.sources):
+            shift += np.logaddexp.reduce(intercepts[1:] + sample.log_odds - sample.log_masses)
+        else:
+            shift -= math.log(self.bank.train.negative_count + 1)
+        shift += get_log_rate_ratio(context.offset_means)
         head = point[HEAD].reshape(-1, self.network.head_width).copy()
         head[0, :-1] += difference / self.network.head_scales[0]
         head[1:, -1] += biases / self.network.head_scales[1]

@@ -55,7 +55,7 @@ def compute_source_rates(table: StratifiedRows, context: RoundContext, fraud_cou
 
     A sample that cannot hold all of them prefers precise sources, whose rows have more information.
     """
-    fraud, legitimate = np.split(context.offset_means[2:], 2)
+    fraud, legitimate = np.split(context.offset_means[-2 * MAX_SOURCE_COUNT :], 2)
     omitted_share = max(1 - fraud_count / max(table.positive_count, 1), 0)
     information = apply_sigmoid(fraud - legitimate - HALF_INFORMATION_LOGIT) ** omitted_share
     return ((MIN_SOURCE_WEIGHT + apply_sigmoid(context.weighting)) * information).astype(np.float32)
