@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from pathlib import Path
 from typing import NoReturn
 
 from fallowmere.bilevel.problem import Arrays
@@ -10,7 +11,6 @@ from fallowmere.data.bank import find_column_disagreements
 from fallowmere.data.index import BankIndex
 from fallowmere.data.scaling import Scaling
 from fallowmere.events import log_event
-from fallowmere.hashing import compute_digest
 from fallowmere.privacy.census import decrypt_scaling
 from fallowmere.privacy.keys import CategoryKey
 
@@ -20,17 +20,17 @@ _logger = logging.getLogger(__name__)
 
 
 class ColumnCheck:
-    """Compares again whenever the tables or the scaling have changed, and reports each finding once.
+    """Compares again whenever the index has changed, and reports each finding once.
 
     Attributes:
-        scaling_arrays: The consortium's latest scaling that the bank has seen. Set by the caller.
+        scaling_arrays: The run's scaling, which is constant after round 1. Set by the caller.
     """
 
     def __init__(self, get_index: Callable[[], BankIndex], category_key: CategoryKey | None) -> None:
         self.scaling_arrays: Arrays = {}
         self._get_index = get_index
         self._category_key = category_key
-        self._checked_inputs: tuple[object, ...] = ()
+        self._checked_paths: tuple[Path, ...] = ()
         self._reported: set[str] = set()
 
     async def check_periodically(self) -> NoReturn:
@@ -42,11 +42,10 @@ class ColumnCheck:
     def check_columns(self) -> None:
         """Log and print the disagreements that are new."""
         index, arrays = self._get_index(), self.scaling_arrays
-        digest = compute_digest(*(arrays[name].tobytes() for name in sorted(arrays)))
-        inputs = (index.train.path, index.validation.path, digest)
-        if not arrays or inputs == self._checked_inputs:
+        cache_paths = (index.train.path, index.validation.path)
+        if not arrays or cache_paths == self._checked_paths:
             return
-        self._checked_inputs = inputs
+        self._checked_paths = cache_paths
         scaling = decrypt_scaling(Scaling.from_arrays(arrays), self._category_key)
         for description in find_column_disagreements(index, scaling):
             if description not in self._reported:

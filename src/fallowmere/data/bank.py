@@ -17,6 +17,8 @@ from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 
 HISTOGRAM_ROW_COUNT = 50_000
+# The rarest value that a comparison reports, a sentinel in 0.5% of the rows, occurs 50 times among these.
+COMPARISON_ROW_COUNT = 10_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -128,6 +130,6 @@ def find_column_disagreements(index: BankIndex, scaling: Scaling) -> list[str]:
         f"column {column!r} of the {name} table {description}"
         for name, cache in ((TRAIN, index.train), (VALIDATION, index.validation))
         for column, description in find_disagreements(
-            cache.read_records(HISTOGRAM_ROW_COUNT), index.schema, scaling
+            cache.read_records(COMPARISON_ROW_COUNT), index.schema, scaling
         ).items()
     ]
