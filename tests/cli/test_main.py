@@ -7,6 +7,7 @@ from pathlib import Path
 
 from fallowmere import cli
 from fallowmere.cli.main import COMMAND_SUMMARIES
+from tests.support.tables import write_bank
 
 
 def run_python(*arguments, **options):
@@ -30,13 +31,16 @@ def test_signing_request_loads_no_kernels(tmp_path):
 
 
 def test_user_without_a_writable_kernel_cache_gets_advice(tmp_path):
+    data_directory = write_bank(tmp_path / "data" / "bank").parent
     (tmp_path / "file").touch()
     variables = {
         "NUMBA_CACHE_LOCATOR_CLASSES": "UserProvidedCacheLocator",
         "NUMBA_CACHE_DIR": str(tmp_path / "file" / "cache"),
     }
-    result = run_python(
-        "-m", "fallowmere", "export", tmp_path, "--output", tmp_path, env=os.environ | variables
-    )
+    arguments = ("simulate", data_directory, "--output", tmp_path / "run", "--model=full", "--algorithm=noop")
+    result = run_python("-m", "fallowmere", *arguments, env=os.environ | variables)
     assert result.returncode == 1
-    assert result.stderr.startswith("Error: there is no writable directory for the compiled kernels")
+    assert "Traceback" not in result.stderr
+    assert result.stderr.splitlines()[-1].startswith(
+        "Error: there is no writable directory for the compiled kernels"
+    )

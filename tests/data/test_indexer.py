@@ -11,7 +11,7 @@ import pytest
 from fallowmere.data import cache_builder, indexer, tables, versions
 from fallowmere.data.index import TableChangedError, open_first_index, open_index
 from fallowmere.data.indexer import BankIndexer
-from fallowmere.data.versions import compute_data_digest, has_changed, identify_data
+from fallowmere.data.versions import has_changed, identify_data
 from fallowmere.errors import FallowmereError, InputError
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
 
@@ -103,16 +103,10 @@ def test_background_build_gives_the_reproducible_index(location, tmp_path, sched
     with BankIndexer(*location) as bank_indexer:
         provisional = bank_indexer.get_index()
         wait_until(lambda: bank_indexer.get_index().train.is_complete)
-        content = bank_indexer.wait_for_complete_index().train.path.read_bytes()
+        content = bank_indexer.get_index().train.path.read_bytes()
     assert scheduling_policies == [indexer.os.SCHED_IDLE]
     assert len(provisional.train.read_records(100)) == 100
     assert content == open_index(location[0], SCHEMA, tmp_path / "other").train.path.read_bytes()
-
-
-def test_starved_background_build_is_not_waited_for(location, monkeypatch):
-    monkeypatch.setattr(indexer, "BUILD_TIMEOUT_SECONDS", 0)
-    with BankIndexer(*location) as bank_indexer:
-        assert count_classes(bank_indexer.wait_for_complete_index())[0] == FRAUD_COUNT
 
 
 @pytest.mark.parametrize(("name", "valid", "invalid"), [("fraud", None, None), ("amount", "1.5", "1.5 EUR")])
@@ -174,7 +168,7 @@ def test_change_is_noticed_by_content(tmp_path):
     pyarrow.csv.write_csv(create_table(60, 9), copy / "train.csv")
     assert (copy / "train.csv").stat().st_size == (directory / "train.csv").stat().st_size
     assert has_changed(copy, version)
-    assert len({compute_data_digest(path, SCHEMA, tmp_path / "cache") for path in (directory, copy)}) == 2
+    assert len({identify_data(path, SCHEMA, tmp_path / "cache").digests for path in (directory, copy)}) == 2
 
 
 def test_large_table_is_hashed_only_by_the_complete_index(location, monkeypatch):

@@ -12,6 +12,7 @@ from fallowmere.hashing import compute_digest
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.lifecycle import renew_certificates, replace_key, revoke_members
 from fallowmere.provisioning.provision import provision
+from fallowmere.replication.writes import split_chunks
 from fallowmere.transport import server as server_module
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import (
@@ -19,7 +20,6 @@ from fallowmere.transport.client import (
     CorruptBlobError,
     create_session,
     fetch_blob,
-    iterate_chunks,
     raise_for_refusal,
 )
 from fallowmere.transport.identity import Credentials, Role
@@ -77,8 +77,8 @@ async def test_oversized_and_unsized_bodies_are_refused(server):
     async with server.create_session() as session:
         url = server.get_url("/upload")
         headers = {"Content-Length": "8000001"}
-        assert await get_refusal(session, url, iterate_chunks(b"x"), headers=headers) is Reason.OVERSIZED
-        assert await get_refusal(session, url, iterate_chunks(b"chunked")) is Reason.MALFORMED
+        assert await get_refusal(session, url, split_chunks(b"x"), headers=headers) is Reason.OVERSIZED
+        assert await get_refusal(session, url, split_chunks(b"chunked")) is Reason.MALFORMED
     assert server.bytes_by_name["bank-a"] < 5000
 
 

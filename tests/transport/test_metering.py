@@ -7,7 +7,8 @@ import pytest
 
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.client import CONNECTION_ERRORS, iterate_chunks, raise_for_refusal
+from fallowmere.replication.writes import split_chunks
+from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
 from fallowmere.transport.guard import MAX_DISCARDED_BYTES
 from fallowmere.transport.metering import ReceiveMeteredSocket, SendMeteredSocket
 from fallowmere.transport.tls import load_context
@@ -38,7 +39,7 @@ async def measure_exchange(server, exchange):
 @pytest.mark.parametrize("size", [1, 700_000, 8_000_000])
 async def test_accepted_upload(server, size):
     async def exchange(session, get_url):
-        chunks = iterate_chunks(bytes(size))
+        chunks = split_chunks(bytes(size))
         assert await post_body(session, get_url("/upload"), chunks, size, expect100=True) == size
 
     assert size + 1000 < await measure_exchange(server, exchange) < 1.002 * size + 2500
@@ -95,9 +96,7 @@ async def test_client_callback_prevents_the_write(server):
     async with CountingProxy(server.port) as proxy:
         async with server.create_session(on_bytes_sent=charge_bytes) as session:
             with pytest.raises(CONNECTION_ERRORS):
-                await post_body(
-                    session, server.get_url("/upload", proxy.port), iterate_chunks(BODY), len(BODY)
-                )
+                await post_body(session, server.get_url("/upload", proxy.port), split_chunks(BODY), len(BODY))
         await proxy.wait_until_idle()
     assert 1000 < proxy.byte_count <= sum(allowed_writes) <= 400_000
 
@@ -106,7 +105,7 @@ async def test_server_callback_closes_the_connection(server):
     server.byte_limit = 100_000
     async with server.create_session() as session:
         with pytest.raises(CONNECTION_ERRORS):
-            await post_body(session, server.get_url("/upload"), iterate_chunks(bytes(8_000_000)), 8_000_000)
+            await post_body(session, server.get_url("/upload"), split_chunks(bytes(8_000_000)), 8_000_000)
     assert 100_000 < server.bytes_by_name["bank-a"] < 8_000_000
 
 

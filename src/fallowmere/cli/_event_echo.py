@@ -13,6 +13,7 @@ from fallowmere import events
 ECHOED_EVENTS = frozenset(
     {
         "accept_failed",
+        "aggregator_suspended",
         "attempt_aborted",
         "blob_corrupt",
         "blob_unobtainable",
@@ -32,7 +33,10 @@ ECHOED_EVENTS = frozenset(
         "recovery_forced",
         "replica_phase",
         "replica_unreachable",
+        "revocations_not_stored",
         "round_committed",
+        "spool_failed",
+        "spool_recovered",
         "takeover_failed",
         "term_ended",
         "term_started",

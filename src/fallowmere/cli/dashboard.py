@@ -18,10 +18,10 @@ def command(target: Path, port: int) -> None:
 
     TARGET is the operator's bundle, or a RUN_DIR.
     """
-    run_until_terminated(_serve(target, port))
+    run_until_terminated(_serve_until_cancelled(target, port))
 
 
-async def _serve(target: Path, port: int) -> None:
+async def _serve_until_cancelled(target: Path, port: int) -> None:
     async with serve_dashboard(target, port) as url:
         click.echo(f"Serving the dashboard at {url}")
         await asyncio.Event().wait()

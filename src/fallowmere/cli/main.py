@@ -6,7 +6,7 @@ import click
 
 from fallowmere.errors import FallowmereError
 
-# Listed here so that `--help` imports no command, which would compile the kernels.
+# Listed here so that `--help` imports no command and none of their libraries.
 COMMAND_SUMMARIES = {
     "demo": "Generate data, train, audit and compare with a baseline.",
     "generate": "Write the tables of a synthetic consortium.",

@@ -87,9 +87,3 @@ def retain_payload(state_directory: Path, pending: Pending) -> None:
     directory = state_directory / PAYLOADS_DIRECTORY_NAME
     directory.mkdir(exist_ok=True)
     write_atomically(directory / pending.digest, pending.payload)
-
-
-def read_verified_blob(path: Path, digest: str) -> bytes | None:
-    """Return the content of `path` if it exists and has `digest`."""
-    blob = path.read_bytes() if path.exists() else None
-    return blob if blob is not None and compute_digest(blob) == digest else None

@@ -11,7 +11,7 @@ from typing import Self
 
 import msgspec
 
-from fallowmere.data.index import BankIndex, CacheEntry, list_entries, open_index
+from fallowmere.data.index import BankIndex, CacheEntry, list_entries
 from fallowmere.data.schema import Schema
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE, FallowmereError, InputError
 from fallowmere.events import log_event
@@ -19,7 +19,6 @@ from fallowmere.events import log_event
 # A changed table is indexed once it has not been written for this long, since half a CSV file is valid too.
 DEBOUNCE_SECONDS = 5.0
 RETRY_SECONDS = 60.0
-BUILD_TIMEOUT_SECONDS = 30.0
 # Listing a table of thousands of files takes at most this share of the time.
 _MAX_LISTING_SHARE = 0.01
 
@@ -75,15 +74,6 @@ class BankIndexer:
                 time.monotonic() + (time.thread_time() - started_at) / _MAX_LISTING_SHARE
             )
             return self._update_index(index, entries)
-
-    def wait_for_complete_index(self) -> BankIndex:
-        """Return an index with exact counts. If the background build is starved, build it in this thread."""
-        deadline = time.monotonic() + BUILD_TIMEOUT_SECONDS
-        while not (index := self.get_index()).train.is_complete:
-            if time.monotonic() > deadline:
-                return open_index(self._bank_directory, self._schema, self._cache_directory)
-            time.sleep(0.1)
-        return index
 
     def _list_entries(self) -> list[CacheEntry]:
         return list_entries(self._bank_directory, self._schema, self._cache_directory)

@@ -8,7 +8,6 @@ from fallowmere.data.fingerprints import compute_table_digest, compute_table_sig
 from fallowmere.data.index import INDEXED_TABLES, CacheEntry, list_entries
 from fallowmere.data.layout import list_files, require_table
 from fallowmere.data.schema import Schema
-from fallowmere.hashing import compute_digest
 
 MAX_HASHED_BYTES = 32_000_000
 
@@ -40,12 +39,6 @@ def has_changed(bank_directory: Path, version: DataVersion) -> bool:
         and (digest is None or compute_table_digest(path) != digest)
         for path, signature, digest in zip(paths, version.signatures, version.digests, strict=True)
     )
-
-
-def compute_data_digest(bank_directory: Path, schema: Schema, cache_directory: Path) -> str:
-    """Return the digest of both tables. It reads only a table that has no complete index."""
-    entries = list_entries(bank_directory, schema, cache_directory)
-    return compute_digest(*(_get_digest(entry).encode() for entry in entries))
 
 
 def _get_digest(entry: CacheEntry) -> str:

@@ -8,6 +8,7 @@ from fallowmere.monitoring.observation import Observation
 from fallowmere.plurals import format_count
 from fallowmere.protocol.settings import CONVERGED_METRIC
 from fallowmere.protocol.status import LeaderStatus, Phase
+from fallowmere.replication.reports import get_majority
 from fallowmere.transport.identity import Role
 
 # A round is stalled after both this many seconds and this many typical round times.
@@ -75,7 +76,7 @@ def _describe_outage(observation: Observation) -> Progress:
         cause = "The servers are stopped, or this machine cannot reach them."
         return Progress(RunState.UNREACHABLE, "No server answers", cause + last_commit)
     replicas = [server for server in observation.servers if server.role is Role.COORDINATOR]
-    serving_count, majority = sum(server.is_healthy for server in replicas), len(replicas) // 2 + 1
+    serving_count, majority = sum(server.is_healthy for server in replicas), get_majority(len(replicas))
     cause = f"Coordinators in service: {serving_count} of {len(replicas)}. "
     cause += "They are electing a leader." if serving_count >= majority else f"Training needs {majority}."
     return Progress(RunState.NO_LEADER, "Not training: no coordinator leads", cause + last_commit)

@@ -91,7 +91,7 @@ def _read_result(layout: RunLayout, run: RunConfig) -> RunResult | None:
         return None
     if result.banks:
         return result
-    # The import loads the model's kernels, which must not delay `status`.
+    # The import loads the models, which must not delay `status`.
     from fallowmere.client.held_out_quality import read_held_out_quality
 
     directories = {bank: layout.get_state_directory(Role.CLIENT, bank) for bank in run.banks}

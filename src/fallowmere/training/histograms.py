@@ -43,7 +43,7 @@ def create_histogram_segments(schema: Schema) -> tuple[Segment, ...]:
 
 
 def split_histograms(histograms: Vector) -> Arrays:
-    """Return the upload for the result of `compute_histograms`."""
+    """Return the upload for the result of `compute_index_histograms`."""
     return dict(zip(_NAMES, split_counts(histograms), strict=True))
 
 
