@@ -1,4 +1,4 @@
-"""Records a real cluster under faults, and checks the record against the five promises."""
+"""Records a real cluster under faults, and checks the record against what the documents promise."""
 
 import asyncio
 import copy
@@ -6,66 +6,75 @@ import json
 import sys
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import click
 from threadpoolctl import threadpool_limits
 
 from benchmarks.cluster.workspace import open_output, output_option
-from benchmarks.independent_check.checks import Record, get_admitted_peaks, get_sent_peaks
-from benchmarks.independent_check.deployment import BUDGET, COORDINATORS, RETENTION, Deployment
+from benchmarks.independent_check.checks import get_admitted_peaks, get_sent_peaks
+from benchmarks.independent_check.deployment import BUDGET, COORDINATORS, Deployment
 from benchmarks.independent_check.faults import FaultInjector
-from benchmarks.independent_check.scripted_bank import ScriptedBank
+from benchmarks.independent_check.probes import probe_running_servers, probe_starting_aggregator
+from benchmarks.independent_check.record import Record
+from benchmarks.independent_check.scripted_bank import ScriptedBank, iterate_behaviors
 from benchmarks.independent_check.violations import PLANTED_VIOLATIONS
-from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.config import RunConfig, load_run
-from fallowmere.training.server import ServerTrainer
+from fallowmere.config import load_run
 
-FINAL_ROUND_COUNT = 20
+FINAL_ROUND_COUNT = 15
 
 
-def compile_kernels(run: RunConfig, bank: ScriptedBank) -> None:
-    """Fill numba's cache, so that no process of the run is killed while it compiles."""
-    trainer = ServerTrainer(run.training, run.schema)
-    snapshot = trainer.initialize()
-    for _ in range(3):
-        total = IntegerSum(snapshot.layout)
-        total.add_payload(bank.trainer.compute_update(snapshot.view, None)[0])
-        snapshot = trainer.merge(snapshot.state, total, 1)
+async def run_phases(deployment: Deployment, seconds: float, seed: int) -> None:
+    """Inject faults for at least `seconds`, revoke members, and let the run end without faults."""
+    injector, recorder = FaultInjector(deployment, seed), deployment.recorder
+    await probe_running_servers(deployment, await injector.wait_for_recovery(round_count=4))
+    await injector.inject_faults(seconds)
+    await injector.revoke_members()
+    await injector.wait_for_recovery(round_count=3)
+    recorder.add_event("healed", round=recorder.highest_round)
+    await injector.export_model(deployment.real_banks[0])
+    await deployment.kill_nodes(COORDINATORS)
+    await deployment.write_bundles(final_round := recorder.highest_round + FINAL_ROUND_COUNT)
+    for name in COORDINATORS:
+        deployment.start_node(name)
+
+    def is_finished() -> bool:
+        has_exited = all(deployment.processes[bank].poll() is not None for bank in deployment.real_banks)
+        return has_exited and all(
+            deployment.read_log(name)[final_round:] for name in deployment.unrevoked_replicas
+        )
+
+    await injector.wait_until(is_finished, "the end of the run")
 
 
 async def record_run(deployment: Deployment, head: str, seconds: float, seed: int) -> Record:
-    """Run the cluster with faults for at least `seconds`, then without for `FINAL_ROUND_COUNT` rounds."""
+    """Start the cluster and the scripted banks, call `run_phases`, and store the record."""
     await deployment.provision(head)
     run, recorder = load_run(deployment.directory / "run.toml"), deployment.recorder
-    banks = [ScriptedBank(name, deployment, run, seed) for name in deployment.scripted_banks]
-    compile_kernels(run, banks[0])
-    injector = FaultInjector(deployment, seed)
+    behaviors = iterate_behaviors(seed)
+    banks = [ScriptedBank(name, deployment, run, behaviors) for name in deployment.scripted_banks]
     try:
+        await probe_starting_aggregator(deployment)
         for name in deployment.nodes:
             deployment.start_node(name)
         async with asyncio.TaskGroup() as group:
             bank_tasks = [group.create_task(bank.run()) for bank in banks]
-            await injector.wait_for_recovery(round_count=4)
-            await injector.inject_faults(seconds)
-            recorder.add_event("healed", round=recorder.highest_round)
-            await injector.wait_for_recovery(FINAL_ROUND_COUNT)
+            await run_phases(deployment, seconds, seed)
             for task in bank_tasks:
                 task.cancel()
-        await deployment.kill_nodes(deployment.real_banks)
-        # Followers log the last round once they hear that it is committed.
-        await asyncio.sleep(5)
     finally:
         await deployment.kill_nodes(deployment.nodes)
+        for name in COORDINATORS:
+            with suppress(FileNotFoundError):
+                deployment.delete_witness(name)
+        logs = {name: deployment.read_log(name) for name in COORDINATORS}
+        fields = {"real_banks": deployment.real_banks, "events": recorder.events, "logs": logs}
+        (deployment.directory / "record.json").write_text(json.dumps(fields))
     for task in recorder.tasks:
         if task.done():
             task.result()
-    logs = [deployment.read_log(name) for name in COORDINATORS]
-    record = Record(deployment.directory, deployment.real_banks, recorder.events, logs)
-    for commit in record.chain[:: RETENTION["checkpoint_interval"]]:
-        copy_count = min(deployment.count_intact_copies(commit[key]) for key in ("state", "view"))
-        recorder.add_event("checkpoint", round=commit["round"], copy_count=copy_count)
-    return record
+    return Record(deployment.directory, **fields)
 
 
 def summarize_record(record: Record) -> dict:
@@ -76,8 +85,9 @@ def summarize_record(record: Record) -> dict:
         "faults": dict(sorted(faults.items())),
         "events": Counter(event["kind"] for event in record.events),
         "upload_answers": Counter(event["answer"] or "none" for event in record.select_events("upload")),
+        "refusals": Counter(event["reason"] for event in record.select_events("refusal")),
         "committed_rounds": len(record.chain) - 1,
-        "skipped_rounds": sum(commit["metrics"].get("skipped", 0) for commit in record.chain),
+        "skipped_rounds": sum(not commit.get("is_applied", True) for commit in record.chain),
         "aborted_attempts": sum(commit["attempt"] for commit in record.chain),
         "committing_epochs": len({commit["epoch"] for commit in record.chain}),
         "recovery_seconds": [round(event["seconds"]) for event in record.select_events("recovery")],
@@ -88,32 +98,33 @@ def summarize_record(record: Record) -> dict:
 
 
 def report_checks(record: Record) -> bool:
-    """Print each check's verdict. Return whether all pass, and all report their planted violation."""
+    """Print each check's verdict. Return whether all pass, and all report their planted violations."""
     has_passed = True
-    for check, plant_violation in PLANTED_VIOLATIONS.items():
-        violations = list(check(record))
-        changed_record = copy.deepcopy(record)
-        plant_violation(changed_record)
-        is_sensitive = bool(set(check(changed_record)) - set(violations))
-        planted = "found" if is_sensitive else "MISSED"
-        click.echo(f"{check.__name__}: {len(violations)} violations; planted violation {planted}")
+    for check, plants in PLANTED_VIOLATIONS.items():
+        violations, found_count = list(check(record)), 0
+        for plant_violation in plants:
+            changed_record = copy.deepcopy(record)
+            plant_violation(changed_record)
+            found_count += any(violation not in violations for violation in check(changed_record))
+        click.echo(
+            f"{check.__name__}: {len(violations)} violations; {found_count} of {len(plants)} planted found"
+        )
         for violation in violations[:5]:
             click.echo(f"    {violation}")
-        has_passed &= is_sensitive and not violations
+        has_passed &= found_count == len(plants) and not violations
     return has_passed
 
 
 @click.command(help=__doc__)
-@click.option("--seconds", default=300.0, show_default=True, help="The least duration of the faults.")
+@click.option("--seconds", default=0.0, help="The least duration of the faults.  [default: each kind once]")
 @click.option("--seed", default=0, show_default=True, help="Determines the data and the order of faults.")
-@click.option("--head", type=click.Choice(["global", "local"]), default="local", show_default=True)
+@click.option("--head", type=click.Choice(["auto", "global", "local"]), default="auto", show_default=True)
 @output_option
 def main(seconds: float, seed: int, head: str, output_directory: Path | None) -> None:
     """Exit with status 1 unless every check passes."""
     started_at = time.monotonic()
     with open_output(output_directory) as directory, threadpool_limits(1):
         record = asyncio.run(record_run(Deployment(directory.resolve(), seed), head, seconds, seed))
-        (directory / "record.json").write_text(json.dumps({"events": record.events, "logs": record.logs}))
         for name, value in summarize_record(record).items():
             click.echo(f"{name}: {json.dumps(value)}")
         has_passed = report_checks(record)

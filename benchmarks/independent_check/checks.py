@@ -1,197 +1,184 @@
-"""The checks of a record. Each yields one message for each violation."""
+"""The checks that use no code of the product. Each yields one message for each violation."""
 
-import json
+import re
+import signal
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
-from functools import cached_property
+from functools import cache
+from itertools import combinations
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ec import ECDSA
+from cryptography.hazmat.primitives.hashes import SHA256
 
 from benchmarks.independent_check.deployment import BUDGET, COORDINATORS, ROUNDS
+from benchmarks.independent_check.privacy import find_secrets
+from benchmarks.independent_check.record import Record
 from benchmarks.independent_check.recorder import Event
-from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.config import load_run
-from fallowmere.training.client import ClientTrainer
-from fallowmere.training.server import ServerTrainer, Snapshot
 
 MAJORITY = len(COORDINATORS) // 2 + 1
 # The relay reads a bank's bytes later than they were sent, which can move a burst into the next window.
 TIMESTAMP_TOLERANCE_SECONDS = 0.5
+PROTOCOL_DOCUMENT = Path(__file__).parents[2] / "docs" / "protocol.md"
 
-
-@dataclass
-class Record:
-    """What the relay saw, and the lines of each replica's commit log at the end."""
-
-    directory: Path
-    real_banks: list[str]
-    events: list[Event]
-    logs: list[list[str]]
-
-    @cached_property
-    def chain(self) -> list[dict]:
-        """The records of the longest commit log."""
-        return [json.loads(line) for line in max(self.logs, key=len)]
-
-    def select_events(self, kind: str) -> list[Event]:
-        """Return the events of `kind`, oldest first."""
-        return [event for event in self.events if event["kind"] == kind]
-
-    def list_merges(self) -> list[tuple[dict, str, str, int]]:
-        """Return the commit record, bank, digest and attempt of each merged contribution."""
-        return [(commit, *entry) for commit in self.chain for entry in commit["contributions"]]
-
-    def recompute_snapshots(self) -> Iterator[tuple[dict, Snapshot]]:
-        """Yield each commit record with the merge of its payloads, as the relay recorded them."""
-        run = load_run(self.directory / "run.toml")
-        trainer = ServerTrainer(run.training, run.schema)
-        snapshot = trainer.initialize()
-        for commit in self.chain:
-            if commit["round"]:
-                total = IntegerSum(snapshot.layout)
-                for _, digest, _ in commit["contributions"]:
-                    total.add_payload((self.directory / "payloads" / digest).read_bytes())
-                snapshot = trainer.merge(snapshot.state, total, len(commit["contributions"]))
-            yield commit, snapshot
+# The answers for which an aggregator has to read the payload.
+_ADMITTED_ANSWERS = ("accepted", "malformed", "non_finite", "norm_exceeded")
+_SIGNATURE_CONTEXT = b"fallowmere round statement 1\0"
 
 
 def check_stored_before_served(record: Record) -> Iterator[str]:
-    """Durability: when a round first reaches a bank, a majority of disks has its state."""
+    """Durability: when a round first reaches a bank, it is logged, and a majority has its whole chain."""
     for disks in record.select_events("disks"):
-        if disks["state_copy_count"] + disks["damaged_count"] < MAJORITY:
-            yield f"round {disks['round']} was served with {disks['state_copy_count']} copies of its state"
+        if disks["copy_count"] + disks["damaged_count"] < MAJORITY:
+            yield f"round {disks['round']} was served with {disks['copy_count']} copies of its state"
+        if not disks["is_logged"] and not disks["damaged_count"]:
+            yield f"round {disks['round']} was served before any commit log had it"
 
 
 def check_one_history(record: Record) -> Iterator[str]:
-    """Durability: all replicas end with one hash chain, which has every round that was served."""
-    lines = max(record.logs, key=len)
-    served_round = record.select_events("disks")[-1]["round"]
-    for index, log in enumerate(record.logs):
-        if log != lines[: len(log)] or len(log) <= served_round:
-            yield f"log {index} differs from the longest log, or lacks round {served_round}"
+    """Durability: all replicas end with one hash chain, of which a revoked one has a prefix."""
+    lines = max(record.logs.values(), key=len)
+    for name, log in record.logs.items():
+        if log != (lines[: len(log)] if name in record.revoked_rounds else lines):
+            yield f"the log of {name} differs from the longest log"
     for index, commit in enumerate(record.chain):
         parent = blake3(lines[index - 1].encode()).hexdigest() if index else None
         if (commit["round"], commit["parent"]) != (index, parent):
             yield f"record {index} does not extend the chain"
 
 
-def check_checkpoints(record: Record) -> Iterator[str]:
-    """Durability: the state and the view of every checkpoint outlive all the damaged disks."""
-    for checkpoint in record.select_events("checkpoint"):
-        if not checkpoint["copy_count"]:
-            yield f"the checkpoint of round {checkpoint['round']} has no intact copy"
-
-
 def check_merged_payloads(record: Record) -> Iterator[str]:
     """At most once: each merged payload was sent whole, unrefused, by that bank for that round and base."""
-    delivered = {
-        (upload["bank"], upload["body_digest"], upload["round"], upload["base"])
-        for upload in record.select_events("upload")
-        if upload["admitted_at"] and upload["answer"] in ("accepted", None)
-    }
-    for commit, bank, digest, _ in record.list_merges():
-        if (bank, digest, commit["round"], record.chain[commit["round"] - 1]["state"]) not in delivered:
-            yield f"round {commit['round']} merged payload {digest}, which {bank} did not deliver for it"
-
-
-def check_recomputed_states(record: Record) -> Iterator[str]:
-    """At most once: each state is the merge of exactly the listed payloads, as the relay recorded them."""
-    for commit, snapshot in record.recompute_snapshots():
-        digests = [blake3(blob).hexdigest() for blob in (snapshot.state, snapshot.view)]
-        if digests != [commit["state"], commit["view"]]:
-            yield f"round {commit['round']} is not the merge of its contributions"
-            return
+    for commit, bank, uploads in _list_merged_uploads(record):
+        if not _find_holders(uploads, record.chain[commit["round"] - 1]):
+            yield f"round {commit['round']} merged a payload that {bank} did not deliver for it"
 
 
 def check_staleness(record: Record) -> Iterator[str]:
-    """At most once: no merged contribution is past the staleness limit."""
-    for commit, bank, _, attempt in record.list_merges():
+    """At most once: no payload is merged past the staleness limit, counted from its first assignment."""
+    assignments = _index_assignments(record)
+    for commit, bank, uploads in _list_merged_uploads(record):
+        events = [*uploads, *filter(None, (assignments.get(_get_grant_key(upload)) for upload in uploads))]
+        attempt = min((event["attempt"] for event in events), default=0)
         if not 0 <= commit["attempt"] - attempt <= ROUNDS["staleness_limit"]:
             yield f"attempt {commit['attempt']} of round {commit['round']} merged attempt {attempt} of {bank}"
+    attempts = {commit["round"] - 1: commit["attempt"] for commit in record.chain}
+    for assignment in assignments.values():
+        if assignment["attempt"] > attempts.get(assignment["round"], assignment["attempt"]):
+            yield f"round {assignment['round'] + 1} was committed in an attempt that had been aborted"
 
 
 def check_outcomes(record: Record) -> Iterator[str]:
-    """At most once: each outcome is for a committed round, and agrees with its record."""
-    merged = {(commit["round"], bank, digest) for commit, bank, digest, _ in record.list_merges()}
-    for outcome in record.select_events("outcome"):
-        is_merged = (outcome["round"], outcome["bank"], outcome["digest"]) in merged
-        if outcome["round"] >= len(record.chain) or outcome["is_merged"] != is_merged:
-            yield f"the outcome {outcome} contradicts the history"
+    """At most once: a proof names exactly the applied payloads of its round, and none if it was skipped."""
+    tags = defaultdict(list)
+    for commit, bank, digest in record.list_merges():
+        if commit.get("is_applied", True):
+            tags[commit["round"]].append(blake3(f"{digest}{bank}".encode()).hexdigest()[:16])
+    for notice in record.select_events("notice"):
+        if notice["tags"] != sorted(tags[notice["round"]]):
+            yield f"{notice['bank']} was told other outcomes of round {notice['round']} than its record has"
 
 
 def check_one_payload_per_round(record: Record) -> Iterator[str]:
-    """At most once: a real client sends the same bytes on every retry, also after a crash."""
-    digests = defaultdict(set)
+    """At most once: a real client sends other bytes only if the first are stale, or lost on both sides."""
+    uploads = defaultdict(list)
     for upload in record.select_events("upload"):
-        digests[upload["bank"], upload["round"]].add(upload["digest"])
-    for (bank, round_number), values in digests.items():
-        if bank in record.real_banks and len(values) > 1:
-            yield f"{bank} offered {len(values)} payloads for round {round_number}"
+        if upload["bank"] in record.real_banks:
+            uploads[upload["bank"], upload["round"]].append(upload)
+    for first, second in (pair for group in uploads.values() for pair in combinations(group, 2)):
+        if (
+            first["digest"] == second["digest"]
+            or second["attempt"] - first["attempt"] > ROUNDS["staleness_limit"]
+        ):
+            continue
+        is_dropped = record.has_event_between("exit", first["aggregator"], first, second)
+        is_held = first["answer"] == "accepted" and not is_dropped
+        if is_held or not record.has_event_between("disk_loss", first["bank"], first, second):
+            yield f"{first['bank']} offered a second payload for round {first['round']}"
 
 
 def check_private_states(record: Record) -> Iterator[str]:
-    """At most once: a real client computes each payload from the private state of its latest merge."""
-    run = load_run(record.directory / "run.toml")
-    data_directory, cache_directory = record.directory / "data", record.directory / "cache"
-    trainers = {
-        bank: ClientTrainer(run.training, run.schema, bank, data_directory / bank, cache_directory / bank)
-        for bank in record.real_banks
-    }
-    offers = {(event["round"], event["bank"]): event["digest"] for event in record.select_events("upload")}
-    merged = {(commit["round"], bank) for commit, bank, _, _ in record.list_merges()}
-    private_states = dict.fromkeys(trainers)
-    for commit, snapshot in record.recompute_snapshots():
-        round_number = commit["round"] + 1
-        for bank, trainer in trainers.items():
-            if digest := offers.get((round_number, bank)):
-                payload, private_state = trainer.compute_update(snapshot.view, private_states[bank])
-                if blake3(payload).hexdigest() != digest:
-                    yield f"{bank} did not compute round {round_number} from its latest merged private state"
-                    return
-                if (round_number, bank) in merged:
-                    private_states[bank] = private_state
+    """At most once: a real client trains from the private state of its latest applied payload.
+
+    After the loss of its disk, it continues from that of any applied payload, or from none.
+    """
+    applied = {digest for commit, _, digest in record.list_merges() if commit.get("is_applied", True)}
+    for bank in record.real_banks:
+        expected_states, applied_states = {None}, {None}
+        for event in record.events:
+            if event["kind"] == "disk_loss" and event["node"] == bank:
+                expected_states = applied_states
+            elif event["kind"] == "upload" and event["bank"] == bank:
+                if event["stored_digest"] != event["digest"]:
+                    yield f"{bank} offered a payload for round {event['round']} that it had not stored"
+                    continue
+                if event["private_state"] not in expected_states:
+                    yield f"{bank} computed round {event['round']} from a wrong private state"
+                expected_states = {event["private_state"]}
+                if event["digest"] in applied:
+                    applied_states.add(event["next_private_state"])
+                    if event is record.select_events("upload", bank=bank, digest=event["digest"])[-1]:
+                        expected_states = {event["next_private_state"]}
 
 
 def check_committed_reads(record: Record) -> Iterator[str]:
-    """Committed reads: every state and blob that was served is in the history, and was by then."""
-    states = {(commit["round"] + 1, commit["state"], commit["view"]) for commit in record.chain}
-    views = {commit["view"] for commit in record.chain}
-    for assignment in record.select_events("assignment"):
-        if (assignment["round"], assignment["base"], assignment["view"]) not in states:
-            yield f"the assignment {assignment} is not in the history"
-    for download in record.select_events("download"):
-        if "body_digest" in download and download["body_digest"] not in views & {download["digest"]}:
-            yield f"the download {download} is not the requested, committed view"
-    for disks in record.select_events("disks"):
-        if disks["record_copy_count"] + disks["damaged_count"] == 0:
-            yield f"round {disks['round']} was served before any commit log had it"
+    """Committed reads: every statement and blob that was served belongs to its round in the history."""
+    for notice in record.select_events("notice"):
+        commit = record.chain[min(notice["round"], len(record.chain) - 1)]
+        digests = {commit["view"], commit["model"], *(part[0] for part in commit.get("view_parts", ()))}
+        is_committed = all(notice[key] == commit[key] for key in ("round", "state", "view", "model"))
+        if not is_committed or not digests.issuperset(notice["blobs"]):
+            yield f"{notice['bank']} was served a round {notice['round']} that is not in the history"
 
 
 def check_monotonic_rounds(record: Record) -> Iterator[str]:
-    """Committed reads: no bank is served, and no real client returns to, a round before one that it used."""
-    used_rounds = Counter()
+    """Committed reads: no bank is served a round before one that it has used, even if it lost its disk."""
+    used_rounds, connection_rounds = Counter(), {}
     for event in record.events:
-        if event["kind"] == "assignment" and event["round"] - 1 < event["polled_round"]:
-            yield f"the assignment {event} is older than the bank's highest round"
-        if event["kind"] in ("poll", "upload") and event["bank"] in record.real_banks:
-            round_number = event["highest_round"] if event["kind"] == "poll" else event["round"] - 1
-            if round_number < used_rounds[event["bank"]]:
-                yield f"{event['bank']} went back from round {used_rounds[event['bank']]} to {round_number}"
-            used_rounds[event["bank"]] = round_number
+        bank = event.get("bank")
+        if event["kind"] == "join":
+            if bank in record.real_banks:
+                used_rounds[bank] = max(used_rounds[bank], event["highest_round"])
+            connection_rounds[event["connection"]] = max(used_rounds[bank], event["highest_round"])
+        elif event["kind"] == "notice" and event["name"] != "Outcome":
+            if event["round"] < (highest_round := connection_rounds[event["connection"]]):
+                yield f"{bank} was served round {event['round']} after round {highest_round}"
+            connection_rounds[event["connection"]] = event["round"]
+        elif event["kind"] == "upload" and bank in record.real_banks:
+            if event["round"] - 1 < used_rounds[bank]:
+                yield f"{bank} went back from round {used_rounds[bank]} to {event['round'] - 1}"
+            used_rounds[bank] = event["round"] - 1
+
+
+def check_signatures(record: Record) -> Iterator[str]:
+    """Signatures: a coordinator has signed each proof, and no real client trains on a forged one."""
+    authority = x509.load_pem_x509_certificate((record.get_bundle("operator") / "ca.pem").read_bytes())
+    for notice in record.select_events("notice"):
+        if _is_signed(notice["proof"], authority) == notice["is_forged"]:
+            yield f"a proof of round {notice['round']} with is_forged={notice['is_forged']} verifies otherwise"
+    forgeries = record.select_events("notice", is_forged=True)
+    for notice in forgeries:
+        if record.select_events("upload", connection=notice["connection"], grant=notice["grant"]):
+            yield f"{notice['bank']} trained on a forged proof of round {notice['round']}"
+    if not forgeries:
+        yield "no proof was forged"
 
 
 def check_quorum(record: Record) -> Iterator[str]:
-    """Quorum: each round has enough banks, and none twice."""
+    """Quorum: each round has enough banks, none twice, and no abstention."""
+    abstentions = {upload["body_digest"] for upload in record.select_events("upload", is_abstention=True)}
     for commit in record.chain[1:]:
-        banks = [bank for bank, _, _ in commit["contributions"]]
-        if not ROUNDS["quorum"] <= len(banks) == len(set(banks)):
-            yield f"round {commit['round']} merged the banks {banks}"
+        banks = {bank for bank, digest, _ in commit["contributions"] if digest not in abstentions}
+        if not ROUNDS["quorum"] <= len(banks) == len(commit["contributions"]):
+            yield f"round {commit['round']} merged {commit['contributions']}"
 
 
 def check_sent_bytes(record: Record) -> Iterator[str]:
-    """Budget: no window holds more than the limit of a real client's TCP payload."""
+    """Budget: no window holds more than the limit of a real bank's TCP payload, with that of its exports."""
     for bank, peak in get_sent_peaks(record).items():
         if bank in record.real_banks and peak > BUDGET["limit_bytes"]:
             yield f"{bank} sent {peak} bytes in one window"
@@ -206,25 +193,78 @@ def check_admitted_bytes(record: Record) -> Iterator[str]:
 
 def check_single_use_grants(record: Record) -> Iterator[str]:
     """Budget: each admitted upload has its own grant, which that aggregator assigned for that round."""
-    keys = ("bank", "aggregator", "round", "grant")
-    assigned = {tuple(map(event.get, keys)) for event in record.select_events("assignment")}
-    used = set()
-    for upload in record.select_events("upload"):
-        if upload["admitted_at"] or upload["answer"] == "accepted":
-            if tuple(map(upload.get, keys)) not in assigned or (upload["bank"], upload["grant"]) in used:
-                yield f"the upload {upload} was admitted without an unused grant"
-            used.add((upload["bank"], upload["grant"]))
+    assignments, used_grants = _index_assignments(record), set()
+    for upload in _list_admitted_uploads(record):
+        assignment, grant = assignments.get(_get_grant_key(upload)), (upload["bank"], upload["grant"])
+        if not assignment or assignment["round"] + 1 != upload["round"] or grant in used_grants:
+            yield f"the upload {upload} was admitted without an unused grant"
+        used_grants.add(grant)
+
+
+def check_revoked_contributions(record: Record) -> Iterator[str]:
+    """Revocation: no later round merges a payload of a revoked bank, or one at a revoked aggregator."""
+    for commit, bank, uploads in _list_merged_uploads(record):
+        revoked = {name for name, last_round in record.revoked_rounds.items() if commit["round"] > last_round}
+        if revoked and (
+            bank in revoked or _find_holders(uploads, record.chain[commit["round"] - 1]) <= revoked
+        ):
+            yield f"round {commit['round']} merged {bank} after the revocation of {sorted(revoked)}"
+
+
+def check_revoked_reads(record: Record) -> Iterator[str]:
+    """Revocation: a revoked replica gets no later round, and a restart readmits no bank or aggregator."""
+    for name in record.revoked_rounds.keys() & record.logs.keys():
+        for commit in record.chain[record.revoked_rounds[name] + 1 :]:
+            if (record.get_bundle(name) / "state" / "blobs" / commit["state"]).exists():
+                yield f"{name} received round {commit['round']} after its revocation"
+    (restart,) = record.select_events("restart_after_revocation")
+    for notice in record.select_events("notice"):
+        if notice["time"] > restart["time"] and record.revoked_rounds.keys() & _get_grant_key(notice)[:2]:
+            yield f"{notice['aggregator']} served {notice['bank']} after a revocation and a restart"
+
+
+def check_privacy(record: Record) -> Iterator[str]:
+    """Privacy: no raw value and no key of a bank is in what banks sent, or in a server's file."""
+    bundles = [record.get_bundle(bank) for bank in record.real_banks]
+    return find_secrets(record.directory / "data", bundles, record.server_paths)
+
+
+def check_refusals(record: Record) -> Iterator[str]:
+    """Refusals: exactly the documented reasons were provoked, each with a status of its row in the table."""
+    table = PROTOCOL_DOCUMENT.read_text().partition("## Refusals")[2]
+    statuses = {
+        reason: {None, *map(int, codes.split(","))}
+        for reasons, codes in re.findall(r"^\| (`.*?) \| ([0-9, ]+) \|", table, re.MULTILINE)
+        for reason in re.findall(r"`(\w+)`", reasons)
+    }
+    refusals = record.select_events("refusal")
+    for refusal in refusals:
+        reason = refusal["reason"]
+        if refusal["status"] not in statuses.get(reason, ()) or refusal.get("expected", reason) != reason:
+            yield f"the refusal {refusal} is not the documented one"
+    for reason in sorted(statuses.keys() - {refusal["reason"] for refusal in refusals}):
+        yield f"the refusal {reason} was not provoked"
 
 
 def check_progress(record: Record) -> Iterator[str]:
-    """Progress: no stall, crash or untyped error, and every real client is merged after the faults."""
-    for event in record.events:
-        if event["kind"] in ("stall", "crash") or (event.get("answer") or "").startswith("status"):
-            yield str(event)
+    """Progress: no stall or crash. After the faults, every real client is merged and gets the final model."""
+    yield from map(str, record.select_events("stall"))
     (healed,) = record.select_events("healed")
-    merged_banks = {bank for commit, bank, _, _ in record.list_merges() if commit["round"] > healed["round"]}
-    for bank in sorted(set(record.real_banks) - merged_banks):
-        yield f"{bank} was not merged after round {healed['round']}"
+    finished_banks = set()
+    for event in record.select_events("exit"):
+        if event["exit_code"] == 0 and event["node"] in record.real_banks and event["time"] > healed["time"]:
+            finished_banks.add(event["node"])
+        elif event["exit_code"] != -signal.SIGKILL:
+            yield str(event)
+    merged_banks = {bank for commit, bank, _ in record.list_merges() if commit["round"] > healed["round"]}
+    for bank in record.real_banks:
+        path = record.get_bundle(bank) / "state" / "model.bin"
+        if bank not in merged_banks:
+            yield f"{bank} was not merged after round {healed['round']}"
+        if bank not in finished_banks or blake3(path.read_bytes()).hexdigest() != record.chain[-1]["model"]:
+            yield f"{bank} did not finish with the final model"
+    if (export := record.select_events("bank_export")[-1])["exit_code"]:
+        yield f"a bank's export failed without a fault: {export['error']}"
 
 
 def get_sent_peaks(record: Record) -> dict[str, int]:
@@ -234,7 +274,7 @@ def get_sent_peaks(record: Record) -> dict[str, int]:
 
 def get_admitted_peaks(record: Record) -> dict[str, int]:
     """Return the most payload bytes that were admitted from each bank in one window."""
-    return _get_peaks([event for event in record.select_events("upload") if event["admitted_at"]])
+    return _get_peaks(_list_admitted_uploads(record))
 
 
 def _get_peaks(events: list[Event]) -> dict[str, int]:
@@ -247,3 +287,44 @@ def _get_peaks(events: list[Event]) -> dict[str, int]:
         totals[event["bank"]] += event["size"]
         peaks[event["bank"]] = max(peaks[event["bank"]], totals[event["bank"]])
     return dict(sorted(peaks.items()))
+
+
+def _list_admitted_uploads(record: Record) -> list[Event]:
+    return [upload for upload in record.select_events("upload") if upload["answer"] in _ADMITTED_ANSWERS]
+
+
+def _get_grant_key(event: Event) -> tuple:
+    return event["bank"], event["aggregator"], event.get("grant")
+
+
+def _index_assignments(record: Record) -> dict[tuple, Event]:
+    return {_get_grant_key(event): event for event in record.select_events("notice", name="Assignment")}
+
+
+def _list_merged_uploads(record: Record) -> list[tuple[dict, str, list[Event]]]:
+    """Return the commit record and the bank of each contribution, and all its uploads for that round."""
+    uploads = defaultdict(list)
+    for upload in record.select_events("upload"):
+        uploads[upload["round"], upload["bank"], upload["body_digest"]].append(upload)
+    return [
+        (commit, bank, uploads[commit["round"], bank, digest])
+        for commit, bank, digest in record.list_merges()
+    ]
+
+
+def _find_holders(uploads: list[Event], parent: dict) -> set[str]:
+    """Return the aggregators that got one of `uploads` for the state of `parent`, and did not refuse it."""
+    unrefused = [upload for upload in uploads if upload["answer"] in ("accepted", None)]
+    return {upload["aggregator"] for upload in unrefused if upload["base"] == parent["state"]}
+
+
+@cache
+def _is_signed(proof: str, authority: x509.Certificate) -> bool:
+    statement, encoded_certificate, signature = msgspec.msgpack.decode(bytes.fromhex(proof))
+    certificate = x509.load_der_x509_certificate(encoded_certificate)
+    try:
+        certificate.verify_directly_issued_by(authority)
+        certificate.public_key().verify(signature, _SIGNATURE_CONTEXT + statement, ECDSA(SHA256()))
+    except InvalidSignature:
+        return False
+    return "OU=coordinator" in certificate.subject.rfc4514_string()

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -10,9 +11,11 @@ from contextlib import suppress
 from pathlib import Path
 
 import aiohttp
+import msgspec
 import tomli_w
 from blake3 import blake3
 
+from benchmarks.independent_check.privacy import plant_amount
 from benchmarks.independent_check.recorder import Recorder
 from benchmarks.independent_check.relay import RELAY_HOST, SERVER_HOST, Relay, create_context
 
@@ -22,9 +25,10 @@ REAL_BANK_COUNT = 6
 SCRIPTED_BANK_COUNT = 3
 ROUNDS = {"count": 1_000_000, "cohort_size": 6, "quorum": 4, "timeout_seconds": 3.0, "staleness_limit": 1}
 # Far above the ledger's fixed reserve, which would hide an excess (journal/independent-check.md).
-BUDGET = {"limit_bytes": 200_000, "window_seconds": 45.0}
-RETENTION = {"checkpoint_interval": 2}
+BUDGET = {"limit_bytes": 600_000, "window_seconds": 40.0}
 _COMMAND = [sys.executable, "-m", "fallowmere"]
+_ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+_DIGEST_LENGTH = 64
 
 
 class Deployment:
@@ -32,22 +36,27 @@ class Deployment:
 
     Attributes:
         damaged_replicas: Those whose disk was wiped, rolled back or corrupted since all were last serving.
+        probe_bank: A bank that only provokes refusals.
     """
 
     def __init__(self, directory: Path, seed: int) -> None:
         self.directory = directory
-        bank_count = REAL_BANK_COUNT + SCRIPTED_BANK_COUNT
+        bank_count = REAL_BANK_COUNT + SCRIPTED_BANK_COUNT + 1
         options = [f"--banks={bank_count}", f"--seed={seed}", "--min-rows=1000", "--trusted-rows=500"]
         subprocess.run([*_COMMAND, "generate", directory / "data", *options], check=True)
-        banks = sorted(path.parent.name for path in (directory / "data").glob("*/train.parquet"))
+        plant_amount(directory / "data")
+        *banks, self.probe_bank = sorted(
+            path.parent.name for path in (directory / "data").glob("*/train.parquet")
+        )
         self.real_banks, self.scripted_banks = banks[:REAL_BANK_COUNT], banks[REAL_BANK_COUNT:]
         self.nodes = [*COORDINATORS, *AGGREGATORS, *self.real_banks]
         self.bundles_directory = directory / "consortium" / "bundles"
-        self.recorder = Recorder(directory / "payloads", self._inspect_disks)
+        self.recorder = Recorder(directory, self._inspect_replicas, self._inspect_bank)
         self.relay = Relay(self.bundles_directory, self.recorder, banks)
         self.ports: dict[str, int] = {}
         self.processes: dict[str, subprocess.Popen] = {}
         self.damaged_replicas: set[str] = set()
+        self.unrevoked_replicas = list(COORDINATORS)
 
     async def provision(self, head: str) -> None:
         """Write `run.toml` with the relay's addresses, and create the bundles."""
@@ -60,19 +69,31 @@ class Deployment:
                 servers[name][key] = await self.relay.open_port(name, is_etcd=True)
         for name in AGGREGATORS[1:]:
             servers[name]["parent"] = AGGREGATORS[0]
-        run = {
+        self._run = {
             "schema": "data/schema.json",
-            "banks": self.real_banks + self.scripted_banks,
+            "banks": [*self.real_banks, *self.scripted_banks, self.probe_bank],
             "coordinators": [servers[name] for name in COORDINATORS],
             "aggregators": [servers[name] for name in AGGREGATORS],
             "training": {"head": head, "local_steps": 2},
-            "rounds": ROUNDS,
             "budget": BUDGET,
-            "retention": RETENTION,
         }
+        await self.write_bundles(ROUNDS["count"])
+
+    async def write_bundles(self, round_count: int) -> None:
+        """Create or update the bundles, for a run that ends with round `round_count`."""
+        run = self._run | {"rounds": ROUNDS | {"count": round_count}}
         (self.directory / "run.toml").write_text(tomli_w.dumps(run))
-        command = [*_COMMAND, "provision", "run.toml", "--output=consortium"]
-        await asyncio.to_thread(subprocess.run, command, cwd=self.directory, check=True)
+        (await self.run_command("provision", "run.toml", "--output=consortium")).check_returncode()
+
+    async def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess:
+        """Run `fallowmere` with `arguments` in `directory`."""
+        options = {"cwd": self.directory, "env": _ENVIRONMENT, "capture_output": True, "text": True}
+        return await asyncio.to_thread(subprocess.run, [*_COMMAND, *arguments], **options)
+
+    def delete_witness(self, name: str) -> None:
+        """Delete what the stopped node `name` keeps in shared memory, as a reboot does."""
+        digest = blake3(bytes(self.get_state_directory(name))).hexdigest()
+        Path(f"/dev/shm/fallowmere-witness-{digest[:32]}").unlink(missing_ok=name not in COORDINATORS)
 
     def get_state_directory(self, name: str) -> Path:
         """Return the disk of the node `name`."""
@@ -92,7 +113,7 @@ class Deployment:
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
-                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+                env=_ENVIRONMENT,
             )
 
     def signal_node(self, name: str, signal_number: int) -> None:
@@ -101,21 +122,20 @@ class Deployment:
             os.killpg(self.processes[name].pid, signal_number)
 
     async def kill_nodes(self, names: list[str]) -> None:
-        """Kill all of `names` at once, and record each that had already exited by itself."""
+        """Kill all of `names` at once, and record their exit codes."""
         for name in names:
             self.signal_node(name, signal.SIGKILL)
         processes = {name: self.processes[name] for name in names if name in self.processes}
         for name, process in processes.items():
-            if (exit_code := await asyncio.to_thread(process.wait)) != -signal.SIGKILL:
-                self.recorder.add_event("crash", node=name, exit_code=exit_code)
+            self.recorder.add_event("exit", node=name, exit_code=await asyncio.to_thread(process.wait))
             self.processes.pop(name, None)
 
     async def fetch_statuses(self) -> dict[str, dict]:
-        """Return the status of each coordinator that answers. It steers the faults, and is not evidence."""
+        """Return the status of each replica that answers. It steers the faults, and is not evidence."""
         statuses = {}
         context = create_context(self.bundles_directory / "operator")
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
-            for name in COORDINATORS:
+            for name in self.unrevoked_replicas:
                 with suppress(aiohttp.ClientError, TimeoutError, KeyError):
                     url = f"https://{SERVER_HOST}:{self.ports[name]}/v1/status"
                     async with session.get(url, ssl=context) as response:
@@ -126,17 +146,46 @@ class Deployment:
         """Return the complete lines of the commit log of the replica `name`."""
         return _read_file(self.get_state_directory(name) / "commits.jsonl").decode().split("\n")[:-1]
 
-    def count_intact_copies(self, digest: str) -> int:
-        """Return how many replicas have a file with the content of the blob `digest`."""
-        blobs = [_read_file(self.get_state_directory(name) / "blobs" / digest) for name in COORDINATORS]
-        return sum(blake3(blob).hexdigest() == digest for blob in blobs)
+    def has_sealed(self, round_number: int) -> bool:
+        """Return whether a leader has just logged the seal of `round_number`. This too is not evidence."""
+        for name in COORDINATORS:
+            with suppress(OSError), (self.get_state_directory(name) / "events.jsonl").open("rb") as file:
+                file.seek(-2000, os.SEEK_END)
+                if re.search(rb'"round_sealed".*"round": ?%d\b' % round_number, file.read()):
+                    return True
+        return False
 
-    def _inspect_disks(self, round_number: int, state: str) -> dict[str, int]:
-        lines = [line for name in COORDINATORS for line in self.read_log(name)[round_number:][:1]]
+    def _inspect_replicas(self, round_number: int, state: str) -> dict:
+        logs = [self.read_log(name)[: round_number + 1] for name in COORDINATORS]
+        states = [json.loads(line)["state"] for line in max(logs, key=len)]
+        intact_names = set(self.unrevoked_replicas) - self.damaged_replicas
         return {
-            "state_copy_count": self.count_intact_copies(state),
-            "record_copy_count": sum(json.loads(line)["state"] == state for line in lines),
+            "copy_count": sum(self._has_chain(name, states[:round_number], state) for name in intact_names),
+            "is_logged": states[round_number:] == [state],
             "damaged_count": len(self.damaged_replicas),
+        }
+
+    def _has_chain(self, name: str, earlier_states: list[str], state: str) -> bool:
+        """Return whether the replica `name` has the blob `state`, and a file for each of `earlier_states`."""
+        disk, staged_blobs = self.get_state_directory(name), {}
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            staged = _read_file(disk / "staged.bin")[_DIGEST_LENGTH:]
+            staged_blobs = msgspec.msgpack.decode(staged[8:][: int.from_bytes(staged[:8])])["blobs"]
+        copies = staged_blobs.get(state, b""), _read_file(disk / "blobs" / state)
+        has_files = all((disk / "blobs" / digest).exists() for digest in earlier_states)
+        return has_files and any(blake3(copy).hexdigest() == state for copy in copies)
+
+    def _inspect_bank(self, name: str) -> dict:
+        """Return the digests of the payload and of both private states that the bank `name` has stored."""
+        disk = self.get_state_directory(name)
+        content = _read_file(disk / "progress.bin.staged") or _read_file(disk / "progress.bin")
+        progress = msgspec.msgpack.decode(content[_DIGEST_LENGTH:]) if content else {}
+        if not (pending := progress.get("pending")):
+            return {"stored_digest": None}
+        return {
+            "stored_digest": pending["digest"],
+            "private_state": progress["private_state"] and blake3(progress["private_state"]).hexdigest(),
+            "next_private_state": blake3(pending["private_state"]).hexdigest(),
         }
 
 

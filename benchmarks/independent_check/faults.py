@@ -7,15 +7,18 @@ import shutil
 import signal
 import time
 from collections import Counter
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 
 import psutil
 
 from benchmarks.independent_check.deployment import AGGREGATORS, COORDINATORS, ROUNDS, Deployment
 
 RECOVERY_TIMEOUT_SECONDS = 120.0
-# Longer than the 2.5 s after which followers replace a silent leader.
-OUTAGE_SECONDS = (3.0, 7.0)
+# Longer than the 1.5 s after which followers replace a silent leader.
+OUTAGE_SECONDS = (2.0, 6.0)
+SLOW_SERVER_BYTES_PER_SECOND = 300_000
+SLOW_BANK_BYTES_PER_SECOND = 20_000
 
 
 class FaultInjector:
@@ -29,24 +32,47 @@ class FaultInjector:
 
     async def inject_faults(self, seconds: float) -> None:
         """Inject every kind of coordinator fault at least once, and go on for at least `seconds`."""
-        network_faults = [self.isolate, self.cut_outbound, self.cut_inbound, self.cut_one_link]
-        common_faults = [self.kill, self.pause, *network_faults]
+        process_faults = [self.kill, self.pause, self.slow_processor, self.wipe]
+        common_faults = [*process_faults, self.slow_links, self.isolate, self.cut_outbound, self.cut_inbound]
+        aggregator_faults = [*common_faults, self.cut_one_link]
+        bank_faults = [*common_faults, self.roll_back, self.forge_signature, self.export_model]
+        bank_faults += [self.wipe_after_upload, self.wipe_behind_stale_aggregator]
         replica_faults = [
-            *common_faults,
+            *aggregator_faults,
             self.kill_etcd,
             self.pause_etcd,
-            self.wipe,
+            self.reboot,
             self.roll_back,
             self.corrupt,
             self.cut_aggregators,
+            self.kill_and_restart_another,
+            self.kill_and_roll_back_another,
+            self.kill_all,
+            self.reboot_all_and_roll_back,
+            self.pause_all_banks,
         ]
-        cluster_faults = [self.kill_all, self.kill_all_and_roll_back, self.pause_all_banks]
         is_over = asyncio.Event()
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._disturb_nodes(AGGREGATORS, [*common_faults, self.wipe], is_over))
-            group.create_task(self._disturb_nodes(self._deployment.real_banks, common_faults[:-1], is_over))
-            await self._disturb_replicas(replica_faults + cluster_faults, seconds)
+            group.create_task(self._disturb_nodes(AGGREGATORS, aggregator_faults, is_over))
+            group.create_task(self._disturb_nodes(self._deployment.real_banks, bank_faults, is_over))
+            await self._disturb_replicas(replica_faults, seconds)
             is_over.set()
+
+    async def revoke_members(self) -> None:
+        """Revoke a bank and an aggregator while it is cut off, restart everything, and revoke the leader."""
+        deployment, aggregator = self._deployment, AGGREGATORS[-1]
+        await self.wait_for_recovery(round_count=1)
+        upload = await self._wait_for_receipt(deployment.scripted_banks)
+        with self._hold_links(_list_links(upload["aggregator"], COORDINATORS)):
+            await self._revoke_names([upload["bank"], aggregator])
+        await self.wait_for_recovery(round_count=3)
+        await self.kill_all(aggregator)
+        deployment.recorder.add_event("restart_after_revocation")
+        if leader := await self.wait_for_recovery(round_count=3):
+            await self._revoke_names([leader])
+            # Rounds from before the revocation may still be on their way to the banks.
+            await self._wait_for_rounds(1)
+            deployment.unrevoked_replicas.remove(leader)
 
     async def wait_for_recovery(self, round_count: int) -> str | None:
         """Return the leader once all replicas serve and `round_count` more rounds were served to banks."""
@@ -56,7 +82,7 @@ class FaultInjector:
             statuses = await self._deployment.fetch_statuses()
             phases = [status["replica"]["report"]["phase"] for status in statuses.values()]
             leaders = [name for name, status in statuses.items() if status["leader"]]
-            is_healthy = phases.count("serving") == len(COORDINATORS) and leaders
+            is_healthy = phases.count("serving") == len(self._deployment.unrevoked_replicas) and leaders
             if is_healthy and recorder.highest_round >= expected_round:
                 self._deployment.damaged_replicas.clear()
                 recorder.add_event("recovery", seconds=time.monotonic() - started_at)
@@ -64,6 +90,15 @@ class FaultInjector:
             await asyncio.sleep(0.5)
         recorder.add_event("stall", round=recorder.highest_round, statuses=statuses)
         return None
+
+    async def wait_until(self, get_result: Callable, description: str):
+        """Return the first true result of `get_result`, or record a stall with `description`."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        while not (result := get_result()) and time.monotonic() < deadline:  # noqa: ASYNC110 (polls processes)
+            await asyncio.sleep(0.02)
+        if not result:
+            self._deployment.recorder.add_event("stall", expected=description)
+        return result
 
     async def kill(self, name: str) -> None:
         """Kill and restart."""
@@ -73,23 +108,73 @@ class FaultInjector:
         """Kill every process at once, and restart them."""
         await self._restart_nodes(self._deployment.nodes)
 
+    async def reboot(self, name: str) -> None:
+        """Restart without the witness."""
+        await self._restart_nodes([name], is_reboot=True)
+
     async def wipe(self, name: str) -> None:
         """Restart with an empty disk."""
         await self._restart_nodes([name], name, lambda disk: shutil.rmtree(disk, ignore_errors=True))
+
+    async def wipe_after_upload(self, name: str) -> None:
+        """Wipe a bank whose payload was just accepted, while the other real clients keep the round open."""
+        await self._wait_for_receipt([name])
+        others = set(self._deployment.real_banks) - {name}
+        with self._hold_links([(bank, aggregator) for bank in others for aggregator in AGGREGATORS]):
+            await self.wipe(name)
+            await asyncio.sleep(ROUNDS["timeout_seconds"])
+
+    async def wipe_behind_stale_aggregator(self, name: str) -> None:
+        """Wipe a bank, which then reaches only an aggregator that has missed rounds."""
+        stale_aggregator, *others = self._rng.sample(AGGREGATORS, len(AGGREGATORS))
+        with self._hold_links(_list_links(stale_aggregator, COORDINATORS)):
+            await self._wait_for_rounds(2)
+            with self._hold_links(_list_links(name, others)):
+                await self.wipe(name)
+                await asyncio.sleep(OUTAGE_SECONDS[1])
+
+    async def forge_signature(self, name: str) -> None:
+        """Change one bit of the signature in the bank's next assignment."""
+        self._deployment.recorder.forgery_targets.add(name)
+
+    async def export_model(self, name: str) -> None:
+        """Export the latest model at the bank, beside its running client."""
+        deployment = self._deployment
+        arguments = deployment.bundles_directory / name, f"--data=data/{name}", "--output=export"
+        result = await deployment.run_command("export", *arguments)
+        deployment.recorder.add_event("bank_export", exit_code=result.returncode, error=result.stderr)
+
+    async def kill_and_restart_another(self, name: str) -> None:
+        """Keep `name` down until rounds commit after the restart of a second replica, which has a witness."""
+        async with self._keep_down(name):
+            await self.kill(self._rng.choice(_list_other_replicas(name)))
+            await self._wait_for_rounds(2)
+
+    async def kill_and_roll_back_another(self, name: str) -> None:
+        """Leave `name` the only holder of some rounds, and kill it. The other two must wait for it."""
+        rolled_back, lagging = self._rng.sample(_list_other_replicas(name), 2)
+        restore_backup = await self._copy_disk(rolled_back)
+        async with AsyncExitStack() as stack:
+            with self._hold_links(_list_links(lagging, _list_peers(lagging))):
+                await self._wait_for_rounds(3)
+                await stack.enter_async_context(self._keep_down(name))
+                await self._restart_nodes([rolled_back, lagging], rolled_back, restore_backup)
+            await asyncio.sleep(2 * OUTAGE_SECONDS[1])
 
     async def roll_back(self, name: str) -> None:
         """Restart with a disk that is several rounds old."""
         await self._restart_nodes([name], name, await self._back_up_disk(name))
 
-    async def kill_all_and_roll_back(self, name: str) -> None:
-        """Kill every process at once, and restart them with an old disk for `name`."""
-        await self._restart_nodes(self._deployment.nodes, name, await self._back_up_disk(name))
+    async def reboot_all_and_roll_back(self, name: str) -> None:
+        """Kill every process at once, and restart them without witnesses and with an old disk for `name`."""
+        restore_backup = await self._back_up_disk(name)
+        await self._restart_nodes(self._deployment.nodes, name, restore_backup, is_reboot=True)
 
     async def corrupt(self, name: str) -> None:
-        """Restart with one changed byte in each blob, the commit log and the mirror."""
+        """Restart with one changed byte in each blob, the commit log, the mirror and the staged write."""
 
         def change_bytes(disk) -> None:
-            for path in [*disk.glob("blobs/*"), disk / "commits.jsonl", *disk.glob("mirror.sqlite*")]:
+            for path in itertools.chain(*map(disk.glob, ["blobs/*", "commits.*", "mirror.sql*", "staged.*"])):
                 if content := bytearray(path.read_bytes()):
                     content[self._rng.randrange(len(content))] ^= 1
                     path.write_bytes(content)
@@ -101,6 +186,21 @@ class FaultInjector:
         self._deployment.signal_node(name, signal.SIGSTOP)
         await asyncio.sleep(self._rng.uniform(*OUTAGE_SECONDS))
         self._deployment.signal_node(name, signal.SIGCONT)
+
+    async def slow_processor(self, name: str) -> None:
+        """Let the node run for a tenth of the time."""
+        for _ in range(round(5 * OUTAGE_SECONDS[1])):
+            self._deployment.signal_node(name, signal.SIGSTOP)
+            await asyncio.sleep(0.18)
+            self._deployment.signal_node(name, signal.SIGCONT)
+            await asyncio.sleep(0.02)
+
+    async def slow_links(self, name: str) -> None:
+        """Limit the rate of the node's connections."""
+        is_bank, rates = name in self._deployment.real_banks, self._deployment.relay.byte_rates
+        rates[name] = SLOW_BANK_BYTES_PER_SECOND if is_bank else SLOW_SERVER_BYTES_PER_SECOND
+        await asyncio.sleep(OUTAGE_SECONDS[1])
+        del rates[name]
 
     async def pause_all_banks(self, name: str) -> None:
         """Stop every real client until attempts are aborted and contributions go stale."""
@@ -123,7 +223,7 @@ class FaultInjector:
 
     async def isolate(self, name: str) -> None:
         """Hold all traffic between `name` and the servers. An isolated aggregator keeps its banks."""
-        await self._cut_links([link for peer in _list_peers(name) for link in ((name, peer), (peer, name))])
+        await self._cut_links(_list_links(name, _list_peers(name)))
 
     async def cut_outbound(self, name: str) -> None:
         """Hold what `name` sends to the servers."""
@@ -137,14 +237,34 @@ class FaultInjector:
         """Hold the traffic between `name` and one other server of its role."""
         role = COORDINATORS if name in COORDINATORS else AGGREGATORS
         peer = self._rng.choice([peer for peer in role if peer != name])
-        await self._cut_links([(name, peer), (peer, name)])
+        await self._cut_links(_list_links(name, [peer]))
 
     async def cut_aggregators(self, name: str) -> None:
         """Hold the traffic between `name` and all aggregators until rounds commit without it."""
-        links = Counter(link for peer in AGGREGATORS for link in ((name, peer), (peer, name)))
-        self._deployment.relay.cut_links += links
-        await self.wait_for_recovery(round_count=2)
-        self._deployment.relay.cut_links -= links
+        with self._hold_links(_list_links(name, AGGREGATORS)):
+            await self.wait_for_recovery(round_count=2)
+
+    async def _revoke_names(self, names: list[str]) -> None:
+        deployment = self._deployment
+        (await deployment.run_command("provision", "revoke", "consortium", *names)).check_returncode()
+        last_round = max(len(deployment.read_log(name)) for name in COORDINATORS) - 1
+        for name in names:
+            deployment.recorder.add_event("revocation", node=name, round=last_round)
+
+    async def _wait_for_rounds(self, round_count: int) -> None:
+        recorder = self._deployment.recorder
+        expected_round = recorder.highest_round + round_count
+        await self.wait_until(lambda: recorder.highest_round >= expected_round, f"round {expected_round}")
+
+    async def _wait_for_receipt(self, banks: list[str]) -> dict:
+        events = self._deployment.recorder.events
+        start_index = len(events)
+
+        def find_upload() -> dict | None:
+            uploads = (event for event in events[start_index:] if event.get("answer") == "accepted")
+            return next((upload for upload in uploads if upload["bank"] in banks), None)
+
+        return await self.wait_until(find_upload, f"a receipt for one of {banks}")
 
     async def _disturb_replicas(self, faults: list, seconds: float) -> None:
         deadline = time.monotonic() + seconds
@@ -169,30 +289,47 @@ class FaultInjector:
         self._deployment.recorder.add_event("fault", name=f"{role} {fault.__name__}", node=name)
         await fault(name)
 
-    async def _restart_nodes(self, names: list[str], damaged_name: str = "", damage_disk=None) -> None:
+    async def _restart_nodes(
+        self, names: list[str], damaged_name: str = "", damage_disk=None, is_reboot: bool = False
+    ) -> None:
         async with self._restart_lock:
             await self._deployment.kill_nodes(names)
+            for name in names if is_reboot else ():
+                self._deployment.delete_witness(name)
             if damage_disk:
                 self._deployment.damaged_replicas |= {damaged_name} & set(COORDINATORS)
-                damage_disk(self._deployment.get_state_directory(damaged_name))
-        await asyncio.sleep(self._rng.uniform(0, 3))
+                await asyncio.to_thread(damage_disk, self._deployment.get_state_directory(damaged_name))
+                self._deployment.recorder.add_event("disk_loss", node=damaged_name)
+        await asyncio.sleep(self._rng.uniform(0, 2))
         async with self._restart_lock:
             for name in names:
                 self._deployment.start_node(name)
 
-    async def _back_up_disk(self, name: str):
-        """Copy the disk of `name`, let the run go on, and return a function that restores the copy."""
-        backup = self._deployment.directory / "backup"
-        self._deployment.signal_node(name, signal.SIGSTOP)
-        await asyncio.sleep(0.1)
-        await asyncio.to_thread(
-            shutil.copytree,
+    @asynccontextmanager
+    async def _keep_down(self, name: str):
+        await self._deployment.kill_nodes([name])
+        yield
+        self._deployment.start_node(name)
+
+    async def _back_up_disk(self, name: str) -> Callable:
+        restore_backup = await self._copy_disk(name)
+        await self._wait_for_rounds(3)
+        return restore_backup
+
+    async def _copy_disk(self, name: str) -> Callable:
+        """Copy the disk of `name`, and return a function that restores the copy."""
+        disk, backup = (
             self._deployment.get_state_directory(name),
-            backup,
-            ignore=shutil.ignore_patterns("etcd", ".*"),
+            self._deployment.directory / f"{name}.backup",
         )
-        self._deployment.signal_node(name, signal.SIGCONT)
-        await self.wait_for_recovery(round_count=3)
+        async with self._restart_lock:
+            self._deployment.signal_node(name, signal.SIGSTOP)
+            await asyncio.sleep(0.1)
+            disk.mkdir(exist_ok=True)
+            await asyncio.to_thread(
+                shutil.copytree, disk, backup, ignore=shutil.ignore_patterns("etcd", ".*")
+            )
+            self._deployment.signal_node(name, signal.SIGCONT)
 
         def restore_backup(disk) -> None:
             shutil.rmtree(disk)
@@ -206,9 +343,22 @@ class FaultInjector:
                 child.send_signal(signal_number)
 
     async def _cut_links(self, links: list[tuple[str, str]]) -> None:
+        with self._hold_links(links):
+            await asyncio.sleep(self._rng.uniform(*OUTAGE_SECONDS))
+
+    @contextmanager
+    def _hold_links(self, links: list[tuple[str, str]]):
         self._deployment.relay.cut_links += Counter(links)
-        await asyncio.sleep(self._rng.uniform(*OUTAGE_SECONDS))
+        yield
         self._deployment.relay.cut_links -= Counter(links)
+
+
+def _list_links(name: str, peers: list[str]) -> list[tuple[str, str]]:
+    return [link for peer in peers for link in ((name, peer), (peer, name))]
+
+
+def _list_other_replicas(name: str) -> list[str]:
+    return [replica for replica in COORDINATORS if replica != name]
 
 
 def _list_peers(name: str) -> list[str]:

@@ -1,29 +1,51 @@
-"""Parses the HTTP exchanges of banks into events."""
+"""Parses the banks' WebSockets into events, as docs/protocol.md describes them."""
 
 import asyncio
 import json
 import time
-from collections.abc import AsyncIterator, Callable
+from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
+import numpy as np
 from blake3 import blake3
 
 Event = dict
 
+_OFFER_FIELDS = ("declared_bank", "round", "base", "grant", "digest", "size", "attempt")
+# The class name of an `Assignment`, and the MessagePack type of its proof.
+_ASSIGNMENT_PREFIX = b"\xaaAssignment\xc5"
+
+
+def decode_statement(proof: bytes) -> dict:
+    """Return the fields of the statement in `proof`, without verifying it."""
+    statement = msgspec.msgpack.decode(msgspec.msgpack.decode(proof)[0])
+    return dict(zip(("round", "state", "view", "model", "tags"), statement[1:], strict=False))
+
 
 class Recorder:
-    """The events of one run. `inspect_disks(round, state)` is called when a round first reaches a bank."""
+    """The events of one run.
 
-    def __init__(self, payload_directory: Path, inspect_disks: Callable[[int, str], dict]) -> None:
+    Args:
+        inspect_replicas: Called with a round and its state when that round first reaches a bank.
+        inspect_bank: Called with a bank's name when it offers a payload.
+
+    Attributes:
+        forgery_targets: The banks whose next assignment gets an invalid signature.
+    """
+
+    def __init__(self, directory: Path, inspect_replicas: Callable, inspect_bank: Callable) -> None:
         self.events: list[Event] = []
         self.highest_round = -1
-        self.payload_directory = payload_directory
+        self.payload_directory = directory / "payloads"
+        self.plaintext_path = directory / "bank-plaintext.bin"
         self.tasks: list[asyncio.Future] = []
-        self._inspect_disks = inspect_disks
-        payload_directory.mkdir()
+        self.forgery_targets: set[str] = set()
+        self.inspect_bank = inspect_bank
+        self._inspect_replicas = inspect_replicas
+        self.payload_directory.mkdir()
 
     def add_event(self, kind: str, **fields) -> Event:
         """Append an event and return it."""
@@ -34,22 +56,19 @@ class Recorder:
         """Record what the replicas' disks hold if `round_number` is served for the first time."""
         if round_number > self.highest_round:
             self.highest_round = round_number
-            self.add_event("disks", round=round_number, **self._inspect_disks(round_number, state))
-
-    def open_tap(self, bank: str, aggregator: str) -> "Tap":
-        """Start recording one connection."""
-        return Tap(self, bank, aggregator)
+            self.add_event("disks", round=round_number, **self._inspect_replicas(round_number, state))
 
 
 class Tap:
     """One connection of `bank` to `aggregator`."""
 
     def __init__(self, recorder: Recorder, bank: str, aggregator: str) -> None:
-        self.responses = asyncio.StreamReader()
-        self._requests = asyncio.StreamReader()
-        self._unanswered: asyncio.Queue[Event] = asyncio.Queue()
+        self._requests, self._responses = asyncio.StreamReader(), asyncio.StreamReader()
+        self._unanswered_uploads: deque[Event] = deque()
+        self._forged_proof = b""
         self._recorder = recorder
-        self._endpoints = {"bank": bank, "aggregator": aggregator}
+        self._bank = bank
+        self._fields = {"bank": bank, "aggregator": aggregator, "connection": len(recorder.tasks)}
         recorder.tasks.append(asyncio.gather(self._parse_requests(), self._parse_responses()))
 
     def add_request_bytes(self, plaintext: bytes, ciphertext_size: int) -> None:
@@ -58,74 +77,102 @@ class Tap:
             self._add_event("bytes", size=ciphertext_size)
         self._requests.feed_data(plaintext)
 
+    def filter_response_bytes(self, plaintext: bytes) -> bytes:
+        """Record and return what the bank gets in place of `plaintext`."""
+        if self._bank in self._recorder.forgery_targets and _ASSIGNMENT_PREFIX in plaintext:
+            start = plaintext.index(_ASSIGNMENT_PREFIX) + len(_ASSIGNMENT_PREFIX) + 2
+            if (end := start + int.from_bytes(plaintext[start - 2 : start])) <= len(plaintext):
+                plaintext = plaintext[: end - 1] + bytes([plaintext[end - 1] ^ 1]) + plaintext[end:]
+                self._forged_proof = plaintext[start:end]
+                self._recorder.forgery_targets.remove(self._bank)
+        self._responses.feed_data(plaintext)
+        return plaintext
+
     def close(self) -> None:
         """End both parsers."""
         self._requests.feed_eof()
-        self.responses.feed_eof()
+        self._responses.feed_eof()
 
     def _add_event(self, kind: str, **fields) -> Event:
-        return self._recorder.add_event(kind, **self._endpoints, **fields)
+        return self._recorder.add_event(kind, **self._fields, **fields)
+
+    def _store_plaintext(self, plaintext: bytes) -> bytes:
+        with self._recorder.plaintext_path.open("ab") as file:
+            file.write(plaintext)
+        return plaintext
 
     async def _parse_requests(self) -> None:
+        upload, payload = None, b""
         with suppress(asyncio.IncompleteReadError):
             while True:
-                target, headers = await _read_head(self._requests)
-                url, size = urlsplit(target), int(headers.get("content-length", 0))
-                if url.path == "/v1/contributions":
-                    await self._parse_upload(dict(parse_qsl(url.query)), size)
+                # A refused upgrade leaves the connection open for another one.
+                if (prefix := await self._requests.readexactly(2)) == b"GE":
+                    self._store_plaintext(await self._requests.readuntil(b"\r\n\r\n"))
                     continue
-                body = await self._requests.readexactly(size)
-                if url.path == "/v1/polls":
-                    event = self._add_event("poll", highest_round=msgspec.msgpack.decode(body)[1])
-                else:
-                    event = self._add_event("download", digest=url.path.rpartition("/")[2])
-                self._unanswered.put_nowait(event)
-
-    async def _parse_upload(self, query: dict[str, str], size: int) -> None:
-        offer = {**query, "round": int(query["round"]), "grant": int(query["grant"]), "size": size}
-        del offer["bank"]
-        upload = self._add_event("upload", **offer, admitted_at=None, body_digest=None, answer=None)
-        self._unanswered.put_nowait(upload)
-        payload = await self._requests.readexactly(size)
-        upload["body_digest"] = blake3(payload).hexdigest()
-        (self._recorder.payload_directory / upload["body_digest"]).write_bytes(payload)
+                match _decode_frame(self._store_plaintext(await _read_frame(prefix, self._requests))):
+                    case ["Join", highest_round, *_]:
+                        self._add_event("join", highest_round=highest_round)
+                    case ["ModelRequest"]:
+                        self._add_event("join", highest_round=0)
+                    case ["Offer", *values]:
+                        offer = dict(zip(_OFFER_FIELDS, values, strict=True))
+                        stored = self._recorder.inspect_bank(self._bank)
+                        upload = self._add_event("upload", **offer, **stored, body_digest=None, answer=None)
+                        self._unanswered_uploads.append(upload)
+                        payload = b""
+                    case ["Chunk", content, is_last] if upload:
+                        payload += content
+                        if is_last:
+                            upload["body_digest"] = blake3(payload).hexdigest()
+                            upload["is_abstention"] = any(payload[6:8])
+                            (self._recorder.payload_directory / upload["body_digest"]).write_bytes(payload)
+                            upload = None
 
     async def _parse_responses(self) -> None:
+        reader, blobs, hasher = self._responses, [], blake3()
         with suppress(asyncio.IncompleteReadError):
+            while (status := int((head := await reader.readuntil(b"\r\n\r\n")).split()[1])) != 101:
+                body = await reader.readexactly(int(head.lower().split(b"content-length:")[1].split()[0]))
+                reason = json.loads(body)["reason"] if b"refusal+json" in head else "untyped"
+                self._add_event("refusal", reason=reason, status=status)
             while True:
-                status, headers = await _read_head(self.responses)
-                request = await self._unanswered.get()
-                if status == "100":
-                    request["admitted_at"] = time.monotonic()
-                    status, headers = await _read_head(self.responses)
-                if status == "200" and request["kind"] == "poll":
-                    async for line in _read_chunks(self.responses):
-                        self._add_notice(json.loads(line), request)
-                    continue
-                body = await self.responses.readexactly(int(headers["content-length"]))
-                if status != "200":
-                    is_typed = "refusal" in headers["content-type"]
-                    request["answer"] = json.loads(body)["reason"] if is_typed else f"status {status}"
-                elif request["kind"] == "download":
-                    request["body_digest"] = blake3(body).hexdigest()
-                else:
-                    request["answer"] = "duplicate" if json.loads(body)["is_duplicate"] else "accepted"
+                match _decode_frame(await _read_frame(await reader.readexactly(2), reader)):
+                    case ["Chunk", content, is_last]:
+                        hasher.update(content)
+                        if is_last:
+                            blobs, hasher = [*blobs, hasher.hexdigest()], blake3()
+                    case ["Receipt", is_duplicate]:
+                        self._answer_upload("duplicate" if is_duplicate else "accepted")
+                    case ["Refused", reason, _, is_upload]:
+                        self._add_event("refusal", reason=reason, status=None)
+                        if is_upload:
+                            self._answer_upload(reason)
+                    case ["CatchUp", _, _, bytes(proof)] | ["Outcome", proof]:
+                        self._add_notice("Outcome", proof, [])
+                    case ["Prefetch" | "Assignment" | "Finished" as name, proof, *values]:
+                        grant = dict(zip(("grant", "attempt"), values, strict=False))
+                        self._add_notice(name, proof, blobs, **grant)
+                        blobs = []
 
-    def _add_notice(self, notice: dict, poll: Event) -> None:
-        kind = notice.pop("type").lower()
-        if kind != "heartbeat":
-            self._add_event(kind, **notice, polled_round=poll["highest_round"])
-        if kind == "assignment":
-            self._recorder.observe_round(notice["round"] - 1, notice["base"])
+    def _answer_upload(self, answer: str) -> None:
+        self._unanswered_uploads.popleft().update(answer=answer, answered_at=time.monotonic())
 
-
-async def _read_head(reader: asyncio.StreamReader) -> tuple[str, dict[str, str]]:
-    """Return the request target or the status code, and the headers in lower case."""
-    first_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
-    return first_line.split()[1], dict(line.lower().split(": ", 1) for line in lines)
+    def _add_notice(self, name: str, proof: bytes, blobs: list[str], **fields) -> None:
+        statement = decode_statement(proof)
+        fields |= statement | {"tags": sorted(tag.hex() for tag in statement["tags"]), "proof": proof.hex()}
+        self._add_event("notice", name=name, blobs=blobs, is_forged=proof == self._forged_proof, **fields)
+        self._recorder.observe_round(statement["round"], statement["state"])
 
 
-async def _read_chunks(reader: asyncio.StreamReader) -> AsyncIterator[bytes]:
-    while size := int(await reader.readuntil(b"\r\n"), 16):
-        yield (await reader.readexactly(size + 2))[:size]
-    await reader.readexactly(2)
+async def _read_frame(prefix: bytes, reader: asyncio.StreamReader) -> bytes:
+    """Return the content of the WebSocket frame (RFC 6455) that begins with `prefix`, if it is binary."""
+    if (size := prefix[1] & 127) >= 126:
+        size = int.from_bytes(await reader.readexactly(2 if size == 126 else 8))
+    mask = await reader.readexactly(4) if prefix[1] & 128 else bytes(4)
+    content = np.frombuffer(await reader.readexactly(size), np.uint8)
+    content = content ^ np.frombuffer(mask * (size // 4 + 1), np.uint8, size)
+    return content.tobytes() if prefix[0] == 0x82 else b""
+
+
+def _decode_frame(content: bytes) -> list:
+    return msgspec.msgpack.decode(content) if content else []

@@ -1,6 +1,7 @@
-"""A TLS-terminating relay in front of every server port, which records and partitions the traffic."""
+"""A TLS-terminating relay in front of every server port, which records, slows and partitions the traffic."""
 
 import asyncio
+import math
 import socket
 import ssl
 from collections import Counter
@@ -9,7 +10,7 @@ from contextlib import closing, suppress
 from functools import cache, partial
 from pathlib import Path
 
-from benchmarks.independent_check.recorder import Recorder
+from benchmarks.independent_check.recorder import Recorder, Tap
 
 RELAY_HOST = "127.0.0.1"
 SERVER_HOST = "127.0.0.2"
@@ -72,10 +73,12 @@ class Relay:
 
     Attributes:
         cut_links: Bytes from the first node of a pair to the second are held while its count is positive.
+        byte_rates: The bytes a second in each direction of each connection of a slowed node.
     """
 
     def __init__(self, bundles_directory: Path, recorder: Recorder, banks: list[str]) -> None:
         self.cut_links: Counter[tuple[str, str]] = Counter()
+        self.byte_rates: dict[str, float] = {}
         self._bundles_directory = bundles_directory
         self._recorder = recorder
         self._banks = banks
@@ -110,7 +113,7 @@ class Relay:
 
     async def _copy_streams(self, client: str, front: TlsStream, server: str, back: TlsStream) -> None:
         requests, responses = asyncio.Queue(), asyncio.Queue()
-        tap = self._recorder.open_tap(client, server) if client in self._banks else None
+        tap = Tap(self._recorder, client, server) if client in self._banks else None
 
         async def read_requests() -> None:
             # A bank's bytes are recorded when they leave it, even if the server is paused or cut off.
@@ -125,9 +128,7 @@ class Relay:
 
         async def read_responses() -> None:
             while plaintext := await back.read_plaintext():
-                if tap:
-                    tap.responses.feed_data(plaintext)
-                responses.put_nowait(plaintext)
+                responses.put_nowait(tap.filter_response_bytes(plaintext) if tap else plaintext)
             responses.put_nowait(b"")
 
         tasks = [asyncio.create_task(read_requests())]
@@ -153,4 +154,6 @@ class Relay:
                     await asyncio.sleep(0.1)
                 if not plaintext:
                     return
+                for name in self.byte_rates.keys() & link:
+                    await asyncio.sleep(len(plaintext) / self.byte_rates.get(name, math.inf))
                 await target.write_plaintext(plaintext)

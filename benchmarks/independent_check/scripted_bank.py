@@ -1,116 +1,174 @@
-"""A protocol client that has no meter, and that duplicates, replays, delays and cuts off its uploads."""
+"""A protocol client that has no meter, and that duplicates, replays, delays and corrupts its uploads."""
 
 import asyncio
-import json
+import itertools
 import random
+import struct
+from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 
 import aiohttp
 import msgspec
 from blake3 import blake3
 
 from benchmarks.independent_check.deployment import AGGREGATORS, BUDGET, ROUNDS, Deployment
+from benchmarks.independent_check.recorder import decode_statement
 from benchmarks.independent_check.relay import RELAY_HOST, create_context
 from fallowmere.config import RunConfig
+from fallowmere.privacy.keys import read_category_key
 from fallowmere.training.client import ClientTrainer
+from fallowmere.training.views import ViewCache
 
 _ERRORS = (aiohttp.ClientError, TimeoutError, ConnectionError)
-_SEED_OFFSET = 8
+# The payload's header in docs/codec.md.
+_ABSTENTION_OFFSET, _SEED_OFFSET, _HEADER_SIZE = 6, 8, 16
+_BEHAVIORS = [
+    *["conflict", "wrong_offer", "replay", "race", "after_seal"] * 3,
+    *["delay", "cut", "decline", "abstention", "nan", "huge", "junk"],
+]
+# A flood costs its bank a whole window.
+_FLOOD_INTERVAL = 60
+
+_Socket = aiohttp.ClientWebSocketResponse
+
+
+def iterate_behaviors(seed: int) -> Iterator[str]:
+    """Yield every behavior in turn, for all scripted banks together."""
+    behaviors = itertools.cycle(random.Random(seed).sample(_BEHAVIORS, len(_BEHAVIORS)))
+    while True:
+        yield from itertools.islice(behaviors, _FLOOD_INTERVAL)
+        yield "flood"
 
 
 class ScriptedBank:
-    """Polls two aggregators at once, and answers each assignment with a random behavior."""
+    """Joins two aggregators at once, and answers each assignment with the next of `behaviors`."""
 
-    def __init__(self, name: str, deployment: Deployment, run: RunConfig, seed: int) -> None:
+    def __init__(self, name: str, deployment: Deployment, run: RunConfig, behaviors: Iterator[str]) -> None:
         self._name = name
-        self._job = run.get_policy().job
-        self._rng = random.Random(f"{seed}/{name}")
-        self._urls = [f"https://{RELAY_HOST}:{deployment.ports[aggregator]}/v1" for aggregator in AGGREGATORS]
+        self._deployment = deployment
+        self._behaviors = behaviors
+        self._rng = random.Random(name)
+        path = f"v1/session?job={run.get_policy().job}"
+        self._unused_urls = [f"https://{RELAY_HOST}:{deployment.ports[name]}/{path}" for name in AGGREGATORS]
+        self._rng.shuffle(self._unused_urls)
         directories = deployment.directory / "data" / name, deployment.get_state_directory(name)
-        self.trainer = ClientTrainer(run.training, run.schema, name, *directories)
-        self._context = create_context(deployment.bundles_directory / name)
+        key = read_category_key(deployment.bundles_directory / name / "category.key")
+        self._trainer = ClientTrainer(run.training, run.schema, name, *directories, category_key=key)
+        self._trainer_lock = asyncio.Lock()
         self._highest_round = 0
         self._previous_upload: tuple[dict, bytes] | None = None
 
     async def run(self) -> None:
         """Take part until cancelled."""
+        context = create_context(self._deployment.bundles_directory / self._name)
         async with aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=self._context),
-            headers={"Fallowmere-Version": "1"},
-            timeout=aiohttp.ClientTimeout(total=15),
+            connector=aiohttp.TCPConnector(ssl=context),
+            headers={"Fallowmere-Version": "2"},
+            timeout=aiohttp.ClientTimeout(total=10),
         ) as self._session:
-            await asyncio.gather(self._take_assignments(), self._take_assignments())
+            await asyncio.gather(self._join_aggregators(), self._join_aggregators())
 
-    async def _take_assignments(self) -> None:
+    async def _join_aggregators(self) -> None:
         while True:
-            url = self._rng.choice(self._urls)
-            try:
-                assignment = await self._poll(url)
-                view = await self._download_blob(url, assignment["view"])
-                payload, _ = await asyncio.to_thread(self.trainer.compute_update, view, None)
-                await self._misbehave(url, assignment, payload)
-            except _ERRORS:
-                await asyncio.sleep(1)
+            url = self._unused_urls.pop(0)
+            with suppress(*_ERRORS):
+                async with self._session.ws_connect(url) as socket:
+                    await self._join(socket)
+                    await self._follow_notices(socket)
+            self._unused_urls.append(url)
+            await asyncio.sleep(1)
 
-    async def _poll(self, url: str) -> dict:
-        body = msgspec.msgpack.encode([self._job, self._highest_round])
-        async with self._session.post(f"{url}/polls", data=body, raise_for_status=True) as response:
-            async for line in response.content:
-                if (notice := json.loads(line))["type"] == "Assignment":
-                    self._highest_round = max(self._highest_round, notice["round"] - 1)
-                    return notice
-        raise ConnectionResetError("the poll ended without an assignment")
+    async def _join(self, socket: _Socket) -> None:
+        """Join, and skip the catch-up by claiming to have had one."""
+        await _send_message(socket, "Join", self._highest_round, -1, None, True)
 
-    async def _download_blob(self, url: str, digest: str) -> bytes:
-        async with self._session.get(f"{url}/blobs/{digest}", raise_for_status=True) as response:
-            return await response.read()
+    async def _follow_notices(self, socket: _Socket) -> None:
+        views, blobs, blob = ViewCache(), {}, b""
+        while (frame := await socket.receive(timeout=10)).type is aiohttp.WSMsgType.BINARY:
+            match msgspec.msgpack.decode(frame.data):
+                case ["Chunk", content, is_last]:
+                    blob += content
+                    if is_last:
+                        blobs[blake3(blob).hexdigest()], blob = blob, b""
+                case ["Prefetch" | "Assignment", proof, *values]:
+                    base = decode_statement(proof)
+                    self._highest_round = max(self._highest_round, base["round"])
+                    if blobs:
+                        views.update(blobs[base["view"]], blobs)
+                        blobs = {}
+                    if not values:
+                        await _send_message(socket, "PrefetchAck")
+                        continue
+                    offer = {"bank": self._name, "round": base["round"] + 1, "base": base["state"]}
+                    offer |= {"grant": values[0], "digest": None, "size": None, "attempt": values[1]}
+                    await self._answer_assignment(socket, offer, views.get_view())
 
-    async def _misbehave(self, url: str, assignment: dict, payload: bytes) -> None:
-        # Another valid payload for the same round: its header has another random seed.
-        variant = payload[:_SEED_OFFSET] + self._rng.randbytes(1) + payload[_SEED_OFFSET + 1 :]
-        upload = self._upload_payload
-        behaviors = {"duplicate": 4, "race": 4, "conflict": 4, "replay": 4, "cut": 2, "delay": 2, "flood": 1}
-        match self._rng.choices(list(behaviors), list(behaviors.values()))[0]:
-            case "duplicate":
-                await upload(url, assignment, payload)
-                await upload(url, assignment, payload)
-            case "race":
-                await asyncio.gather(*(upload(target, assignment, payload) for target in [url, *self._urls]))
+    async def _answer_assignment(self, socket: _Socket, offer: dict, view) -> None:
+        async with self._trainer_lock:
+            payload, _ = await asyncio.to_thread(self._trainer.train_on_view, view, None, offer["attempt"])
+        upload = partial(_upload_payload, socket, offer)
+        old_offer, old_payload = self._previous_upload or (offer, payload)
+        self._previous_upload = offer, payload
+        if old_offer["round"] == offer["round"] and old_offer["attempt"] < offer["attempt"]:
+            return await upload(old_payload, attempt=old_offer["attempt"])
+        # Another valid payload for the same round.
+        variant = _replace_bytes(payload, _SEED_OFFSET, self._rng.randbytes(8))
+        match behavior := next(self._behaviors):
             case "conflict":
-                await upload(url, assignment, variant)
-                await upload(url, assignment, payload)
-            case "replay" if self._previous_upload:
-                old_assignment, old_payload = self._previous_upload
-                await upload(url, {**assignment, "base": old_assignment["base"]}, old_payload)
-                await upload(url, {**assignment, "grant": old_assignment["grant"]}, payload)
-                await upload(url, old_assignment, old_payload)
-                await upload(url, assignment, variant)
-            case "cut":
-                await upload(url, assignment, payload, sent_size=len(payload) // 2)
-                await upload(url, assignment, payload)
+                await upload(payload)
+                await upload(variant)
+            case "wrong_offer":
+                await upload(payload[:1], bank=self._deployment.real_banks[0])
+                await upload(payload[:1])
+                await upload(payload[:1], size=len(payload) + 1)
+                await upload(payload[:1], size=len(payload), grant=offer["grant"] + 10**6)
+            case "replay":
+                await upload(old_payload, **old_offer | {"grant": offer["grant"]})
+            case "race":
+                async with self._session.ws_connect(self._unused_urls[0]) as other_socket:
+                    await self._join(other_socket)
+                    await asyncio.gather(_upload_payload(other_socket, offer, variant), upload(payload))
+                return None
+            case "after_seal":
+                for _ in range(300):
+                    if self._deployment.has_sealed(offer["round"]):
+                        break
+                    await asyncio.sleep(0.01)
+                await asyncio.sleep(0.01)
             case "delay":
                 await asyncio.sleep(ROUNDS["timeout_seconds"] * self._rng.uniform(0.2, 2.5))
-                await upload(url, assignment, payload)
+            case "cut":
+                await upload(payload[:1000], size=len(payload), digest=blake3(payload).hexdigest())
+            case "decline":
+                return await _send_message(socket, "Decline")
+            case "abstention":
+                header = _replace_bytes(payload[:_HEADER_SIZE], _ABSTENTION_OFFSET, b"\1")
+                return await upload(header[:_SEED_OFFSET].ljust(len(payload), b"\0"))
+            case "nan" | "huge":
+                segment = view.header.layout.segments[0]
+                value = struct.pack("<f", float("nan") if behavior == "nan" else 1e12)[2:]
+                values = value * ((segment.encoded_size - segment.index_size) // 2)
+                return await upload(_replace_bytes(payload, _HEADER_SIZE + segment.index_size, values))
+            case "junk":
+                return await upload(_replace_bytes(payload, 0, b"JUNK"))
             case "flood":
-                await upload(url, assignment, bytes(BUDGET["limit_bytes"]), waits_for_continue=False)
-                await upload(url, assignment, payload)
-        self._previous_upload = assignment, payload
+                for _ in range(BUDGET["limit_bytes"] // len(payload)):
+                    await upload(payload, grant=0)
+        return await upload(payload)
 
-    async def _upload_payload(
-        self, url: str, assignment: dict, payload: bytes, sent_size=None, waits_for_continue=True
-    ) -> None:
-        async def iterate_body():
-            yield payload[:sent_size]
-            if sent_size:
-                raise ConnectionAbortedError(f"the body is cut off after {sent_size} bytes")
 
-        query = {key: assignment[key] for key in ("round", "base", "grant")}
-        with suppress(*_ERRORS):
-            async with self._session.post(
-                f"{url}/contributions",
-                params={**query, "bank": self._name, "digest": blake3(payload).hexdigest()},
-                headers={"Content-Length": str(len(payload))},
-                data=iterate_body(),
-                expect100=waits_for_continue,
-            ) as response:
-                await response.read()
+def _replace_bytes(payload: bytes, offset: int, content: bytes) -> bytes:
+    return payload[:offset] + content + payload[offset + len(content) :]
+
+
+async def _send_message(socket: _Socket, *fields) -> None:
+    await socket.send_bytes(msgspec.msgpack.encode(fields))
+
+
+async def _upload_payload(socket: _Socket, offer: dict, payload: bytes, **changes) -> None:
+    """Send `offer` with `changes`, and `payload`. Only the recorder reads the answer."""
+    offer = offer | changes
+    offer |= {"digest": offer["digest"] or blake3(payload).hexdigest(), "size": offer["size"] or len(payload)}
+    await _send_message(socket, "Offer", *offer.values())
+    await _send_message(socket, "Chunk", payload, True)
