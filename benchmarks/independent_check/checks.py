@@ -159,7 +159,7 @@ def check_signatures(record: Record) -> Iterator[str]:
     authority = x509.load_pem_x509_certificate((record.get_bundle("operator") / "ca.pem").read_bytes())
     for notice in record.select_events("notice"):
         if _is_signed(notice["proof"], authority) == notice["is_forged"]:
-            yield f"a proof of round {notice['round']} with is_forged={notice['is_forged']} verifies otherwise"
+            yield f"the signature of a proof of round {notice['round']} contradicts is_forged"
     forgeries = record.select_events("notice", is_forged=True)
     for notice in forgeries:
         if record.select_events("upload", connection=notice["connection"], grant=notice["grant"]):

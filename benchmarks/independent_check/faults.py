@@ -209,6 +209,8 @@ class FaultInjector:
         await asyncio.sleep(ROUNDS["timeout_seconds"] * (ROUNDS["staleness_limit"] + 4))
         for bank in self._deployment.real_banks:
             self._deployment.signal_node(bank, signal.SIGCONT)
+            # The scripted banks are then the majority of the round.
+            await asyncio.sleep(1)
 
     async def kill_etcd(self, name: str) -> None:
         """Kill only the etcd member."""

@@ -23,6 +23,8 @@ from fallowmere.training.views import ViewCache
 _ERRORS = (aiohttp.ClientError, TimeoutError, ConnectionError)
 # The payload's header in docs/codec.md.
 _ABSTENTION_OFFSET, _SEED_OFFSET, _HEADER_SIZE = 6, 8, 16
+# Norm buckets are half octaves.
+_INFLATED_BUCKET_COUNT = 7
 _BEHAVIORS = [
     *["conflict", "wrong_offer", "replay", "race", "after_seal"] * 3,
     *["delay", "cut", "decline", "abstention", "nan", "huge", "junk"],
@@ -112,6 +114,11 @@ class ScriptedBank:
         self._previous_upload = offer, payload
         if old_offer["round"] == offer["round"] and old_offer["attempt"] < offer["attempt"]:
             return await upload(old_payload, attempt=old_offer["attempt"])
+        if offer["attempt"] > ROUNDS["staleness_limit"]:
+            # If most banks of a round report norms far above the limit, the round is skipped.
+            inflated, start = bytearray(payload), len(payload) - 2 * len(view.header.layout.segments)
+            inflated[start::2] = [bucket and bucket + _INFLATED_BUCKET_COUNT for bucket in payload[start::2]]
+            return await upload(bytes(inflated))
         # Another valid payload for the same round.
         variant = _replace_bytes(payload, _SEED_OFFSET, self._rng.randbytes(8))
         match behavior := next(self._behaviors):
