@@ -1,11 +1,19 @@
 import asyncio
 import random
 import time
+from contextlib import suppress
 
 import pytest
 
 from fallowmere.client import meter as meter_module
-from fallowmere.client.meter import METER_FILE_NAME, Meter, get_start_reserve, read_meter
+from fallowmere.client.meter import (
+    METER_FILE_NAME,
+    Meter,
+    get_start_reserve,
+    open_client_meter,
+    open_export_meter,
+    read_meter,
+)
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
 from fallowmere.protocol.window import SlidingWindow
@@ -13,9 +21,13 @@ from fallowmere.protocol.window import SlidingWindow
 BUDGET_BYTES = 100_000
 
 
-def create_meter(directory, window_seconds=3600.0):
+def create_policy(window_seconds=3600.0):
     budget = BudgetSettings(limit_bytes=BUDGET_BYTES, window_seconds=window_seconds)
-    return Meter(directory, resolve_policy(RoundSettings(), budget, job="job", bank_count=3))
+    return resolve_policy(RoundSettings(), budget, job="job", bank_count=3)
+
+
+def create_meter(directory, window_seconds=3600.0):
+    return Meter(directory, create_policy(window_seconds))
 
 
 async def send_bytes(meter, byte_count):
@@ -73,7 +85,7 @@ async def test_reboot_does_not_expire_charges(tmp_path, monkeypatch):
 
 
 async def test_payload_larger_than_the_budget_is_an_error(tmp_path):
-    with pytest.raises(InputError, match=r"budget\.limit_bytes is 100000"):
+    with pytest.raises(InputError, match=r"budget\.limit_bytes leaves 100000"):
         await asyncio.wait_for(send_bytes(create_meter(tmp_path), BUDGET_BYTES + 1), 10)
 
 
@@ -96,6 +108,21 @@ async def test_wiped_meter_adopts_the_ledger_and_leaves_room_for_another_start(t
     await send_bytes(restarted, get_start_reserve(BUDGET_BYTES))
     with pytest.raises(FallowmereError, match="exceed the budget"):
         restarted.count_bytes(1)
+
+
+def test_client_and_repeated_exports_together_stay_within_the_budget(tmp_path):
+    sent_bytes, export_count = 0, 0
+    with open_client_meter(tmp_path, create_policy()) as client_meter:
+        with suppress(FallowmereError):
+            while True:
+                client_meter.count_bytes(1000)
+                sent_bytes += 1000
+        with pytest.raises(FallowmereError, match=r"the next one fits in \d+ seconds"):
+            while sent_bytes <= BUDGET_BYTES:
+                with open_export_meter(tmp_path, create_policy()) as export_meter:
+                    export_meter.count_bytes(2000)
+                sent_bytes, export_count = sent_bytes + 2000, export_count + 1
+    assert export_count > 0
 
 
 @pytest.mark.parametrize("seed", range(10))

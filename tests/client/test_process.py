@@ -3,6 +3,7 @@ import asyncio
 import pyarrow.compute as pc
 import pytest
 
+from fallowmere.client.meter import EXPORT_METER_DIRECTORY_NAME, read_meter
 from fallowmere.client.process import run_client
 from fallowmere.config import load_node
 from fallowmere.errors import InputError
@@ -73,6 +74,8 @@ async def test_bank_exports_during_a_run_and_is_told_of_a_column_that_disagrees(
         )
         assert exit_code == 0, output
         assert load_export(tmp_path / "model").header.round >= committed_round > 1
+        meter_directory = deployment.get_bundle("bank-b") / "state" / EXPORT_METER_DIRECTORY_NAME
+        assert read_meter(meter_directory).total_bytes > 1000
 
 
 async def test_payload_that_waits_for_admission_is_merged(tmp_path):

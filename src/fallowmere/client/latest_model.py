@@ -1,12 +1,9 @@
 """Gives a bank the latest committed model, whether or not the run has ended or its client is running."""
 
 import asyncio
-import tempfile
-from contextlib import closing
-from pathlib import Path
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel, get_signed_blob
-from fallowmere.client.meter import Meter
+from fallowmere.client.meter import open_export_meter
 from fallowmere.client.router import open_router
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, read_progress
 from fallowmere.config import NodeConfig
@@ -36,8 +33,7 @@ def load_latest_model(node: NodeConfig) -> SharedModel:
 async def _fetch_model(node: NodeConfig) -> Buffer:
     policy = node.run.get_policy()
     deadline = asyncio.get_running_loop().time() + FETCH_TIMEOUT_SECONDS
-    # A running client owns the bank's meter. The ledger counts these bytes, and grants that much less.
-    with tempfile.TemporaryDirectory() as directory, closing(Meter(Path(directory), policy)) as meter:
+    with open_export_meter(node.state_directory, policy) as meter:
         async with open_router(node, policy.job, meter) as router:
             while True:
                 try:

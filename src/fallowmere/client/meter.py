@@ -2,19 +2,23 @@
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fallowmere.client.write_behind import WriteBehindFile, read_latest
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import BOOT_ID_PATH, log_event
+from fallowmere.files import lock_directory
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, SlidingWindow
 
 METER_FILE_NAME = "meter.json"
+EXPORT_METER_DIRECTORY_NAME = "export-meter"
 
 
 class MeterRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,11 +54,16 @@ def _read_meter_file(path: Path) -> MeterRecord:
 
 
 def get_start_reserve(budget_bytes: int) -> int:
-    """Return the bytes that stay free for a process that must connect before it knows the bank's usage.
-
-    This is less than the ledger's reserve for control messages, so it delays no granted upload.
-    """
+    """Return the bytes that stay free for a process that must connect before it knows the bank's usage."""
     return budget_bytes // 200 + 2 * REQUEST_OVERHEAD_BYTES
+
+
+def get_export_share(budget_bytes: int) -> int:
+    """Return the part of the budget that belongs to the commands that download a model during a run.
+
+    Together with the start reserve it is less than the ledger's reserve, so it delays no granted upload.
+    """
+    return budget_bytes // 400 + REQUEST_OVERHEAD_BYTES
 
 
 class Meter:
@@ -88,15 +97,15 @@ class Meter:
         if usage > own_usage:
             self._store_record(self._allowance)
 
+    def get_delay(self, byte_count: int) -> float:
+        """Return the seconds until the budget has room for `byte_count` bytes."""
+        if byte_count > (max_bytes := self._budget_bytes - self._reserve_bytes):
+            raise InputError(f"budget.limit_bytes leaves {max_bytes} bytes, but a request needs {byte_count}")
+        return self._window.get_delay(max_bytes - byte_count, self._read_clock())
+
     async def wait_for_room(self, byte_count: int) -> None:
         """Return once the budget has room for `byte_count` bytes."""
-        allowed_total = self._budget_bytes - self._reserve_bytes - byte_count
-        if allowed_total < 0:
-            needed_bytes = self._reserve_bytes + byte_count
-            raise InputError(
-                f"budget.limit_bytes is {self._budget_bytes}, but an upload needs {needed_bytes}"
-            )
-        while delay := self._window.get_delay(allowed_total, self._read_clock()):
+        while delay := self.get_delay(byte_count):
             log_event("budget_wait", byte_count=byte_count, seconds=delay)
             await asyncio.sleep(delay)
         self._extend_allowance(byte_count)
@@ -138,3 +147,22 @@ class Meter:
 
     def _read_clock(self) -> float:
         return time.monotonic() + self._clock_offset
+
+
+def open_client_meter(state_directory: Path, policy: Policy) -> closing[Meter]:
+    """Return the meter of the client, which has all of the budget but `get_export_share`."""
+    budget_bytes = policy.budget_bytes - get_export_share(policy.budget_bytes)
+    return closing(Meter(state_directory, replace(policy, budget_bytes=budget_bytes)))
+
+
+@contextmanager
+def open_export_meter(state_directory: Path, policy: Policy) -> Iterator[Meter]:
+    """Yield the meter of `get_export_share`, or raise `FallowmereError` if no connection fits it now."""
+    directory, share = state_directory / EXPORT_METER_DIRECTORY_NAME, get_export_share(policy.budget_bytes)
+    with lock_directory(directory), closing(Meter(directory, replace(policy, budget_bytes=share))) as meter:
+        if delay := meter.get_delay(REQUEST_OVERHEAD_BYTES):
+            raise FallowmereError(
+                f"downloads of the model during a run may send {share} bytes of the budget in "
+                f"{policy.window_seconds:g} seconds; the next one fits in {delay:.0f} seconds"
+            )
+        yield meter

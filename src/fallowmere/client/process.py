@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.held_out_quality import write_held_out_quality
-from fallowmere.client.meter import Meter
+from fallowmere.client.meter import open_client_meter
 from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.router import open_router
 from fallowmere.client.stable_table import read_stable_table
@@ -59,7 +59,7 @@ async def run_client(node: NodeConfig) -> None:
         await asyncio.to_thread(indexer.get_index)
         trim_heap()
         progress_file = stack.enter_context(closing(ProgressFile(directory)))
-        meter = stack.enter_context(closing(Meter(directory, policy)))
+        meter = stack.enter_context(open_client_meter(directory, policy))
         column_check = ColumnCheck(indexer.get_index, node.load_category_key())
         worker = Worker(node, policy, progress, progress_file, meter, trainer, column_check)
         async with open_router(node, policy.job, meter) as router, open_task_group() as group:
