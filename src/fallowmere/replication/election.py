@@ -15,6 +15,7 @@ SLOW_RATIOS = Timings(cpu=4, disk=4, transfer=5, round_trip=4)
 CENTRALITY_SHARE = 0.2
 CENTRALITY_SECONDS = 0.008
 WAKEUPS_PER_OPERATION = 20
+HUNG_WRITE_SECONDS = 1.0
 MAX_CANDIDATE_LAG_ROUNDS = 8
 
 
@@ -83,6 +84,9 @@ def choose_successor(
     late_seconds = max(passive.cpu - SLOW_THRESHOLDS.cpu, 0.0) * WAKEUPS_PER_OPERATION
     confirmed = Timings(*(min(pair) - late_seconds for pair in zip(passive, probe.timings, strict=True)))
     confirmed = confirmed._replace(cpu=probe.timings.cpu if late_seconds else 0.0)
+    if passive.disk - late_seconds > HUNG_WRITE_SECONDS:
+        # The mirror's files can hang while the probe's file does not.
+        confirmed = confirmed._replace(disk=passive.disk)
     serving, central = select_serving(own, peers), list_central_candidates(own, peers)
     for report in sorted(serving[1:], key=lambda report: (count_more_central(report, serving), report.name)):
         result = report.probe_result

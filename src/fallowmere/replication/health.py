@@ -136,9 +136,7 @@ class HealthMonitor:
             disk = tasks.create_task(
                 _time_trials(lambda: environment.storage.write_probe(disk_size), timeout_seconds)
             )
-            cpu_seconds = min(
-                [await environment.run_cpu_probe(PROBE_WORK_SECONDS) for _ in range(PROBE_TRIAL_COUNT)]
-            )
+            cpu_seconds = await self._probe_cpu(timeout_seconds)
         timings = Timings(
             cpu=cpu_seconds,
             disk=disk.result() * request.size / disk_size,
@@ -146,6 +144,14 @@ class HealthMonitor:
             round_trip=self._peers.get_majority_round_trip(),
         )
         return ProbeResult(request, timings)
+
+    async def _probe_cpu(self, timeout_seconds: float) -> float:
+        """Return the best trial. None is cut short, because its wall time includes this process's work."""
+        results: list[float] = []
+        deadline = get_loop_time() + timeout_seconds
+        while not results or (len(results) < PROBE_TRIAL_COUNT and get_loop_time() < deadline):
+            results.append(await self._environment.run_cpu_probe(PROBE_WORK_SECONDS))
+        return min(results)
 
     async def _probe_links(self, size: int, timeout_seconds: float) -> float:
         """Return the time, beyond a round trip, in which `size` bytes reach the fastest majority."""
