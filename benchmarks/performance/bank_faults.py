@@ -3,7 +3,6 @@
 import asyncio
 import random
 import signal
-import time
 from collections.abc import Mapping
 from contextlib import closing
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ from fallowmere.failpoints import ClientPhase
 
 # Up to 50 rounds of half a second.
 DOWN_SECONDS = (1.0, 25.0)
-SLOWDOWN = 10
+SLOW_CPU_SHARE = 0.1
 
 
 @dataclass(frozen=True)
@@ -25,7 +24,7 @@ class BankFaults:
 
     Attributes:
         dropout: The probability that a bank is killed in the middle of an upload, for `DOWN_SECONDS`.
-        slow_share: The share of the banks whose local steps take `SLOWDOWN` times as long.
+        slow_share: The share of the banks that gets only `SLOW_CPU_SHARE` of a processor.
     """
 
     dropout: float
@@ -33,32 +32,23 @@ class BankFaults:
 
     @property
     def reported_phases(self) -> frozenset[str]:
-        """The phases in which a bank must wait for `BankFaultInjector`."""
-        dropout_phases = [ClientPhase.TRANSFER] if self.dropout else []
-        slow_phases = [ClientPhase.COMPUTE, ClientPhase.UPLOAD] if self.slow_share else []
-        return frozenset(dropout_phases + slow_phases)
+        """The phases in which a bank must wait for `handle_report`."""
+        return frozenset([ClientPhase.TRANSFER] if self.dropout else [])
 
+    async def throttle_banks(self, nodes: Mapping[str, NodeSupervisor]) -> None:
+        """Slow down `slow_share` of `nodes` until this is cancelled."""
+        slow_banks = sorted(nodes)[: round(self.slow_share * len(nodes))]
+        await asyncio.gather(*(nodes[bank].throttle_cpu(SLOW_CPU_SHARE) for bank in slow_banks))
 
-class BankFaultInjector:
-    """Answers the phase reports of the banks `nodes`."""
-
-    def __init__(self, nodes: Mapping[str, NodeSupervisor], faults: BankFaults) -> None:
-        self._nodes = nodes
-        self._dropout = faults.dropout
-        self._slow_banks = set(sorted(nodes)[: round(faults.slow_share * len(nodes))])
-        self._compute_start_times: dict[str, float] = {}
-
-    async def handle_report(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """Delay or kill the reporting bank; it continues when the connection closes."""
+    async def handle_report(
+        self, nodes: Mapping[str, NodeSupervisor], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """Kill the reporting bank, or let it continue by closing the connection."""
         with closing(writer):
             if not (line := await reader.readline()):
                 return
             report = msgspec.json.decode(line, type=PhaseReport)
-            bank, rng = report.node, random.Random(f"{report.node}/{report.round}")
-            if report.phase == ClientPhase.COMPUTE and bank in self._slow_banks:
-                self._compute_start_times[bank] = time.monotonic()
-            elif report.phase == ClientPhase.UPLOAD and bank in self._compute_start_times:
-                await asyncio.sleep((SLOWDOWN - 1) * (time.monotonic() - self._compute_start_times.pop(bank)))
-            elif report.phase == ClientPhase.TRANSFER and rng.random() < self._dropout:
-                async with self._nodes[bank].keep_stopped(signal.SIGKILL):
+            rng = random.Random(f"{report.node}/{report.round}")
+            if rng.random() < self.dropout:
+                async with nodes[report.node].keep_stopped(signal.SIGKILL):
                     await asyncio.sleep(rng.uniform(*DOWN_SECONDS))

@@ -9,13 +9,14 @@ machines' RUN_DIRs over each other for `benchmarks.performance.main_job`.
 
 import asyncio
 import time
+from functools import partial
 from pathlib import Path
 
 import click
 import msgspec
 import psutil
 
-from benchmarks.performance.bank_faults import BankFaultInjector, BankFaults
+from benchmarks.performance.bank_faults import BankFaults
 from benchmarks.performance.usage import record_usage
 from fallowmere.cluster.processes import start_fork_server
 from fallowmere.cluster.supervisor import NodeSupervisor
@@ -66,11 +67,12 @@ async def run_host(
             )
             for index, (name, role) in enumerate(roles.items())
         ]
-        injector = BankFaultInjector(nodes, faults)
-        async with await asyncio.start_unix_server(injector.handle_report, report_address):
+        throttle = group.create_task(faults.throttle_banks(nodes))
+        async with await asyncio.start_unix_server(partial(faults.handle_report, nodes), report_address):
             await asyncio.gather(
                 *(nodes[task.name].run_node(msgspec.json.encode(task), print) for task in tasks)
             )
+        throttle.cancel()
         dispatcher.cancel()
 
 

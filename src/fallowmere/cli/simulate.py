@@ -35,7 +35,7 @@ _DEFAULTS = api.SimulationSettings()
 @click.option(
     "--head",
     "training__head",
-    type=click.Choice(["global", "local"]),
+    type=click.Choice(["auto", "global", "local"]),
     help=f"One shared head, or a private head for each bank.  [default: {_DEFAULTS.training.head}]",
 )
 @click.option(

@@ -77,9 +77,9 @@ async def run_simulation(
 
 
 def _load_model(manifest: Manifest, listener: ProgressListener) -> None:
-    """Check the training settings, and compile the kernels into the cache that the fork server reads."""
-    listener.report_message("Loading the model; the first run also compiles its kernels")
-    # The import itself compiles, which must not delay `--help`.
+    """Check the training settings, and compile any kernels into the cache that the fork server reads."""
+    listener.report_message("Loading the model")
+    # The import is slow, which must not delay `--help`.
     from fallowmere.training.warmup import compile_kernels
 
     compile_kernels(manifest.settings.training, manifest.schema)

@@ -29,7 +29,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             needs no test labels, but it is noisy, and so few rows bias it upward.
         calibration_ratio: Predicted over actual frauds.
         is_budget_window_shortened: The run allowed an hour's bytes in each `budget_window_seconds`.
-        max_uploaded_bytes: All that the busiest bank sent, TLS, polls and retries included.
+        max_uploaded_bytes: All that the busiest bank sent, TLS, control messages and retries included.
         injected_faults: Faults of the schedule that began in the last launch.
         crash_count: Exits of a node in the last launch that no injected fault caused.
     """

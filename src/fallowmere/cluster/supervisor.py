@@ -13,6 +13,8 @@ from fallowmere.errors import InputError
 # Crashes of one node, with no round committed in between, after which the run fails.
 MAX_CRASH_COUNT = 6
 RESTART_DELAY_SECONDS = 0.1
+# A throttled node runs for this long between two pauses.
+TIME_SLICE_SECONDS = 0.005
 
 
 class NodeSupervisor:
@@ -97,6 +99,15 @@ class NodeSupervisor:
             self._pause_count -= 1
             if self.child and self._pause_count == 0:
                 self.child.send_signal(signal.SIGCONT)
+
+    async def throttle_cpu(self, cpu_share: float) -> None:
+        """Let the node run for only `cpu_share` of the time, until this is cancelled."""
+        while True:
+            started_at = time.monotonic()
+            await asyncio.sleep(TIME_SLICE_SECONDS)
+            run_seconds = min(time.monotonic() - started_at, 2 * TIME_SLICE_SECONDS)
+            async with self.keep_paused():
+                await asyncio.sleep(run_seconds * (1 / cpu_share - 1))
 
     async def _start_child(self, task: bytes) -> ChildProcess:
         while True:

@@ -45,8 +45,6 @@ FAULTS_FILE_NAME = "faults.jsonl"
 # this many seconds plus this many typical rounds.
 STALL_SECONDS = 15.0
 STALL_ROUND_COUNT = 3
-# A throttled node runs for this long between two pauses.
-TIME_SLICE_SECONDS = 0.005
 
 
 class FaultRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -205,7 +203,7 @@ class FaultInjector:
                 await asyncio.gather(*(self._disturb_node(index, fault, name, stack) for name in targets))
             elif isinstance(fault, Throttle):
                 for name in targets:
-                    task = self._tasks.create_task(_throttle_node(self._nodes[name], fault.cpu_share))
+                    task = self._tasks.create_task(self._nodes[name].throttle_cpu(fault.cpu_share))
                     stack.callback(task.cancel)
             has_begun.set()
             await self._wait_for_end(fault, report)
@@ -265,13 +263,3 @@ class FaultInjector:
                     stall_seconds = STALL_SECONDS + STALL_ROUND_COUNT * self._history.typical_round_seconds
                     async with asyncio.timeout(stall_seconds if ends_on_stall else None):
                         await self._history.advanced.next_change.wait()
-
-
-async def _throttle_node(node: NodeSupervisor, cpu_share: float) -> None:
-    while True:
-        started_at = time.monotonic()
-        await asyncio.sleep(TIME_SLICE_SECONDS)
-        async with node.keep_paused():
-            await asyncio.sleep(
-                min(time.monotonic() - started_at, 2 * TIME_SLICE_SECONDS) * (1 / cpu_share - 1)
-            )
