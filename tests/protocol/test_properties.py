@@ -60,7 +60,7 @@ def test_successor_derives_the_same_accounts_from_the_pruned_entries(seed):
         for obsolete_sequence in ledger.pop_obsolete_entries(time):
             del stored[obsolete_sequence]
         stored[sequence] = draw_entry(rng, sequence, time, ledger.open_grants)
-        ledger.apply(stored[sequence])
+        ledger.apply_entry(stored[sequence])
         successor = Ledger(POLICY, stored.values())
         assert [successor.get_usage(bank, time) for bank in "abc"] == [
             ledger.get_usage(bank, time) for bank in "abc"
@@ -70,7 +70,7 @@ def test_successor_derives_the_same_accounts_from_the_pruned_entries(seed):
 
 def test_unclosed_grant_is_charged_until_its_last_byte_could_leave_the_window(seed):
     rng, ledger = random.Random(seed), Ledger(POLICY)
-    ledger.apply(draw_entry(rng, 1, issued_at := rng.uniform(0, 1000), ()))
+    ledger.apply_entry(draw_entry(rng, 1, issued_at := rng.uniform(0, 1000), ()))
     (grant,) = ledger.open_grants
     released_at = issued_at + POLICY.get_grant_lifetime(0) + POLICY.window_seconds
     for time, expected_usage in ((released_at - 0.01, grant.reserved_bytes), (released_at + 0.01, 0)):

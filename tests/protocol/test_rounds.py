@@ -236,7 +236,7 @@ def test_aggregator_lost_after_the_seal_costs_an_upload_but_no_abort():
     script.advance()
     assert script.seal is not None
     script.connected = ["right"]
-    script.leader.lose_link("left")
+    script.leader.mark_aggregator_down("left")
     script.connect("a", "right")
     assert (script.run_round(), script.upload_log, script.head.attempt) == ("ab", "aba", 0)
 

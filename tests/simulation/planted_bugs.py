@@ -86,7 +86,7 @@ PLANTED_BUGS = {
     ),
     "grants_of_lost_aggregator_never_expire": PlantedBug(
         "liveness",
-        Mutation(f"{_LEDGER}.pop_obsolete_entries", "self._release(grant_id)", "pass"),
+        Mutation(f"{_LEDGER}.pop_obsolete_entries", "self._release_grant(grant_id)", "pass"),
     ),
     "charges_expire_far_too_late": PlantedBug(
         "liveness", Mutation(f"{_LEDGER}.__init__", "Window(policy.window", "Window(100 * policy.window")

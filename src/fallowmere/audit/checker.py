@@ -134,7 +134,7 @@ class _Audit:
         if not self._run.retention.payloads:
             findings.add_gap("states were not recomputed, because retention.payloads is off")
             return
-        # These load the compiled codec, which takes longer than all other checks of a small run.
+        # Importing the trainer takes longer than all other checks of a small run.
         from fallowmere.audit.replay import Replayer
         from fallowmere.training.server import ServerTrainer
 

@@ -130,10 +130,10 @@ class EpochRunner:
         link = self._links[aggregator] = Link(aggregator, serial)
         return link
 
-    def close_link(self, link: Link) -> None:
+    def cmark_aggregator_down(self, link: Link) -> None:
         """Treat the aggregator of `link` as down, unless it has connected again."""
         if self._links[link.aggregator] is link:
-            self.leader.lose_link(link.aggregator)
+            self.leader.mark_aggregator_down(link.aggregator)
             self._wakeup.set()
 
     def receive_report(self, link: Link, report: Report) -> None:

@@ -207,8 +207,8 @@ class AggregatorCore:
         grant = self._grants.get(bank)
         if grant is None or not self._is_usable(grant, now) or (self.directive and self.directive.is_sealed):
             return None
-        is_engaged = bank in self._uploading or bank in self._contributions
-        return grant if self._candidates.is_offered(bank) and not is_engaged else None
+        is_busy = bank in self._uploading or bank in self._contributions
+        return grant if self._candidates.is_offered(bank) and not is_busy else None
 
     def meter_bytes(self, bank: str, byte_count: int, now: float) -> bool:
         """Charge `byte_count` received bytes to `bank`; return whether it is still within the budget."""

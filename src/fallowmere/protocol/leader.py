@@ -203,7 +203,7 @@ class Leader:
         self._open.restarted_banks.update(report.queries.values())
         self._open.latencies.observe_report(aggregator, report, now)
 
-    def lose_link(self, aggregator: str) -> None:
+    def mark_aggregator_down(self, aggregator: str) -> None:
         """Treat `aggregator` as down until it reports again."""
         self._membership.mark_down(aggregator)
 
@@ -229,7 +229,7 @@ class Leader:
     def confirm_entry(self) -> None:
         """Act on the entry of the latest `WriteEntry`, which is now durable."""
         assert self._write is not None
-        self._ledger.apply(self._write.entry)
+        self._ledger.apply_entry(self._write.entry)
         if self._write.is_abort:
             self._open.timer = None
             self._open.overdue_sequence = self._ledger.sequence
@@ -500,19 +500,19 @@ class Leader:
     def _select_banks(self, tally: Tally, now: float) -> list[str]:
         """Return the banks that the open round needs in addition to those that its commit selected."""
         quorum, timer = self._policy.quorum, self._open.timer
-        engaged_count = len(tally.held) + len(tally.working)
+        busy_count = len(tally.held) + len(tally.working)
         expected_count = len(tally.held) + len(self._list_awaited_grants(tally))
-        count = min(self._planner.selection_count - expected_count, MAX_CONTRIBUTORS - engaged_count)
+        count = min(self._planner.selection_count - expected_count, MAX_CONTRIBUTORS - busy_count)
         grace_seconds = GRACE_FRACTION * (self._planner.quorum_durations.median_seconds or math.inf)
         # A bank that starts later than this would miss the cutoff.
         is_too_late = timer is not None and (
-            expected_count < engaged_count or now > timer.started_at + grace_seconds
+            expected_count < busy_count or now > timer.started_at + grace_seconds
         )
         if count <= 0 or (is_too_late and expected_count >= quorum) or self._awaits_takeover_reports(now):
             return []
-        engaged_banks = tally.held.keys() | tally.working.keys()
-        is_available = self._create_availability_test(tally, engaged_banks, self._open.upload_bytes, now)
-        if not _has_available_banks(tally, is_available, max(quorum - engaged_count, 1)):
+        busy_banks = tally.held.keys() | tally.working.keys()
+        is_available = self._create_availability_test(tally, busy_banks, self._open.upload_bytes, now)
+        if not _has_available_banks(tally, is_available, max(quorum - busy_count, 1)):
             # No bank spends its budget on a round that cannot reach the quorum yet. This paces the rounds.
             return []
         if is_too_late:
@@ -526,10 +526,10 @@ class Leader:
         return self._planner.select_first_banks(self.round, is_available)
 
     def _create_availability_test(
-        self, tally: Tally, engaged_banks: Collection[str], upload_bytes: int, now: float
+        self, tally: Tally, busy_banks: Collection[str], upload_bytes: int, now: float
     ) -> Predicate:
         return lambda bank: (
-            bank not in engaged_banks
+            bank not in busy_banks
             and tally.locate_bank(bank) is not None
             and self._ledger.can_reserve(bank, upload_bytes, now + self._ledger_offset)
         )

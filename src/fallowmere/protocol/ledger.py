@@ -60,14 +60,14 @@ class Ledger:
         # All grants for `round`, open or closed, in order.
         self.round_grants: list[Grant] = []
         for entry in entries:
-            self.apply(entry)
+            self.apply_entry(entry)
 
     @property
     def open_grants(self) -> Iterable[Grant]:
         """The grants that no statement has closed."""
         return self._open_grants.values()
 
-    def apply(self, entry: LedgerEntry) -> None:
+    def apply_entry(self, entry: LedgerEntry) -> None:
         """Fold in the next durable `entry`."""
         if entry.format_version > LEDGER_FORMAT_VERSION:
             raise FallowmereError(f"ledger format {entry.format_version} needs a newer release")
@@ -83,7 +83,7 @@ class Ledger:
             for bank, byte_count in statement.bytes_by_bank.items():
                 self._metered[bank].charge(byte_count, entry.time)
             for grant_id in statement.closed_grants:
-                self._release(grant_id)
+                self._release_grant(grant_id)
         for grant in entry.grants:
             self._open_grants[grant.sequence, grant.bank] = grant
             self._reserved[grant.bank] += grant.reserved_bytes
@@ -102,7 +102,7 @@ class Ledger:
             self._expiry_times.popleft()
         if sequences:
             for grant_id in list(takewhile(lambda key: key[0] <= sequences[-1], self._open_grants)):
-                self._release(grant_id)
+                self._release_grant(grant_id)
         return sequences + superseded
 
     def get_usage(self, bank: str, time: float) -> int:
@@ -135,6 +135,6 @@ class Ledger:
         """Return the number of the latest recorded statement of `incarnation`, or 0."""
         return self._statement_numbers.get(incarnation, 0)
 
-    def _release(self, grant_id: tuple[int, str]) -> None:
+    def _release_grant(self, grant_id: tuple[int, str]) -> None:
         if grant := self._open_grants.pop(grant_id, None):
             self._reserved[grant.bank] -= grant.reserved_bytes
