@@ -105,6 +105,8 @@ class Aggregator(AggregatorState):
 
     async def _serve_sum(self, socket):
         request = await socket.receive_message()
+        if self._world.faults.draw_event(self._world.scenario.loss_rate):
+            return
         if all(contribution.digest in self._values for contribution in request.contributions):
             with suppress(SumUnavailableError):
                 total = sum(self._values[contribution.digest] for contribution in request.contributions)

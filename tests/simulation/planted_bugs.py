@@ -87,6 +87,7 @@ PLANTED_BUGS = {
     "grants_of_lost_aggregator_never_expire": PlantedBug(
         "liveness",
         Mutation(f"{_LEDGER}.pop_obsolete_entries", "self._release_grant(grant_id)", "pass"),
+        is_rare=True,
     ),
     "charges_expire_far_too_late": PlantedBug(
         "liveness", Mutation(f"{_LEDGER}.__init__", "Window(policy.window", "Window(100 * policy.window")

@@ -130,7 +130,7 @@ class EpochRunner:
         link = self._links[aggregator] = Link(aggregator, serial)
         return link
 
-    def cmark_aggregator_down(self, link: Link) -> None:
+    def close_link(self, link: Link) -> None:
         """Treat the aggregator of `link` as down, unless it has connected again."""
         if self._links[link.aggregator] is link:
             self.leader.mark_aggregator_down(link.aggregator)

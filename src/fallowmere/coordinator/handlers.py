@@ -56,7 +56,7 @@ async def serve_link(runner: EpochRunner, aggregator: str, serial: int, socket: 
         log_event("link_ended", aggregator=aggregator, error=repr(error))
     finally:
         if link is not None:
-            runner.cmark_aggregator_down(link)
+            runner.close_link(link)
 
 
 async def handle_blob_request(replica: Replica, request: web.Request) -> web.StreamResponse:

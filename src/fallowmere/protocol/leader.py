@@ -21,7 +21,7 @@ from fallowmere.errors import InputError
 from fallowmere.protocol.cohorts import CohortPlanner
 from fallowmere.protocol.deadlines import GRACE_FRACTION, CollectionTimer, RecentDurations
 from fallowmere.protocol.ledger import Ledger, LedgerEntry
-from fallowmere.protocol.membership import HEARTBEAT_SECONDS, LIVENESS_TIMEOUT_SECONDS, Member, Membership
+from fallowmere.protocol.membership import HEARTBEAT_SECONDS, Member, Membership
 from fallowmere.protocol.messages import BankState, Directive, Grant, Report, Statement, SumRequest
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
@@ -40,6 +40,8 @@ from fallowmere.protocol.window import get_request_bound
 
 # A leader without commits records statements and its ledger time this often. A failover loses that time.
 ENTRY_INTERVAL_SECONDS = 1.0
+# A new leader waits this long for the aggregators with grants, before it asks their banks to upload again.
+TAKEOVER_WAIT_SECONDS = 2.0
 # After the cutoff, batches are awaited for as long as the quorum took, within these bounds.
 MIN_BATCH_WAIT_SECONDS = 0.25
 MAX_BATCH_WAIT_SECONDS = 2.0
@@ -556,7 +558,7 @@ class Leader:
 
     def _awaits_takeover_reports(self, now: float) -> bool:
         """Return whether an aggregator that may hold contributions has yet to find this leader."""
-        return now < self._elected_at + LIVENESS_TIMEOUT_SECONDS and any(
+        return now < self._elected_at + TAKEOVER_WAIT_SECONDS and any(
             grant.aggregator not in self._membership.members for grant in self._list_round_grants()
         )
 
