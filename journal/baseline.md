@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is 199d452f3ea4d37fc38f4338a95940603010de47. It is the first commit on which all of the checks below
+The baseline is commit 199d452f3ea4d37fc38f4338a95940603010de47. It is the first commit on which all of the checks below
 were run and passed; the rest of the test suite was not run on it. Later versions are measured against it.
 
 It is not a slow first draft. The codec had been vectorized three commits earlier (7fc3d21 is the last commit with the
@@ -8,8 +8,8 @@ simple one), and the default algorithm already had variance reduction across rou
 therefore excludes those gains.
 
 **It has a bug that makes it learn more slowly.** a4d8809 stopped passing the encoder's shapes to the algorithm, which turned
-off the spectral server step. We found that minutes after tagging; fb13071 is the fix. On 600 banks the tagged algorithm
-closes only 62% of the gap in 60 rounds. A comparison of quality or of hours must apply fb13071 to the tag first, or it
+off the spectral server step. We found that minutes later; fb13071 is the fix. On 600 banks the baseline's algorithm
+closes only 62% of the gap in 60 rounds. A comparison of quality or of hours must apply fb13071 to the baseline first, or it
 measures this bug.
 
 All figures are single runs on a 32-vCPU machine that other jobs were using, with the 5 s budget window. Equal runs

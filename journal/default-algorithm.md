@@ -160,7 +160,7 @@ The loss first shared an upload segment with the other statistics. One bank coul
 Restarting from a model with an AP of 0.174 on other banks gave 0.133 after one round, and took 20 rounds to recover. Keeping the weight model gave 0.154. Starting at 0.3 of the step
 size as well gave 0.175, and no later round fell below 0.171.
 
-## A regression that the tag `baseline` contains
+## A regression that the baseline commit contains
 
 For 22 minutes the encoder's shapes were not passed to the algorithm, which then treated the encoder as one vector and lost the spectral step: 0.105 instead of 0.167 with 30 banks. My
 search built the algorithm directly and did not notice. I first blamed the codec's norm limit; runs without compression and with 16 times the limit ruled that out.

@@ -1,15 +1,15 @@
 # The main job
 
-The goal is a useful model from 600 banks in at most 2 hours, under the real 40 MB an hour, and 3x faster than the tag
-`baseline`. Every part had been timed, but not the whole job. The first part of this entry has banks of 5,000 to 200,000
+The goal is a useful model from 600 banks in at most 2 hours, under the real 40 MB an hour, and 3x faster than the baseline
+commit. Every part had been timed, but not the whole job. The first part of this entry has banks of 5,000 to 200,000
 rows, and [the second](#banks-of-real-size) has the real 2M to 80M, where the result is very different.
 
 The runs of the first part have the `full` model, typical data with seed 0, a cohort of 30, and 600 bank processes on one virtual
 machine of 32 vCPUs that ran nothing else. Its host had other tenants.
 
 ## Method
-`benchmarks.cluster.hours` ran on the tag and on the candidate alternately, three times each, and scored every second round.
-The tag had fb13071 applied (baseline.md). Both used the candidate's benchmark code, criteria and data; the generator is the
+`benchmarks.cluster.hours` ran on the baseline and on the candidate alternately, three times each, and scored every second round.
+The baseline had fb13071 applied (baseline.md). Both used the candidate's benchmark code, criteria and data; the generator is the
 same in both. The audit held in all 15 runs of the two comparisons.
 
 ## First measurement
@@ -20,7 +20,7 @@ same in both. The audit held in all 15 runs of the two comparisons.
 | `baseline` | 26, 26, 28 | 36, 30, 30 | 1.442 | 0.036 |
 | 50fcbcd | 26, 26, 24 | 20, 21, 21 | 0.136 | 0.006 |
 
-We had expected runs of many minutes, and feared that the tag would need many more rounds. It needed the same number, and
+We had expected runs of many minutes, and feared that the baseline would need many more rounds. It needed the same number, and
 lost on bytes: it uploads the embedding densely (sparse-uploads.md). With sparse uploads, the bytes stand for only 12 s of
 the budget, so wall time binds, and 12 s was the most that faster rounds could reach. Of 21 s, 4.5 went into indexing and
 provisioning, 2.3 into starting the processes and rounds 1 and 2, and the rest into rounds of 0.6 s.
@@ -86,7 +86,7 @@ The first three are single runs while the host took up to 145 s of CPU time, so 
 ## Final measurement
 084be0a, which also has a new default method (default-algorithm.md). The criteria were measured again, with the single-level
 baselines' defaults of 3e7e431: alone 0.0896, pooled 0.2282. The baselines now count at equal bytes, as the definition says.
-That is 0.179 to 0.187 for the candidate, for which 80% of the gap, 0.2005, therefore decides, and 0.2068 for the tag.
+That is 0.179 to 0.187 for the candidate, for which 80% of the gap, 0.2005, therefore decides, and 0.2068 for the baseline.
 
 | version | useful in round | wall seconds | busiest bank's MB | hours | median round, s |
 | --- | --- | --- | --- | --- | --- |
@@ -94,7 +94,7 @@ That is 0.179 to 0.187 for the candidate, for which 80% of the gap, 0.2005, ther
 | 084be0a | 14, 18, 16 | 12.7, 15.9, 13.8 | 0.080 | 0.0035, 0.0044, 0.0038 | 0.57, 0.58, 0.57 |
 | 084be0a, small model | 16, 18, 16 | 7.3, 8.9, 7.5 | 0.026 | 0.0372 | 0.15, 0.17, 0.15 |
 
-The tag's hours do not depend on its higher bar: it is below 0.2005 until its banks' second upload. The step from 21 s to
+The baseline's hours do not depend on its higher bar: it is below 0.2005 until its banks' second upload. The step from 21 s to
 14 s is mostly the method's. It passes 0.2005 in round 14 to 18, where 50fcbcd needed 22 to 26; the stricter bar of the first
 measurement accounts for up to two more rounds. The three runs share one seed and differ in who makes each round's quorum.
 
@@ -222,7 +222,7 @@ in the aggregator's threads. The curve is flat at the bar, so a difference of 2 
   I first ran it for 160 rounds (253), which made the cohort of 120 look useful. Run longer, it has 254 in round 240 and 260 in round 320, on less than
   half of that run's bytes. Our private heads pass the bar in rounds 80 to 140, so their lead over it is about 2 to 3 times in rounds.
 - The baselines were not retuned for large banks. On seed 100, 80 local steps or a third of the server's step gained nothing for FedAdam after round 60.
-- The tag `baseline` was not run at this size.
+- The baseline was not run at this size.
 
 ## With the options of the joint search
 Commit 0180c9c, on 18 bank machines and six servers. No data of this size was in that search (`joint-search.md`).

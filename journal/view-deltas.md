@@ -25,7 +25,7 @@ The server keeps no second copy of the published table in its state. It rebuilds
 A round changes about 30,000 rows, and publishes the 7,000 that differ most from what banks hold. Finding them must not scan
 the table, so the candidates are the changed rows and a bounded backlog.
 
-600 generated banks with 31M rows, `full`, cohort 30, 40 rounds, three seeds (`benchmarks.codec.quality`):
+600 generated banks with 31M rows, `full`, cohort 30, 40 rounds, three seeds (`benchmarks.codec.quality` at 9e2ce7f):
 
 | | Upload, kB | Download, kB | Change in average precision (0.177) |
 | --- | --- | --- | --- |
