@@ -10,7 +10,6 @@ from fallowmere.data.bank import BankData
 from fallowmere.data.index import BankIndex
 from fallowmere.files import write_atomically
 from fallowmere.training.blobs import SharedModel
-from fallowmere.training.job import restore_model
 from fallowmere.training.quality import (
     BankQuality,
     Quality,
@@ -27,10 +26,10 @@ def write_held_out_quality(
     state_directory: Path, index: BankIndex, model: SharedModel, parameters: Arrays
 ) -> None:
     """Store the quality of the bank's own `parameters`, or null if its held-out rows lack a class."""
-    rows, header = BankData.from_index(index, model.scaling).held_out.read(MAX_ROW_COUNT), model.header
+    rows = BankData.from_index(index, model.scaling).held_out.read(MAX_ROW_COUNT)
     quality = None
     if has_both_classes(labels := rows.label > 0):
-        scores = restore_model(header.settings, header.schema, header.dimensions).score(parameters, rows)
+        scores = model.restore_architecture().score(parameters, rows)
         quality = compute_bank_quality(labels, scores)
     write_atomically(state_directory / QUALITY_FILE_NAME, msgspec.json.encode(quality))
 

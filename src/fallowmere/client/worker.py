@@ -89,7 +89,7 @@ class Worker:
                     # This expands the tables before a round waits for it.
                     self._views.get_view()
                 case messages.Assignment():
-                    await self._contribute(channel, notice, statement, blobs)
+                    await self._answer_assignment(channel, notice, statement, blobs)
                 case messages.Finished():
                     self._accept_round("work_received", channel, statement, model=statement.model)
                     # An export has nobody to ask for the last outcome.
@@ -145,7 +145,7 @@ class Worker:
                 raise ProtocolViolationError(f"invalid view of round {statement.round}: {error}") from error
             self._view_digest = statement.view
 
-    async def _contribute(
+    async def _answer_assignment(
         self, channel: Channel, assignment: messages.Assignment, base: RoundStatement, blobs: Blobs
     ) -> None:
         round_number, grant, attempt = base.round + 1, assignment.grant, assignment.attempt

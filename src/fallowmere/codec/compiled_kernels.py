@@ -26,7 +26,7 @@ _CODES_IN = types.Array(types.uint16, 1, "C", readonly=True)
 _FLOATS_OUT = types.float32[::1]
 
 
-def _compile(*argument_types: object) -> Callable[[_Function], _Function]:
+def _compile_kernel(*argument_types: object) -> Callable[[_Function], _Function]:
     """Compile an entry point for `argument_types` now, or without them a helper when it is first called."""
     if argument_types:
         decorator = numba.njit([argument_types], cache=True, nogil=True, error_model="numpy")
@@ -35,10 +35,10 @@ def _compile(*argument_types: object) -> Callable[[_Function], _Function]:
     return cast(Callable[[_Function], _Function], decorator)
 
 
-_generate_sign_words = _compile()(generate_sign_words)
+_generate_sign_words = _compile_kernel()(generate_sign_words)
 
 
-@_compile()
+@_compile_kernel()
 def _flip_signs(block: _Block, seed: int, block_index: int) -> None:
     for word_index in range(ROWS // 4):
         word = _generate_sign_words(np.uint64(seed), np.uint64(block_index * (ROWS // 4) + word_index))
@@ -47,7 +47,7 @@ def _flip_signs(block: _Block, seed: int, block_index: int) -> None:
             block[row] = simd.negate_lanes(block[row], word >> np.uint64(LANES * part))
 
 
-@_compile()
+@_compile_kernel()
 def _combine_rows(block: _Block, row: int, stride: int) -> None:
     """Apply the 4-point Walsh-Hadamard transform to four rows that are `stride` apart."""
     first, second, third, fourth = row, row + stride, row + 2 * stride, row + 3 * stride
@@ -57,8 +57,8 @@ def _combine_rows(block: _Block, row: int, stride: int) -> None:
     block[third], block[fourth] = low_sum - high_sum, low_difference - high_difference
 
 
-@_compile()
-def _transform(block: _Block, array: NDArray[Any], block_index: int) -> None:
+@_compile_kernel()
+def _apply_hadamard(block: _Block, array: NDArray[Any], block_index: int) -> None:
     """Apply the unnormalized Walsh-Hadamard transform: within rows, then in three passes across them.
 
     Meanwhile prefetch the block after `block_index` of `array`, so that memory and arithmetic overlap.
@@ -74,7 +74,7 @@ def _transform(block: _Block, array: NDArray[Any], block_index: int) -> None:
         _combine_rows(block, row, 16)
 
 
-@_compile()
+@_compile_kernel()
 def _compute_dot(left: _Block, right: _Block) -> float:
     total = simd.broadcast_value(0.0)
     for row in range(0, ROWS, 2):
@@ -82,7 +82,7 @@ def _compute_dot(left: _Block, right: _Block) -> float:
     return float(simd.sum_lanes(total))
 
 
-@_compile()
+@_compile_kernel()
 def _quantize_block(block: _Block, bits: int, block_index: int, codes: Codes, levels: _Block) -> float:
     """Write the codes of `block` by binary search, and return the decoded norm that is unbiased."""
     energy = _compute_dot(block, block)
@@ -100,7 +100,7 @@ def _quantize_block(block: _Block, bits: int, block_index: int, codes: Codes, le
     return energy / _compute_dot(block, levels) * math.sqrt(_compute_dot(levels, levels))
 
 
-@_compile()
+@_compile_kernel()
 def _decode_block(
     codes: Codes, bits: int, seed: int, block_index: int, block: _Block, output: NDArray[Any]
 ) -> float:
@@ -116,22 +116,22 @@ def _decode_block(
                 weight, codes[np.uint64((block_index * bits + plane) * ROWS + row)]
             )
     energy = BLOCK_SIZE if bits == 1 else _compute_dot(block, block)
-    _transform(block, output, block_index)
+    _apply_hadamard(block, output, block_index)
     _flip_signs(block, seed, block_index)
     return math.sqrt(BLOCK_SIZE * energy)
 
 
-@_compile()
+@_compile_kernel()
 def _restore_block(block: _Block, seed: int, block_index: int, factor: float, values: Floats) -> None:
     """Invert the shared rotation, multiply by `factor`, and write to `values`."""
-    _transform(block, values, block_index)
+    _apply_hadamard(block, values, block_index)
     _flip_signs(block, seed, block_index)
     scale = simd.broadcast_value(factor / math.sqrt(BLOCK_SIZE))
     for row in range(ROWS):
         simd.store_row(values, block_index * ROWS + row, block[row] * scale)
 
 
-@_compile(_FLOATS_IN, types.int64, types.uint64, types.uint64, _FLOATS_OUT, types.uint16[::1])
+@_compile_kernel(_FLOATS_IN, types.int64, types.uint64, types.uint64, _FLOATS_OUT, types.uint16[::1])
 def encode_blocks(
     values: Floats, bits: int, shared_seed: int, seed: int, norms: Floats, codes: Codes
 ) -> None:
@@ -150,11 +150,11 @@ def encode_blocks(
                 block[row] = simd.load_row(tail, row)
         for rotation_seed in (shared_seed, seed):
             _flip_signs(block, rotation_seed, block_index)
-            _transform(block, values, block_index)
+            _apply_hadamard(block, values, block_index)
         norms[block_index] = _quantize_block(block, bits, block_index, codes, levels) / BLOCK_SIZE
 
 
-@_compile(_FLOATS_IN, _CODES_IN, types.int64, types.uint64, types.uint64, _FLOATS_OUT)
+@_compile_kernel(_FLOATS_IN, _CODES_IN, types.int64, types.uint64, types.uint64, _FLOATS_OUT)
 def decode_blocks(
     norms: Floats, codes: Codes, bits: int, shared_seed: int, seed: int, values: Floats
 ) -> None:
@@ -165,7 +165,7 @@ def decode_blocks(
         _restore_block(block, shared_seed, block_index, factor, values)
 
 
-@_compile(
+@_compile_kernel(
     types.float32[:, ::1],
     types.uint16[:, ::1],
     types.int64,
@@ -203,7 +203,7 @@ def accumulate_blocks(
                     )
 
 
-@_compile(types.Array(types.int32, 1, "C", readonly=True), types.uint64, types.float64, _FLOATS_OUT)
+@_compile_kernel(types.Array(types.int32, 1, "C", readonly=True), types.uint64, types.float64, _FLOATS_OUT)
 def restore_blocks(totals: NDArray[np.int32], shared_seed: int, unit: float, values: Floats) -> None:
     """Write `totals` times `unit` to `values`, with the shared rotation inverted."""
     block = simd.allocate_block()
@@ -214,14 +214,14 @@ def restore_blocks(totals: NDArray[np.int32], shared_seed: int, unit: float, val
         _restore_block(block, shared_seed, block_index, unit, values)
 
 
-@_compile(_FLOATS_IN, types.float64, types.int64[::1])
+@_compile_kernel(_FLOATS_IN, types.float64, types.int64[::1])
 def accumulate_values(values: Floats, factor: float, totals: NDArray[np.int64]) -> None:
     """Multiply `values` by `factor`, round, and add to `totals`."""
     for index in range(len(values)):
         totals[index] += np.int64(np.rint(values[index] * factor))
 
 
-@_compile(_FLOATS_IN)
+@_compile_kernel(_FLOATS_IN)
 def compute_norm(values: Floats) -> float:
     """Return the Euclidean norm, summed in float64 in a fixed order, unlike the norm of BLAS."""
     sums = np.zeros(NORM_LANES)

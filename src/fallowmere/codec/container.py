@@ -62,7 +62,7 @@ def pack_container(header: msgspec.Struct, **groups: Mapping[str, NDArray[Any]])
 def unpack_container(blob: Buffer, header_type: type[_Header]) -> tuple[_Header, dict[str, NamedArrays]]:
     """Invert `pack_container`, or raise `ContainerError`. The arrays are read-only views of `blob`."""
     try:
-        return _unpack(memoryview(blob).toreadonly(), header_type)
+        return _parse_container(memoryview(blob).toreadonly(), header_type)
     except (struct.error, msgspec.DecodeError, ValueError, KeyError, OverflowError) as error:
         raise ContainerError(f"cannot read blob as {header_type.__name__}: {error}") from error
 
@@ -72,7 +72,9 @@ def has_version_one(blob: Buffer) -> bool:
     return blob[:8] == _PREFIX.pack(_MAGIC, 1, 0)[:8]
 
 
-def _unpack(buffer: memoryview, header_type: type[_Header]) -> tuple[_Header, dict[str, NamedArrays]]:
+def _parse_container(
+    buffer: memoryview, header_type: type[_Header]
+) -> tuple[_Header, dict[str, NamedArrays]]:
     magic, version, index_size = _PREFIX.unpack_from(buffer)
     if magic != _MAGIC or not 1 <= version <= CONTAINER_FORMAT_VERSION:
         raise ValueError(f"unknown magic {magic!r} or format version {version}")

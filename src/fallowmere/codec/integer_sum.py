@@ -79,11 +79,11 @@ class IntegerSum:
         self, payloads: Sequence[ParsedPayload], executor: Executor | None = None
     ) -> None:
         """Add one or more `payloads` in one pass over the sum's memory, which `executor`'s threads share."""
-        self._accumulate(payloads, 1, executor)
+        self._accumulate_payloads(payloads, 1, executor)
 
     def subtract_payload(self, payload: Buffer) -> None:
         """Remove a payload that was added, exactly."""
-        self._accumulate([parse_payload(self.layout, payload)], -1, None)
+        self._accumulate_payloads([parse_payload(self.layout, payload)], -1, None)
 
     @property
     def frame_count(self) -> int:
@@ -162,7 +162,9 @@ class IntegerSum:
             np.multiply(totals, segment.unit, out=values)
         return values[: segment.size]
 
-    def _accumulate(self, payloads: Sequence[ParsedPayload], sign: int, executor: Executor | None) -> None:
+    def _accumulate_payloads(
+        self, payloads: Sequence[ParsedPayload], sign: int, executor: Executor | None
+    ) -> None:
         if any(payload.is_abstention for payload in payloads):
             raise PayloadError("abstention", "an abstention is not a contribution")
         if not 0 <= (count := self.payload_count + sign * len(payloads)) <= MAX_CONTRIBUTORS:

@@ -46,7 +46,7 @@ def encode_blocks(
     blocks.ravel()[: len(values)] = values
     planes, levels = np.empty((len(norms), bits, BLOCK_SIZE), bool), np.zeros_like(blocks)
     with np.errstate(all="ignore"):
-        blocks = _transform(_flip_signs(_transform(_flip_signs(blocks, shared_seed)), seed))
+        blocks = _apply_hadamard(_flip_signs(_apply_hadamard(_flip_signs(blocks, shared_seed)), seed))
         energies = _compute_dots(blocks, blocks)
         half_steps = (STEPS[bits] / 2 * np.sqrt(energies / BLOCK_SIZE)).astype(np.float32)[:, None]
         for plane in reversed(range(bits)):
@@ -64,7 +64,7 @@ def decode_blocks(
     blocks, lengths = _decode_codes(codes, bits, seed, 0)
     scales = (norms / lengths / math.sqrt(BLOCK_SIZE)).astype(np.float32)
     np.multiply(
-        _flip_signs(_transform(blocks), shared_seed), scales[:, None], out=values.reshape(blocks.shape)
+        _flip_signs(_apply_hadamard(blocks), shared_seed), scales[:, None], out=values.reshape(blocks.shape)
     )
 
 
@@ -93,7 +93,7 @@ def accumulate_blocks(
 
 def restore_blocks(totals: NDArray[np.int32], shared_seed: int, unit: float, values: Floats) -> None:
     """Write `totals` times `unit` to `values`, with the shared rotation inverted."""
-    blocks = _flip_signs(_transform(totals.astype(np.float32).reshape(-1, BLOCK_SIZE)), shared_seed)
+    blocks = _flip_signs(_apply_hadamard(totals.astype(np.float32).reshape(-1, BLOCK_SIZE)), shared_seed)
     np.multiply(blocks.ravel(), np.float32(unit / math.sqrt(BLOCK_SIZE)), out=values)
 
 
@@ -117,7 +117,7 @@ def _compute_dots(left: Floats, right: Floats) -> NDArray[np.float64]:
     return np.asarray(sums[:, 0], np.float64)
 
 
-def _transform(blocks: Floats) -> Floats:
+def _apply_hadamard(blocks: Floats) -> Floats:
     """Return the unnormalized Walsh-Hadamard transform of each block. Overwrites `blocks`.
 
     Each pass combines neighbours and rotates the bits of the index, so that all passes are alike.

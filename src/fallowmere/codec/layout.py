@@ -67,12 +67,12 @@ def choose_bits(sizes: Mapping[str, int], bits: int, small_bits: int) -> dict[st
     """
     small_size = min(max(sizes.values(), default=0) // 2, MAX_SMALL_SIZE)
 
-    def choose(size: int) -> int:
+    def choose_width(size: int) -> int:
         if size <= BLOCK_SIZE // 4:
             return UNCOMPRESSED_BITS
         return max(bits, small_bits) if size < small_size else bits
 
-    return {name: choose(size) for name, size in sizes.items()}
+    return {name: choose_width(size) for name, size in sizes.items()}
 
 
 class Segment(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -11,13 +11,13 @@ from fallowmere.bilevel.problem import Vector
 from fallowmere.data.columns import ColumnError, convert_labels, convert_numbers
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.layout import VALIDATION, list_files, require_table
-from fallowmere.data.reader import encode_batch, split_records, write_batches
+from fallowmere.data.reader import write_batches
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, TableFile, read_batches
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.paired_bootstrap import Labels
-from fallowmere.serving.predict import restore_architecture
+from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
 
 
@@ -35,12 +35,7 @@ class EvaluationRows:
 
     def compute_scores(self, model: SharedModel) -> Vector:
         """Return the scores that `fallowmere predict` gives to the rows."""
-        schema, architecture = model.header.schema, restore_architecture(model)
-        parts = (
-            architecture.score(model.parameters, rows)
-            for batch in self._read_batches(schema.feature_columns)
-            for rows in split_records(encode_batch(batch, schema), schema, model.scaling)
-        )
+        parts = map(Scorer(model).score_batch, self._read_batches(model.header.schema.feature_columns))
         return np.concatenate([np.empty(0, np.float32), *parts])
 
     def read_scores(self, scores_path: Path, column_name: str, row_count: int) -> Vector:

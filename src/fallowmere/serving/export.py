@@ -15,7 +15,6 @@ from fallowmere.models.fraud import FraudModel
 from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.onnx_graph import build_onnx_model
 from fallowmere.training.blobs import ModelHeader, SharedModel
-from fallowmere.training.job import restore_model
 from fallowmere.training.settings import upgrade_settings
 from fallowmere.training.warm_start import PARAMETERS_PREFIX, SCALING_PREFIX
 
@@ -45,7 +44,7 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
             {name: np.ascontiguousarray(array) for name, array in tensors.items()}, metadata
         )
     }
-    architecture = restore_model(header.settings, header.schema, header.dimensions)
+    architecture = model.restore_architecture()
     vocabulary = model.scaling.vocabulary
     if isinstance(architecture, FraudModel) and not (vocabulary and vocabulary.is_encrypted):
         graph = build_onnx_model(architecture.network, parameters, header.schema, model.scaling, metadata)

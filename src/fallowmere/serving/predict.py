@@ -4,19 +4,16 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
 import pyarrow as pa
 
-from fallowmere.bilevel.problem import SCORED_BLOCKS
 from fallowmere.data.columns import ColumnError, get_scalar_column
 from fallowmere.data.disagreements import find_disagreements
-from fallowmere.data.reader import SCORE_COLUMN, SCORE_FIELD, encode_batch, split_records, write_batches
+from fallowmere.data.reader import SCORE_COLUMN, SCORE_FIELD, write_batches
 from fallowmere.data.reservoir import Reservoir
 from fallowmere.data.tables import Batch, read_batches
 from fallowmere.errors import InputError
-from fallowmere.models.model import Model
+from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
-from fallowmere.training.job import restore_model
 
 
 @dataclass(frozen=True)
@@ -37,7 +34,7 @@ def predict_table(
         raise InputError(
             f"the key columns {list(key_names)} must differ from each other and from {SCORE_COLUMN!r}"
         )
-    schema, architecture = model.header.schema, restore_architecture(model)
+    schema, scorer = model.header.schema, Scorer(model)
     column_names = list(dict.fromkeys([*schema.feature_columns, *key_names]))
     first_batch = next(read_batches(table_path, column_names), None) if key_names else None
     key_fields = [
@@ -48,34 +45,13 @@ def predict_table(
 
     def iterate_columns() -> Iterator[list[pa.Array]]:
         for batch in read_batches(table_path, column_names):
-            records = encode_batch(batch, schema)
+            scores = scorer.score_batch(batch)
             reservoir.add_batch(batch)
-            scores = [
-                architecture.score(model.parameters, rows)
-                for rows in split_records(records, schema, model.scaling)
-            ]
-            yield [
-                *(_convert_key(batch, field) for field in key_fields),
-                np.concatenate(scores, dtype=np.float32),
-            ]
+            yield [*(_convert_key(batch, field) for field in key_fields), scores]
 
     output_path.parent.mkdir(parents=True, exist_ok=True)
     row_count = write_batches(output_path, pa.schema([*key_fields, SCORE_FIELD]), iterate_columns())
     return PredictionReport(row_count, find_disagreements(reservoir.records, schema, model.scaling))
-
-
-def restore_architecture(model: SharedModel) -> Model:
-    """Return the model that the parameters of `model` belong to."""
-    header = model.header
-    architecture = restore_model(header.settings, header.schema, header.dimensions)
-    for name in SCORED_BLOCKS:
-        size, expected_size = model.parameters[name].size, architecture.block_sizes[name]
-        if size != expected_size:
-            raise InputError(
-                f"the export has {size} {name} parameters, but model {header.settings.model!r} "
-                f"of this release has {expected_size}"
-            )
-    return architecture
 
 
 def _convert_key(batch: Batch, field: pa.Field) -> pa.Array:

@@ -23,9 +23,10 @@ from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.models.dimensions import Dimensions
+from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.keys import CategoryKey
-from fallowmere.training.job import Learner, create_learner
+from fallowmere.training.job import Learner, create_learner, restore_model
 from fallowmere.training.settings import TrainingSettings, compute_job_digest, upgrade_settings
 
 _VERSION_ONE_PAYLOAD_FORMAT = 6
@@ -66,6 +67,10 @@ class SharedModel:
     def decrypt_vocabulary(self, key: CategoryKey | None) -> "SharedModel":
         """Return this model in the form that can encode rows."""
         return SharedModel(self.header, *decrypt_model(self.parameters, self.scaling, key))
+
+    def restore_architecture(self) -> Model:
+        """Return the model that `parameters` belong to."""
+        return restore_model(self.header.settings, self.header.schema, self.header.dimensions)
 
 
 class JobDigests:
