@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.histograms import count_values
+from fallowmere.data.histograms import ValueCounts, count_values
 from fallowmere.data.rows import Records, hash_category
 from fallowmere.data.scaling import ColumnProfile, Scaling, compute_magnitude
 from fallowmere.data.schema import Schema
@@ -67,17 +67,20 @@ def _describe_numbers(
         return None if null_share ** len(column) > _SIGNIFICANCE_LEVEL else ALL_NULL
     if len(column) < MIN_ROW_COUNT:
         return None
-    if profile is not None and (description := _compare_with_profile(column, profile)):
+    value_counts = count_values(column)
+    if profile is not None and (description := _compare_with_profile(column, value_counts, profile)):
         return description
-    values, _, is_sentinel = count_values(column)
+    values, _, is_sentinel = value_counts
     is_regular = ~is_null & ~np.isin(column, values[is_sentinel])
     if is_regular.sum() >= MIN_ROW_COUNT and np.median(np.abs(scaled[is_regular])) > _OUTLIER_DEVIATIONS:
         return f"has values around {np.median(column[is_regular]):.4g}, far outside the consortium's range"
     return None
 
 
-def _compare_with_profile(column: NDArray[np.float32], profile: ColumnProfile) -> str | None:
-    values, counts, is_sentinel = count_values(column)
+def _compare_with_profile(
+    column: NDArray[np.float32], value_counts: ValueCounts, profile: ColumnProfile
+) -> str | None:
+    values, counts, is_sentinel = value_counts
     if (null_share := np.isnan(column).mean()) > profile.null_share + _MAX_NULL_SHARE_INCREASE:
         return f"is null in {null_share:.0%} of the rows, against {profile.null_share:.0%} in the consortium"
     if is_sentinel.any() and profile.sentinel_share <= 0.5:

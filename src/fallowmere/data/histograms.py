@@ -14,6 +14,7 @@ from fallowmere.data.rows import HASH_BUCKET_COUNT, Records
 from fallowmere.data.schema import Schema
 
 Vector = NDArray[np.float64]
+ValueCounts = tuple[Vector, NDArray[np.intp], NDArray[np.bool_]]
 
 # Bins are powers of 4 from 2^-40 to 2^64 for each sign, followed by one bin for zero.
 MIN_EXPONENT, BINS_PER_SIGN = -20, 52
@@ -82,7 +83,7 @@ def split_counts(histograms: NDArray[np.floating]) -> list[NDArray[Any]]:
     )
 
 
-def count_values(column: NDArray[np.float32]) -> tuple[Vector, NDArray[np.intp], NDArray[np.bool_]]:
+def count_values(column: NDArray[np.float32]) -> ValueCounts:
     """Return the sorted distinct finite values, their counts, and which of them are sentinels.
 
     A sentinel stands for null: a frequent extreme far from all other values, or the only negative one.

@@ -160,14 +160,14 @@ class BankSession:
             elif self._view_round < head.round and not self._awaits_prefetch_ack and self.is_active:
                 self._awaits_prefetch_ack = True
                 actions.append(SendPrefetch(head.round, self._take_missing_blobs(head)))
-        self._update_candidacy(head, now)
+        self._update_candidacy(head)
         return actions
 
     def _take_missing_blobs(self, head: CommitRecord) -> tuple[str, ...]:
         view_round, self._view_round = self._view_round, head.round
         return _list_blobs(head, view_round)
 
-    def _update_candidacy(self, head: CommitRecord, now: float) -> None:
+    def _update_candidacy(self, head: CommitRecord) -> None:
         is_late = self._unanswered_grant is not None and self._unanswered_grant.round <= head.round
         if is_late:
             self._core.remove_candidate(self._bank)

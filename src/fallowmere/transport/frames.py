@@ -1,4 +1,4 @@
-"""The frames of the WebSocket between a bank and an aggregator."""
+"""MessagePack messages as the binary frames of a WebSocket."""
 
 from collections.abc import Iterator
 from typing import TypeVar
@@ -23,9 +23,11 @@ async def send_frame(socket: WebSocket, message: msgspec.Struct) -> None:
     await socket.send_bytes(msgspec.msgpack.encode(message))
 
 
-async def receive_frame(socket: WebSocket, decoder: msgspec.msgpack.Decoder[_Message]) -> _Message:
+async def receive_frame(
+    socket: WebSocket, decoder: msgspec.msgpack.Decoder[_Message], timeout_seconds: float | None = None
+) -> _Message:
     """Return the next message. Raise `ConnectionError` at the end, and `RefusalError` if it is malformed."""
-    frame = await socket.receive()
+    frame = await socket.receive(timeout_seconds)
     if frame.type is not aiohttp.WSMsgType.BINARY:
         raise ConnectionResetError(f"the connection ended with a frame of type {frame.type.name}")
     try:

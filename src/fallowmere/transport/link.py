@@ -2,14 +2,14 @@
 
 from collections.abc import Callable
 
-import aiohttp
 import msgspec
-from aiohttp import web
 
 from fallowmere.concurrency import Signal, open_task_group, wait_for_event
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS, LIVENESS_TIMEOUT_SECONDS
 from fallowmere.protocol.tree import MAX_PUSHED_SUM_BYTES
-from fallowmere.transport.routes import Message, decode_message
+from fallowmere.transport.frames import WebSocket as WebSocket
+from fallowmere.transport.frames import receive_frame, send_frame
+from fallowmere.transport.routes import Message
 
 LINK_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS
 CLOSE_TIMEOUT_SECONDS = 0.5
@@ -18,15 +18,10 @@ COALESCING_SECONDS = 0.02
 # Top-ups can give one aggregator a batch of several cohorts. A larger sum ends the link, and is then pulled.
 MAX_LINK_MESSAGE_BYTES = 4 * MAX_PUSHED_SUM_BYTES
 
-WebSocket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
-
 
 async def receive_message(socket: WebSocket, message_type: type[Message]) -> Message:
     """Return the next message, or raise `ConnectionError` or `TimeoutError`."""
-    frame = await socket.receive(LINK_TIMEOUT_SECONDS)
-    if frame.type is not aiohttp.WSMsgType.BINARY:
-        raise ConnectionResetError(f"the link ended with a frame of type {frame.type.name}")
-    return decode_message(frame.data, message_type)
+    return await receive_frame(socket, msgspec.msgpack.Decoder(message_type), LINK_TIMEOUT_SECONDS)
 
 
 async def exchange_messages(
@@ -42,7 +37,7 @@ async def exchange_messages(
     async def send_messages() -> None:
         while True:
             change = changes.next_change
-            await socket.send_bytes(msgspec.msgpack.encode(create_message()))
+            await send_frame(socket, create_message())
             await changes.wait_until(has_urgent_change, COALESCING_SECONDS)
             await wait_for_event(change, HEARTBEAT_SECONDS)
 
