@@ -18,7 +18,6 @@ CASES: dict[str, dict[str, Any]] = {
     "healthy": {},
     "dropout": {"dropout_rate": 0.3},
     "slow_banks": {"slow_share": 0.1},
-    "half_as_slow_banks": {"slow_share": 0.1, "slowdown": 5.0},
     **{fault: {"fault": fault} for fault in SERVER_FAULTS},
 }
 HEADER = ["case", "p50", "p99", "worst", "fault's cost", "banks a round", "never merged", "suspensions"]

@@ -143,7 +143,7 @@ class HonestClient(_Client):
     async def _contribute(self, channel, assignment):
         base, attempt = self._accept_round(assignment.round), assignment.attempt
         if not participant.get_reusable_payload(self._progress, attempt, self._scenario.policy):
-            await self._world.compute_update(self._name)
+            await self._world.compute_update(self._name, assignment.max_seconds)
             if self._world.faults.draw_event(self._scenario.abstention_rate):
                 self._world.history.coverage["abstention"] += 1
                 channel.socket.send_message(Decline())

@@ -6,13 +6,15 @@ not modelled, apart from a fixed time for the merge.
 
 import asyncio
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import combinations, pairwise
 
 from fallowmere.codec.layout import Segment, UploadLayout
+from fallowmere.concurrency import get_loop_time
 from fallowmere.failpoints import RoundPhase
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
+from fallowmere.protocol.work_share import WorkShareEstimator
 from tests.simulation.scenario import Scenario
 from tests.simulation.world import World
 
@@ -23,6 +25,7 @@ REGIONS = {"leaf-0": 0, "root": 1, "leaf-2": 2} | {f"coordinator-{index}": index
 BANK_LINKS = 3 * [(0.015, 62.5e6)] + 4 * [(0.04, 25e6)] + 3 * [(0.08, 12.5e6)]
 UPLOAD_LAYOUT = UploadLayout((Segment("update", 15_000, 32, 1.0),), rotation_seed=0)
 MERGE_SECONDS = 0.03
+SLOWDOWN = 10
 TIME_SLICE_SECONDS = 0.05
 FIRST_TIMED_ROUND = 10
 FAULT_ROUND = 40
@@ -38,7 +41,6 @@ class Workload:
     round_count: int = 100
     dropout_rate: float = 0.0
     slow_share: float = 0.0
-    slowdown: float = 10.0
     fault: str | None = None
 
 
@@ -67,16 +69,22 @@ class ReferenceWorld(World):
         self._workload = workload
         self._indexes = {bank: index for index, bank in enumerate(banks)}
         self._machine_loads = Counter()
+        self._work_shares = defaultdict(WorkShareEstimator)
 
-    async def compute_update(self, bank):
-        machine, remaining_seconds = self._indexes[bank] // len(BANK_LINKS), self.rng.uniform(0.1, 0.2)
-        slowdown = self._workload.slowdown if bank in self.slow_banks else 1
+    async def compute_update(self, bank, max_seconds):
+        started_at, work_share = get_loop_time(), self._work_shares[bank].get_work_share(max_seconds)
+        machine, remaining_seconds = (
+            self._indexes[bank] // len(BANK_LINKS),
+            work_share * self.rng.uniform(0.1, 0.2),
+        )
+        slowdown = SLOWDOWN if bank in self.slow_banks else 1
         self._machine_loads[machine] += 1 / slowdown
         while remaining_seconds > 0:
             slice_seconds = min(remaining_seconds, TIME_SLICE_SECONDS)
             await asyncio.sleep(slice_seconds * slowdown * max(self._machine_loads[machine] / 2, 1))
             remaining_seconds -= slice_seconds
         self._machine_loads[machine] -= 1 / slowdown
+        self._work_shares[bank].observe_computation(get_loop_time() - started_at, work_share)
 
     async def inject_faults(self):
         links = self.replicas.links

@@ -90,7 +90,7 @@ class World:
     def rank_aggregators(self, bank):
         return self.rng.sample(list(self.scenario.parents), len(self.scenario.parents))
 
-    async def compute_update(self, bank):
+    async def compute_update(self, bank, max_seconds):
         await asyncio.sleep(self.client_disks[bank].work_seconds * self.rng.uniform(0.7, 1.3))
 
     async def inject_faults(self):

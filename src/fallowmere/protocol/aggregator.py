@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from fallowmere.protocol.bank_messages import Offer
+from fallowmere.protocol.bank_messages import MAX_EAGER_PAYLOAD_BYTES, Offer
 from fallowmere.protocol.candidates import CandidateTable
 from fallowmere.protocol.deadlines import CollectionTimer
 from fallowmere.protocol.messages import BankState, Directive, Grant, Report, Statement
@@ -52,6 +52,7 @@ class AggregatorCore:
         )
         self._unstated_bytes: defaultdict[str, int] = defaultdict(int)
         self._closed_grants: list[tuple[int, str]] = []
+        self._unanswered_grants: set[tuple[int, str]] = set()
         self._statement: Statement | None = None
         self._statement_number = 0
         self._query_id = 0
@@ -112,16 +113,17 @@ class AggregatorCore:
         for grant in list(self._grants.values()):
             if not self._is_usable(grant, now):
                 self._close_unused_grant(grant.bank)
-        if self._statement is None and (self._unstated_bytes or self._closed_grants):
+        settled_grants = tuple(key for key in self._closed_grants if key not in self._unanswered_grants)
+        if self._statement is None and (self._unstated_bytes or settled_grants):
             self._statement_number += 1
             self._statement = Statement(
                 self._incarnation,
                 self._statement_number,
                 dict(self._unstated_bytes),
-                tuple(self._closed_grants),
+                settled_grants,
             )
             self._unstated_bytes.clear()
-            self._closed_grants.clear()
+            self._closed_grants = [key for key in self._closed_grants if key in self._unanswered_grants]
         self._report_number += 1
         head, directive = self.head, self.directive
         return Report(
@@ -209,6 +211,16 @@ class AggregatorCore:
             return None
         is_busy = bank in self._uploading or bank in self._contributions
         return grant if self._candidates.is_offered(bank) and not is_busy else None
+
+    def assign_grant(self, grant: Grant) -> None:
+        """Keep `grant` charged in the ledger until `settle_grant`: its bank may send an eager payload."""
+        self._unanswered_grants.add((grant.sequence, grant.bank))
+
+    def settle_grant(self, grant: Grant, is_answered: bool) -> None:
+        """End `assign_grant`. Without an answer, charge the payload that may have been lost on its way."""
+        self._unanswered_grants.discard((grant.sequence, grant.bank))
+        if not is_answered:
+            self._unstated_bytes[grant.bank] += min(grant.reserved_bytes, MAX_EAGER_PAYLOAD_BYTES)
 
     def meter_bytes(self, bank: str, byte_count: int, now: float) -> bool:
         """Charge `byte_count` received bytes to `bank`; return whether it is still within the budget."""
