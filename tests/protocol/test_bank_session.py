@@ -118,3 +118,15 @@ def test_slow_bank_shrinks_its_work_until_it_fits_and_recovers():
     assert estimator.get_work_share(0.0) == 1
     compute_updates(1, count=1)
     assert estimator.get_work_share(0.8) == 1
+
+
+def test_ledger_keeps_a_payload_that_may_have_been_sent_into_a_cut_link(script):
+    session = BankSession(script.cores["left"], "a", Join(0, is_caught_up=True))
+    session.advance(script.now)
+    expected_bytes = script.leader.get_status(script.now).usage_by_bank["a"]
+    commit_without_bank_a(script)
+    for act in (lambda: session.advance(script.now), session.close):
+        act()
+        for _ in range(3):
+            script.advance(1)
+        assert script.leader.get_status(script.now).usage_by_bank["a"] == expected_bytes > 0

@@ -118,6 +118,7 @@ class BankSession:
         if grant is None or (isinstance(answer, Offer) and answer.grant != grant.sequence):
             return
         self._unanswered_grant, self._work_seconds = None, now - self._assigned_at
+        self._core.settle_grant(grant, is_answered=True)
         if isinstance(answer, Offer):
             self._pending = PendingUpload(grant.round, answer.digest)
         elif grant.round > self._cancelled_round:
@@ -130,6 +131,8 @@ class BankSession:
     def close(self) -> None:
         """Withdraw the bank. A later session of the bank may begin only after this."""
         self.is_over = True
+        if grant := self._unanswered_grant:
+            self._core.settle_grant(grant, is_answered=False)
         self._core.remove_candidate(self._bank)
 
     def advance(self, now: float) -> list[SessionAction]:
@@ -151,6 +154,7 @@ class BankSession:
                 actions.append(SendModel(head.round, head.model))
             elif grant := self._core.get_grant(self._bank, now):
                 self._unanswered_grant, self._assigned_at = grant, now
+                self._core.assign_grant(grant)
                 blobs = self._take_missing_blobs(head)
                 actions.append(
                     SendAssignment(
