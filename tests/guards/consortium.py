@@ -46,7 +46,7 @@ class Consortium:
         self.policy = self.run.get_policy()
         self.trainer = ServerTrainer(self.run.training, self.run.schema)
         self.expected_state = ServerState()
-        self.expected_state.apply_result(self.trainer.create_initial_round())
+        self.expected_state.apply_result(self.trainer.create_initial_round(self.policy.budget_bytes))
 
     def get_head(self):
         return self.deployment.list_commits()[-1]
