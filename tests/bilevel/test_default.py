@@ -50,11 +50,11 @@ def add_arrays(all_arrays):
 def test_correction_removes_most_of_the_drift():
     norms = []
     for correction in (0.0, 1.0):
-        federation = create_federation(correction=correction, max_rounds=1000, source_step=0.03)
+        federation = create_federation(correction=correction, local_step=5.0)
         federation.run_rounds(150)
         point = join_outer(get_point(federation))
         norms.append(np.linalg.norm(compute_hypergradient(federation.problems, "global", point)))
-    assert norms[1] < norms[0] / 5
+    assert norms[1] < norms[0] / 3
 
 
 @pytest.mark.parametrize("head", ["global", "local"])

@@ -7,11 +7,10 @@ import numpy as np
 
 from fallowmere.bilevel.algorithm import CONVERGED, WORK_SHARE, Segments
 from fallowmere.bilevel.arrays import create_scalar, get_scalar, select_blocks
-from fallowmere.bilevel.default import census, monitor, server, stopping, tables
+from fallowmere.bilevel.default import census, monitor, outliers, server, stopping, tables
 from fallowmere.bilevel.default.client import run_local_steps
 from fallowmere.bilevel.default.curvature import (
     DIRECTION,
-    DIRECTION_BITS,
     declare_segments,
     initialize_curvature,
 )
@@ -54,7 +53,7 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.bilevel.segments import Changes, Dense, SparseRows
 
-INITIAL_TRUST = 0.25
+VIEW_DIRECTION_BITS = 2
 WARM_ROUNDS = 20
 INITIAL_HEAD_PRECISION = 200.0
 WEIGHTING_NORM_LIMIT = 0.2
@@ -93,6 +92,7 @@ class Fallowmere:
             initial_offset_means=offset_means,
             momentum=MomentumState(np.zeros_like(point), np.zeros_like(point)),
             stopping=stopping.StoppingState(point),
+            median_disagreement=outliers.INITIAL_MEDIAN,
             census=census.Census(),
             monitor=monitor.initialize_monitor(),
         )
@@ -116,7 +116,7 @@ class Fallowmere:
         segments: dict[str, Dense | SparseRows] = {
             name: Dense(array.size, 32) for name, array in arrays.items()
         }
-        for name, bits in (("point", 16), ("whiteners", 16), (DIRECTION, DIRECTION_BITS)):
+        for name, bits in (("point", 16), ("whiteners", 16), (DIRECTION, VIEW_DIRECTION_BITS)):
             segments[name] = Dense(arrays[name].size, bits)
         for name, values in self._settings.select_tables(state).items():
             table = self._settings.structure.tables[name]
@@ -133,6 +133,7 @@ class Fallowmere:
             WEIGHTING_DIRECTION: Dense(current.weighting.logits.size, 16, WEIGHTING_NORM_LIMIT),
             PRIOR_DIRECTION: Dense(prior_size, 16, math.sqrt(prior_size)),
             **census.SEGMENTS,
+            outliers.DISAGREEMENT: outliers.SEGMENT,
             VALIDATION: stopping.SEGMENT,
             **monitor.SEGMENTS,
         }
@@ -245,6 +246,7 @@ class Fallowmere:
             state.curvature.norms,
             state.weighting.logits,
             state.private_prior,
+            state.median_disagreement,
             local_step=self._settings.options.local_step * step_size,
             local_radius=float(np.linalg.norm(state.momentum.step)),
         )

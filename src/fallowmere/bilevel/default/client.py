@@ -19,10 +19,12 @@ import math
 import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.census import report_count
 from fallowmere.bilevel.default.curvature import Basis, create_segments, is_refresh_round, measure_moments
 from fallowmere.bilevel.default.monitor import report_scores
 from fallowmere.bilevel.default.objective import Directions, Objective, ObjectiveSource, RoundContext
+from fallowmere.bilevel.default.outliers import DISAGREEMENT, compute_inlier_weight
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
     PRIOR_DIRECTION,
@@ -66,7 +68,9 @@ def run_local_steps(
     )
     objective = source.create_objective(blocks, context, rng)
     upload: Segments = report_scores(objective.score_held_out(blocks), rng)
-    reported_loss = private.validation_loss if is_fresh else None
+    reported_loss = (
+        private.validation_loss if is_fresh and private.data_version == objective.data_version else None
+    )
     upload[VALIDATION], loss = report_loss(objective.compute_validation_loss(blocks), reported_loss)
 
     whitening = Basis.unpack(layout, view.whiteners)
@@ -87,19 +91,27 @@ def run_local_steps(
         for name, step in steps[-1].private_steps.items():
             objective.private[name] -= step
 
-    upload |= _summarize_tables(settings, objective, steps) | {
-        WEIGHTING_DIRECTION: (np.mean([step.weighting for step in steps], axis=0)),
-        PRIOR_DIRECTION: objective.prior_direction,
-        **report_count(objective.total_example_count, objective.secret_seed, private.round < 0),
-    }
+    weight = compute_inlier_weight(objective.disagreement, view.median_disagreement)
     direction = np.mean(whitened, axis=0) + options.direction_momentum * correction
-    upload |= create_segments(layout, direction)
+    upload |= {
+        **create_segments(layout, weight * direction),
+        **_summarize_tables(settings, objective, steps, weight),
+        **report_count(objective.total_example_count, objective.secret_seed, private.round < 0),
+        WEIGHTING_DIRECTION: weight * np.mean([step.weighting for step in steps], axis=0),
+        PRIOR_DIRECTION: weight * objective.prior_direction,
+        DISAGREEMENT: create_scalar(objective.disagreement - view.median_disagreement),
+        VALIDATION: weight * upload[VALIDATION],
+    }
     if is_refresh_round(view.round):
-        upload |= measure_moments(layout, whitened, view.norms)
-    return upload, PrivateState(view.round, loss, total / np.float32(step_count), objective.private)
+        upload |= measure_moments(layout, whitened, view.norms, weight)
+    return upload, PrivateState(
+        view.round, objective.data_version, loss, total / np.float32(step_count), objective.private
+    )
 
 
-def _summarize_tables(settings: Settings, objective: Objective, steps: list[Directions]) -> Segments:
+def _summarize_tables(
+    settings: Settings, objective: Objective, steps: list[Directions], weight: float
+) -> Segments:
     """Return each table's upload. A row's curvature is the empirical Fisher information of the batches."""
     uploads = {}
     for name, indices in objective.table_rows.items():
@@ -107,6 +119,6 @@ def _summarize_tables(settings: Settings, objective: Objective, steps: list[Dire
         scale = np.float32(math.sqrt(objective.example_count) / len(steps) ** 2)
         curvatures = scale * np.einsum("kwr,kwr->r", gradients, gradients)
         uploads[name] = create_table_upload(
-            settings.structure.tables[name], indices, gradients.mean(axis=0).T, curvatures
+            settings.structure.tables[name], indices, weight * gradients.mean(axis=0).T, weight * curvatures
         )
     return uploads

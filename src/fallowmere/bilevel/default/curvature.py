@@ -43,7 +43,7 @@ INITIAL_TRACE = 30.0
 MIN_TRACE = 1e-6  # Keeps the whiteners finite for a matrix without any gradient.
 MAX_DAMPING_MULTIPLE = 8
 FACTOR_DECAY = 0.4
-FIRST_SPARSE_REFRESH, REFRESH_INTERVAL = 12, 3
+FIRST_SPARSE_REFRESH, REFRESH_INTERVAL = 12, 4
 
 
 @dataclass(frozen=True)
@@ -108,7 +108,9 @@ def create_segments(layout: DenseLayout, direction: Vector) -> Arrays:
     }
 
 
-def measure_moments(layout: DenseLayout, batch_directions: Sequence[Vector], norms: Vector) -> Arrays:
+def measure_moments(
+    layout: DenseLayout, batch_directions: Sequence[Vector], norms: Vector, weight: float = 1.0
+) -> Arrays:
     """Return the covariance of the mean of `batch_directions`: its shape, and its size relative to `norms`.
 
     The size can change a hundredfold in an early round. Clipping both together would lose that.
@@ -118,9 +120,10 @@ def measure_moments(layout: DenseLayout, batch_directions: Sequence[Vector], nor
     for index, matrices in enumerate(zip(*map(layout.split_matrices, centered), strict=True)):
         moments = compute_second_moments(matrices)
         trace = compute_trace(moments.left)
-        segments[f"{MOMENTS}/{index}"] = pack_triangles([moments]) / np.float32(trace + 1e-30)
+        segments[f"{MOMENTS}/{index}"] = pack_triangles([moments]) * np.float32(weight / (trace + 1e-30))
         variance = trace / count / max(count - 1, MEAN_SHARE**2)
-        segments[f"{SCALE}/{index}"] = create_scalar(math.sqrt(variance) / norms[index] - MAX_SCALE / 2)
+        scale = 1 + weight * (math.sqrt(variance) / norms[index] - 1)
+        segments[f"{SCALE}/{index}"] = create_scalar(scale - MAX_SCALE / 2)
     return segments
 
 

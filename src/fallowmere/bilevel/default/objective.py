@@ -60,6 +60,8 @@ class Objective(Protocol):
     Attributes:
         example_count, total_example_count: The distinct examples in this round, and at the bank.
         secret_seed: A number that is the same in each round, and that only the bank knows.
+        data_version: A number below 2**24 that changes when the held-out examples do.
+        disagreement: See `fallowmere.bilevel.default.outliers`.
         table_rows: The ascending rows of each table that the batches read.
         private: The bank's own part of the inner solution and of the auxiliary vector. Updated in place.
         prior_direction: How to raise the evidence for the private parameters: the change of the logarithm of
@@ -69,6 +71,8 @@ class Objective(Protocol):
     example_count: float
     total_example_count: float
     secret_seed: int
+    data_version: int
+    disagreement: float
     table_rows: Mapping[str, NDArray[np.intp]]
     private: Arrays
     prior_direction: Vector

@@ -7,7 +7,7 @@ from functools import cached_property
 import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
-from fallowmere.bilevel.arrays import compute_means
+from fallowmere.bilevel.arrays import compute_means, get_scalar
 from fallowmere.bilevel.default.census import update_census
 from fallowmere.bilevel.default.curvature import (
     DIRECTION,
@@ -17,6 +17,7 @@ from fallowmere.bilevel.default.curvature import (
     update_curvature,
 )
 from fallowmere.bilevel.default.momentum import adapt_scale, add_step
+from fallowmere.bilevel.default.outliers import DISAGREEMENT
 from fallowmere.bilevel.default.prior import compute_prior_gradient, solve_newton_step, update_precisions
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
@@ -39,7 +40,7 @@ CORRECTION_PRECISION = 50.0  # A prior precision over the root of a typical bank
 INITIAL_OFFSET_BANKS = 4.0  # In each round, the initial offsets count as much as this many banks.
 FREE_OFFSET_COUNT = 2  # The leading offsets, which do not describe a source, are exempt.
 WORSE_ROUND_COUNT = 20
-HORIZON_SCALE, HORIZON_POWER = 3.3, 0.3
+HORIZON_SCALE, HORIZON_POWER = 2.4, 0.34
 FINAL_STEP_SHARE = 0.1
 AVERAGE_POWER = 8  # An iterate's weight in the moving average grows with about this power of its round.
 PRECISION_STEP, OFFSET_STEP = 0.5, 0.7
@@ -72,7 +73,7 @@ def compute_schedule(settings: Settings, state: ServerState) -> float:
     """Return the factor on all dense steps. It falls linearly until the horizon, and has a finite sum."""
     progress = state.round / compute_horizon(settings, state)
     schedule = max(1 - progress, FINAL_STEP_SHARE / max(progress, 1) ** 2)
-    return schedule * min((state.round + 1) / (state.warm_rounds + 1), 1)
+    return schedule * min(0.5 + (state.round + 1) / (state.warm_rounds + 1), 1)
 
 
 def compute_mean_weight(settings: Settings, state: ServerState) -> float:
@@ -93,6 +94,12 @@ def compute_penalties(settings: Settings, state: ServerState) -> Vector:
 def count_examples(state: ServerState, current: Round) -> ServerState:
     """Update the number of banks and of examples."""
     return replace(state, census=update_census(state.census, current.sums, current.contributor_count))
+
+
+def track_disagreement(state: ServerState, current: Round) -> ServerState:
+    """Move the median disagreement by the banks' mean clipped difference from it."""
+    median = state.median_disagreement + get_scalar(current.means, DISAGREEMENT)
+    return replace(state, median_disagreement=max(median, 0))
 
 
 def track_curvature(state: ServerState, current: Round) -> ServerState:
@@ -187,6 +194,7 @@ def move_source_weights(state: ServerState, current: Round) -> ServerState:
 
 TRANSFORMS = (
     count_examples,
+    track_disagreement,
     track_curvature,
     adapt_private_prior,
     adapt_shared_prior,

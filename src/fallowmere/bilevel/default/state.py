@@ -55,6 +55,7 @@ class ServerState:
     initial_offset_means: Vector
     momentum: MomentumState
     stopping: StoppingState
+    median_disagreement: float
     census: Census
     monitor: MonitorState
 
@@ -74,6 +75,7 @@ class View:
     norms: Vector
     weighting: Vector
     private_prior: PrivatePrior
+    median_disagreement: float
     local_step: float
     local_radius: float
 
@@ -83,6 +85,7 @@ class PrivateState:
     """What a bank keeps from its last contribution. `inner` is `Objective.private`."""
 
     round: int = -1
+    data_version: int = -1
     validation_loss: float = 0.0
     direction: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
     inner: Arrays = field(default_factory=dict)

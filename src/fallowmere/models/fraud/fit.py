@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.default.outliers import measure_disagreement
 from fallowmere.bilevel.problem import (
     HEAD,
     NOISE,
@@ -53,6 +54,7 @@ class PrivateFit:
         hessian: The Fisher information of the feature coefficients, given a free bias.
         precision: The estimated share of true frauds among the sampled fraud labels.
         fraud_odds: The bank's estimated true odds of fraud.
+        disagreement: See `fallowmere.bilevel.default.outliers`.
     """
 
     solutions: dict[str, Solution]
@@ -62,6 +64,7 @@ class PrivateFit:
     hessian: Matrix
     precision: float
     fraud_odds: float
+    disagreement: float
 
     @property
     def own(self) -> Solution:
@@ -147,5 +150,6 @@ def fit_private(
         curvature_means,
         hessian=moments[:-1, :-1] - np.outer(curvature_means, moments[-1, :-1]),
         precision=float((masses @ likelihood.fraud_probabilities + 1) / (masses.sum() + 1.5)),
+        disagreement=measure_disagreement(features[:-1], logits, 1 - problem.observations.indicators[0]),
         fraud_odds=float(odds) * math.exp(get_log_rate_ratio(context.offset_means)),
     )

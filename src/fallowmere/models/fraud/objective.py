@@ -8,6 +8,7 @@ Hessians are replaced by Fisher informations. All encoder terms share one backwa
 """
 
 import math
+import zlib
 from typing import NamedTuple
 
 import numpy as np
@@ -78,6 +79,7 @@ class FraudObjective:
             stratum.record_count for stratum in bank.train.strata if stratum.label
         )
         self.secret_seed = compute_secret_seed(bank)
+        self.data_version = zlib.crc32(repr(bank.train.strata).encode()) % 2**24
         self.table_rows = self._rows.table_rows
         # v solves H_yy(g) v = grad_y(f) / trusted_scale, so that its noise is the same at every bank.
         self._trusted_scale = math.sqrt((trusted.fraud_count + 1) / self.example_count)
@@ -89,6 +91,7 @@ class FraudObjective:
         self.private = {name: solution.parameters.copy() for name, solution in fit.solutions.items()}
         self.prior_direction = fit.compute_prior_direction(context)
         self.prior_direction[1 + RATE_INDEX] = RATE_STEP * self._compare_fraud_counts()
+        self.disagreement = fit.disagreement
         self._inverses = {
             name: solution.compute_covariance(count / fit_count) for name, solution in fit.solutions.items()
         }

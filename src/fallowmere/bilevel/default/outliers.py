@@ -1,0 +1,42 @@
+"""Lets a bank withhold its direction if its labels contradict the consortium's far more than is typical.
+
+A bank's disagreement, from 0 to 1, is the share of its labels' variance that its features explain and the
+shared model does not. The server tracks its median, in which every bank has one vote whatever its size.
+"""
+
+import math
+
+import numpy as np
+
+from fallowmere.bilevel.problem import Matrix, Vector
+from fallowmere.bilevel.segments import Dense
+
+DISAGREEMENT = "disagreement"
+SEGMENT = Dense(1, 32, 0.08)  # A bank sends its difference from the median, which this limit clips.
+INITIAL_MEDIAN = 0.15
+MEDIAN_MULTIPLE, MARGIN, TRANSITION_WIDTH = 1.5, 0.2, 0.02
+RIDGE = 1e-3
+
+
+def measure_disagreement(features: Matrix, logits: Vector, labels: Vector) -> float:
+    """Return the adjusted R^2 of class-balanced `labels` on `features`, minus that on `logits`."""
+    counts = np.bincount(labels.astype(np.intp), minlength=2)
+    if not counts.all():
+        return 0.0
+    weights = (0.5 / counts).astype(np.float32)[labels.astype(np.intp)]
+    # The tanh keeps a few extreme logits from hiding a good ranking.
+    columns = np.vstack([features, np.tanh((logits - np.median(logits)) / 4), 2 * labels - 1])
+    columns -= (columns @ weights)[:, None]
+    columns *= np.sqrt(weights)
+    moments = (columns @ columns.T).astype(np.float64)
+    covariance, products = moments[:-2, :-2], moments[-1, :-2]
+    covariance += (RIDGE * covariance.trace() / len(covariance) + 1e-12) * np.eye(len(covariance))
+    unexplained = 1 - products @ np.linalg.solve(covariance, products)
+    chance_share = min(len(features) * float(weights @ weights), 0.99)
+    explained_by_logits = max(moments[-1, -2], 0) ** 2 / (moments[-2, -2] + 1e-12)
+    return float(max(1 - unexplained / (1 - chance_share) - explained_by_logits, 0))
+
+
+def compute_inlier_weight(disagreement: float, median: float) -> float:
+    """Return the factor on a bank's directions: 1 for a typical bank, and 0 for an outlier."""
+    return (1 + math.tanh((MEDIAN_MULTIPLE * median + MARGIN - disagreement) / TRANSITION_WIDTH)) / 2
