@@ -82,6 +82,7 @@ async def test_command_prints_a_table_or_json_and_sets_its_exit_code(directory):
         assert (result.exit_code, json.loads(result.output)["passed"]) == (0, True)
         assert [row["code"] for row in json.loads(result.output)["findings"]] == [
             "certificate_valid",
+            "category_key_valid",
             "connected",
         ]
         lifecycle.renew_certificates(directory, ["bank-a"], timedelta(hours=-1))

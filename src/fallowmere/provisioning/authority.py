@@ -57,7 +57,7 @@ class _Registry(msgspec.Struct, frozen=True):
 
 
 class Authority:
-    """Issues and revokes certificates. Changes take effect on disk with `save`."""
+    """Issues and revokes certificates. Changes take effect on disk with `save_registry`."""
 
     def __init__(self, directory: Path) -> None:
         self.signer = Signer.load_or_create(directory, "ca")
@@ -115,7 +115,7 @@ class Authority:
             if entry.etcd_certificate is not None
         ]
 
-    def save(self) -> None:
+    def save_registry(self) -> None:
         """Durably store the registry. A certificate that is handed out earlier may be irrevocable."""
         write_atomically(self._path, msgspec.json.format(msgspec.json.encode(_Registry(1, self._issuances))))
 

@@ -153,5 +153,5 @@ def _update_authority(output_directory: Path, names: Sequence[str]) -> Iterator[
             if not authority.get_issuances(name):
                 raise InputError(f"no certificate was issued to {name!r}")
         yield authority, run
-        authority.save()
+        authority.save_registry()
         write_bundles(output_directory / BUNDLES_DIRECTORY_NAME, authority, run)

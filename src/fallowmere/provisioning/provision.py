@@ -100,7 +100,7 @@ def provision(
             for name, member in members.items()
             if _update_member(authority, member, keys.get(name), lifetime)
         ]
-        authority.save()
+        authority.save_registry()
         write_bundles(output_directory / BUNDLES_DIRECTORY_NAME, authority, run)
         valid = authority.get_valid_issuances()
         key_paths = {

@@ -83,7 +83,7 @@ class Guard:
         return response
 
     async def abort_invalid_streams(self) -> None:
-        """End the long polls and WebSockets whose certificate has since expired or been revoked."""
+        """End the transfers and WebSockets whose certificate has since expired or been revoked."""
         while True:
             await asyncio.sleep(CERTIFICATE_CHECK_SECONDS)
             for connection in self._serving_connections:
