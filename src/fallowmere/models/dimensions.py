@@ -16,6 +16,7 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         hidden_widths: The output width of each dense layer.
         segment_rows: The rows of the head besides the shared one.
         direct_count: The numeric values that the head reads besides the last layer's output.
+        compresses_tail: Whether large logits grow logarithmically, so that float32 scores do not tie at 1.
     """
 
     embedding_rows: _Size
@@ -24,3 +25,4 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     hidden_widths: Annotated[tuple[_Size, ...], msgspec.Meta(min_length=1)]
     segment_rows: _Size
     direct_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    compresses_tail: bool = False

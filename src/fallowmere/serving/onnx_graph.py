@@ -16,7 +16,7 @@ from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, HEAD, Arrays
 from fallowmere.data.rows import HASH_BUCKET_COUNT
 from fallowmere.data.scaling import SCALED_LIMIT, Scaling
 from fallowmere.data.schema import Schema
-from fallowmere.models.fraud.network import DIRECT_SCALE, Network
+from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 
 NUMERIC_INPUT, CATEGORICAL_INPUT, SCORE_OUTPUT = "numeric", "categorical", "score"
 _RUNTIME_DOMAIN, _ML_DOMAIN = "com.microsoft", "ai.onnx.ml"
@@ -58,8 +58,14 @@ def build_onnx_model(
     if EFFECTS in parameters:
         effects = graph.add_node("Identity", parameters[EFFECTS])
         terms += [graph.add_node("Gather", effects, column) for column in indices]
+    logits = graph.add_node("Sum", *terms)
+    if network.dimensions.compresses_tail:
+        excess = graph.add_node("Max", graph.add_node("Sub", logits, TAIL_LOGIT - 1), 1.0)
+        logits = graph.add_node(
+            "Add", graph.add_node("Min", logits, TAIL_LOGIT), graph.add_node("Log", excess)
+        )
     # ONNX Runtime's Sigmoid has an absolute error near 1e-7, which would tie the smallest probabilities.
-    odds_against = graph.add_node("Exp", graph.add_node("Neg", graph.add_node("Sum", *terms)))
+    odds_against = graph.add_node("Exp", graph.add_node("Neg", logits))
     graph.add_node("Reciprocal", graph.add_node("Add", odds_against, 1.0), output=SCORE_OUTPUT)
     inputs = [
         helper.make_tensor_value_info(NUMERIC_INPUT, TensorProto.FLOAT, ["rows", len(schema.numeric)]),

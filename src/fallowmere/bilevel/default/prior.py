@@ -21,7 +21,7 @@ from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
 from fallowmere.bilevel.problem import AUXILIARY, CORRECTION, HEAD, Matrix, Vector
 
 INITIAL_PRECISION = 10.0
-MIN_PRECISION, MAX_PRECISION = 3.0, 1e6
+MIN_PRECISION, MAX_PRECISION = 8.0, 1e6
 MAX_PRECISION_RATIO = 2.0  # The most by which one update multiplies or divides a precision.
 SELECTION_COST = 4.0
 POOLED_COUNT = 0.02  # Each row also gets this many determined weights of its matrix's mean square.

@@ -34,7 +34,7 @@ from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, EncodedRows
 from fallowmere.models.fraud.inner import initialize_offset_means
-from fallowmere.models.fraud.network import Network
+from fallowmere.models.fraud.network import TAIL_LOGIT, Network
 from fallowmere.models.fraud.problem import FraudProblem, list_chunks
 from fallowmere.models.fraud.sample import FraudSample
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT
@@ -147,7 +147,10 @@ class FraudModel:
 
     def score(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the fraud probability of each row."""
-        return apply_sigmoid(self.compute_logits(parameters, rows))
+        logits = self.compute_logits(parameters, rows)
+        if self.network.dimensions.compresses_tail:
+            logits = np.minimum(logits, TAIL_LOGIT) + np.log1p(np.maximum(logits - TAIL_LOGIT, 0))
+        return apply_sigmoid(logits)
 
     def compute_features(self, parameters: Arrays, rows: Rows) -> Matrix:
         """Return the features of `rows` as [feature, row] with a last row of ones, given full blocks."""
@@ -201,6 +204,7 @@ def create_fraud_model(size: ModelSize, schema: Schema) -> FraudModel:
         VERSION_ONE_DIMENSIONS,
         hidden_widths=HIDDEN_WIDTHS[size] if column_count <= MAX_NARROW_COUNT else WIDE_SCHEMA_WIDTHS,
         knot_count=knot_count if knot_count > 1 else 0,
+        compresses_tail=True,
         direct_count=column_count if column_count <= MAX_DIRECT_COUNT else 0,
     )
     return _create_model(size, schema, small, category_size=small.embedding_width + 1)

@@ -26,6 +26,7 @@ from fallowmere.models.dimensions import Dimensions
 Indices: TypeAlias = NDArray[np.intp]
 
 FIRST_GAIN, LATER_GAIN = 1.5, 0.6
+TAIL_LOGIT = 7.0  # See `Dimensions.compresses_tail`.
 DIRECT_SCALE = 0.3
 KNOT_LIMIT, KNOT_SCALE = (
     3.2,
