@@ -167,7 +167,7 @@ def main(
     has_reference_network: bool,
     output_directory: Path | None,
 ) -> None:
-    """Exit with code 1 if a fault cost too much, or an audit failed."""
+    """Exit with code 1 if a fault cost too much, aborted a round or made a bank pay twice."""
     data_directory = generate_banks(bank_count)
     links = network.create_reference_links(data_directory) if has_reference_network else ()
     rows, has_passed = [], True
@@ -179,6 +179,7 @@ def main(
         max_seconds = MAX_REGION_EXTRA_SECONDS if target == "region" else MAX_EXTRA_SECONDS
         has_passed &= max(result.extra_seconds) <= max_seconds and max(result.round_ratios) <= MAX_ROUND_RATIO
         has_passed &= verdict is api.Verdict.HELD
+        has_passed &= not result.aborted_attempts and not result.repeated_upload_count
         figures = (
             result.normal_round_seconds,
             statistics.median(result.extra_seconds),

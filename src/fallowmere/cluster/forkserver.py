@@ -1,6 +1,6 @@
 """The parent of all processes of a local cluster.
 
-It loads the libraries and compiles the kernels once, then forks a child for each request on its
+It loads the libraries and any compiled kernels once, then forks a child for each request on its
 standard input, so that the children share those pages. When its standard input closes, which also
 happens if the launcher is killed, it kills every child and grandchild.
 """

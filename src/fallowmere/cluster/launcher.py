@@ -80,7 +80,7 @@ class Launcher:
         ):
             dispatcher = group.create_task(spawner.dispatch_replies())
             await self._prepare_nodes(spawner)
-            result = await self._train(spawner)
+            result = await self._run_nodes(spawner)
             dispatcher.cancel()
         return result
 
@@ -103,7 +103,7 @@ class Launcher:
             for index in range(worker_count):
                 group.create_task(prepare_banks(index))
 
-    async def _train(self, spawner: ProcessSpawner) -> LaunchResult:
+    async def _run_nodes(self, spawner: ProcessSpawner) -> LaunchResult:
         run = self._run
         self._listener.report_message(
             f"Starting {format_count(len(run.coordinators), 'coordinator')}, "

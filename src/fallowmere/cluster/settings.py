@@ -23,7 +23,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         coordinator_count: Replicas of the coordinator. A single one tolerates no fault.
-        leaf_count: Aggregators to which banks connect; by default one for each 125 banks, and at least 2.
+        leaf_count: Aggregators without children; by default one for each 125 banks, and at least 2.
     """
 
     coordinator_count: Literal[1, 3, 5] = 3

@@ -76,7 +76,7 @@ def create_summary(
     budget_hours = max(uploaded) / get_hourly_budget(policy)
     return Summary(
         algorithm=run.training.algorithm,
-        head=run.training.head,
+        head=run.training.head_mode,
         model=run.training.model,
         seed=run.training.seed,
         bank_count=len(run.banks),

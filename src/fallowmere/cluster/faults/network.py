@@ -83,18 +83,22 @@ class ProxyNetwork:
         async with self._owners_lock:
             owner = await asyncio.to_thread(self._owners.find_owner, *addresses, names_by_pid)
         source = EXTERNAL_SOURCE if owner is None else owner
-        await self._relay_connection(source, port, (reader, writer), await self._connect(source, port))
+        await self._relay_connection(
+            source, port, (reader, writer), await self._connect_backend(source, port)
+        )
 
     async def _relay_bank(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if request := _CONNECT_PATTERN.match(await reader.readuntil(b"\r\n\r\n")):
             port, bank = int(request[1]), self._run.banks[int(base64.b64decode(request[2]).rstrip(b":"))]
-            backend = await self._connect(bank, port)
+            backend = await self._connect_backend(bank, port)
             writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
             await self._relay_connection(
                 bank, port, (reader, writer), backend, partial(self._count_bytes, bank)
             )
 
-    async def _connect(self, source: str, port: int) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    async def _connect_backend(
+        self, source: str, port: int
+    ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         await self.links.wait_until_open(source, self._names_by_port[port])
         return await asyncio.open_connection(BACKEND_HOST, port, limit=CHUNK_BYTES)
 
