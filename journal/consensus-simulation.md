@@ -20,6 +20,9 @@ asyncio keeps tasks in sets, so exact replay needed tasks that hash by their num
 In 3 of the first 2,000 schedules no replica started a generation. New round-trip times had changed the gate's tie-break, and nothing woke
 the stalled replica that had become the seed. No test with real processes had shown that.
 
+The protocol simulation, which runs on the same replicas, found a second stall. A replica with an outdated report joined a cluster that was still
+being seeded, got its vote and left, so the seed had no quorum for 30 s. A learner now checks the cluster's generation before its promotion.
+
 ## Planted bugs
 
 The tests plant 15 bugs in the store, mirror, commit, join, gate, witness, generations and elections. Each is caught within 100 schedules. Two

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.replication.gate import Join, Seed, Wait, confirm_seed, decide_start, observe_peer
-from fallowmere.replication.reports import Lineage, Phase, ReplicaReport, Sighting, Watermark
+from fallowmere.replication.reports import Lineage, PeerIncarnation, Phase, ReplicaReport, Watermark
 
 NAMES = ("a", "b", "c")
-INFORMED = Lineage("new", peers=dict.fromkeys("abcde", Sighting("new", False)))
+INFORMED = Lineage("new", peers=dict.fromkeys("abcde", PeerIncarnation("new", False)))
 
 
 def create_report(name, revision=10, generation=3, **fields):
@@ -90,13 +90,15 @@ def exchange_reports(*reports):
 
 
 def create_witnessed(name, names=NAMES):
-    sightings = {other: Sighting("old", True) for other in names if other != name}
-    return create_report(name, lineage=Lineage("new", ("old",), sightings))
+    incarnations = {other: PeerIncarnation("old", True) for other in names if other != name}
+    return create_report(name, lineage=Lineage("new", ("old",), incarnations))
 
 
 @pytest.mark.parametrize(("last_seen", "expected_seeds"), [("old", ["a"]), ("on another machine", [])])
 def test_witness_counts_only_if_the_peer_last_saw_its_process(last_seen, expected_seeds):
-    peer = create_report("b", is_trusted=True, lineage=Lineage("b", peers={"a": Sighting(last_seen, True)}))
+    peer = create_report(
+        "b", is_trusted=True, lineage=Lineage("b", peers={"a": PeerIncarnation(last_seen, True)})
+    )
     assert find_seeds(list(exchange_reports(create_witnessed("a"), peer))) == expected_seeds
 
 

@@ -37,14 +37,14 @@ from tests.support.replica_tasks import (
 
 def block_disks(monkeypatch, names):
     """Hold back the file operations of the replicas `names` until the returned event is set."""
-    run_operation, is_released = disk.Disk._run, asyncio.Event()
+    run_operation, is_released = disk.Disk._run_in_executor, asyncio.Event()
 
     async def delay_operation(self, *arguments):
         if self.directory.name in names:
             await is_released.wait()
         return await run_operation(self, *arguments)
 
-    monkeypatch.setattr(disk.Disk, "_run", delay_operation)
+    monkeypatch.setattr(disk.Disk, "_run_in_executor", delay_operation)
     return is_released
 
 
@@ -143,7 +143,14 @@ async def test_blobs_are_replicated_repaired_and_pruned(tmp_path, monkeypatch):
         is_released = block_disks(monkeypatch, [slow_name])
         anchor = await commit_state(leadership, b"anchor")
         await leadership._replicator.store_blobs({compute_digest(b"abandoned"): b"abandoned"}, 1)
-        records = [await commit_state(leadership, b"%d" % index, anchor.state) for index in range(4)]
+        records = []
+        for state in (b"0", b"1", b"2", b"3"):
+            record = create_record(
+                await leadership.read_head(), leadership.epoch, compute_digest(state), anchor.state
+            )
+            holders = await leadership.commit_round(record, {record.state: state}, {}, ())
+            assert holders == sorted([leader_name, fast_name])
+            records.append(record)
 
         is_released.set()
         retained = {anchor.state, records[-2].state, records[-1].state}

@@ -189,13 +189,13 @@ class _ModelClient:
             leader = member.cluster.find_leader(member)
             return MemberStatus(member.id, leader.id if leader else 0)
 
-        return await self._call(get_status, needs_quorum=False, allows_learner=True)
+        return await self._call_method(get_status, needs_quorum=False, allows_learner=True)
 
     async def list_members(self):
-        return await self._call(lambda member: member.cluster.list_members(), needs_quorum=False)
+        return await self._call_method(lambda member: member.cluster.list_members(), needs_quorum=False)
 
     async def write_changes(self, changes, timeout_seconds):
-        await self._call(lambda member: member.cluster.apply_changes(changes), timeout_seconds)
+        await self._call_method(lambda member: member.cluster.apply_changes(changes), timeout_seconds)
 
     async def compare_and_swap(self, key, expected, changes, token_key, timeout_seconds):
         def swap(member):
@@ -207,13 +207,18 @@ class _ModelClient:
             token, revision = entries.get(token_key, (None, None))
             return revision if token == changes[token_key] else None
 
-        return await self._call(swap, timeout_seconds)
+        return await self._call_method(swap, timeout_seconds)
+
+    async def read_value(self, key):
+        return await self._call_method(
+            lambda member: member.cluster.entries.get(key, [None])[0], needs_quorum=False
+        )
 
     async def read_all(self):
         def read_entries(member):
             return member.cluster.revision, {key: value for key, (value, _) in member.cluster.entries.items()}
 
-        return await self._call(read_entries)
+        return await self._call_method(read_entries)
 
     async def watch_all(self, revision):
         if (member := self._model.running.get(self._target)) is None:
@@ -237,13 +242,14 @@ class _ModelClient:
             self._model.add_member(name, member.cluster, is_learner=True)
             return member.cluster.list_members()
 
-        return await self._call(add_learner)
+        return await self._call_method(add_learner)
 
     async def promote_learner(self, member_id):
         def promote_learner(member):
             self._get_current_member(member.cluster, member_id).is_learner = False
+            assert "generation" in member.cluster.entries, "a replica votes in a cluster that is being seeded"
 
-        await self._call(promote_learner)
+        await self._call_method(promote_learner)
 
     async def remove_member(self, member_id):
         def remove_member(member):
@@ -251,7 +257,7 @@ class _ModelClient:
             if removed.is_running:
                 self._model.kill_member(removed.name)
 
-        await self._call(remove_member)
+        await self._call_method(remove_member)
 
     async def transfer_leadership(self, member_id):
         def transfer_leadership(member):
@@ -259,14 +265,14 @@ class _ModelClient:
                 raise EtcdError("not leader")
             member.cluster.leader = self._get_current_member(member.cluster, member_id)
 
-        await self._call(transfer_leadership)
+        await self._call_method(transfer_leadership)
 
     def _get_current_member(self, cluster, member_id):
         if not ((member := cluster.get_member(member_id)).is_responsive and cluster.find_leader(member)):
             raise EtcdError("the member is not in sync with the leader")
         return member
 
-    async def _call(
+    async def _call_method(
         self, operation, timeout_seconds=REQUEST_TIMEOUT_SECONDS, needs_quorum=True, allows_learner=False
     ):
         deadline = get_loop_time() + timeout_seconds

@@ -199,12 +199,12 @@ class _ModelPeer:
         self._target = target
 
     def __getattr__(self, method):
-        return partial(self._call, method)
+        return partial(self._call_method, method)
 
     async def read_blob(self, digest, consume):
-        await consume(split_chunks(await self._call("read_blob", digest)))
+        await consume(split_chunks(await self._call_method("read_blob", digest)))
 
-    async def _call(self, method, *arguments):
+    async def _call_method(self, method, *arguments):
         target = self._target
         if method in ("stage_write", "store_blob", "receive_probe"):
             arguments = (*arguments[:-1], self._send_body(b"".join([chunk async for chunk in arguments[-1]])))

@@ -71,11 +71,11 @@ PLANTED_BUGS = {
     ),
     "election_claim_ignores_epoch": (
         {"single_leader"},
-        mutate("leadership:Leadership._claim", 'EPOCH_KEY, b"%d" % (self.epoch - 1)', '"barrier", b""'),
+        mutate("leadership:Leadership._claim_epoch", 'EPOCH_KEY, b"%d" % (self.epoch - 1)', '"barrier", b""'),
     ),
     "election_leaves_commit_unfinished": (
         {"durability", "no_crash"},
-        mutate("leadership:Leadership._claim", "self._history.position.head is not None", "False"),
+        mutate("leadership:Leadership._claim_epoch", "self._history.position.head is not None", "False"),
     ),
 }
 

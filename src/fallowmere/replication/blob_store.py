@@ -90,7 +90,7 @@ class BlobStore:
                 await asyncio.shield(pending)
                 pending = asyncio.ensure_future(self._disk.run_parallel(writer.write_chunks, batch))
             await asyncio.shield(pending)
-            pending = asyncio.ensure_future(self._disk.run_parallel(self._publish, writer, digest))
+            pending = asyncio.ensure_future(self._disk.run_parallel(self._publish_blob, writer, digest))
             await asyncio.shield(pending)
         finally:
             await asyncio.shield(self._close_writer(writer, pending))
@@ -106,7 +106,7 @@ class BlobStore:
             with self._rename_lock:
                 if is_needed(digest):
                     return
-                removed_path = self._set_aside(digest)
+                removed_path = self._rename_for_deletion(digest)
             removed_path.unlink(missing_ok=True)
 
         await self._disk.run_parallel(delete_file)
@@ -129,9 +129,9 @@ class BlobStore:
         with closing(_BlobWriter(self._directory)) as writer:
             for offset in range(0, len(content), BATCH_BYTES):
                 writer.write_chunks([content[offset : offset + BATCH_BYTES]])
-            self._publish(writer, digest)
+            self._publish_blob(writer, digest)
 
-    def _publish(self, writer: _BlobWriter, digest: str) -> None:
+    def _publish_blob(self, writer: _BlobWriter, digest: str) -> None:
         writer.synchronize(digest)
         with self._rename_lock:
             writer.path.replace(self._directory / digest)
@@ -142,7 +142,7 @@ class BlobStore:
             if (self._directory / digest).exists():
                 self.digests.add(digest)
 
-    def _set_aside(self, digest: str) -> Path:
+    def _rename_for_deletion(self, digest: str) -> Path:
         """Rename a blob, so that the slow part of its deletion happens outside the lock."""
         removed_path = self._directory / f"{_TEMPORARY_PREFIX}{digest}"
         self.digests.discard(digest)

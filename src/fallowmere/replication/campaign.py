@@ -68,8 +68,8 @@ class Campaign:
             leadership = self.leadership = self._create_leadership()
             try:
                 async with open_task_group() as tasks:
-                    leading = tasks.create_task(self._lead(leadership))
-                    await self._resign_when_unfit(leadership)
+                    leading = tasks.create_task(self._hold_leadership(leadership))
+                    await self._resign_when_ineligible(leadership)
                     leading.cancel()
             finally:
                 leadership.resign("the replica is stopping")
@@ -109,7 +109,7 @@ class Campaign:
             if get_rank() is not None:
                 return
 
-    async def _resign_when_unfit(self, leadership: Leadership) -> None:
+    async def _resign_when_ineligible(self, leadership: Leadership) -> None:
         def find_reason() -> str | None:
             own, peers = self._get_reports()
             if own.epoch > leadership.epoch:
@@ -124,7 +124,7 @@ class Campaign:
             await self._signal.next_change.wait()
         leadership.resign(reason)
 
-    async def _lead(self, leadership: Leadership) -> None:
+    async def _hold_leadership(self, leadership: Leadership) -> None:
         with suppress(LeadershipLostError):
             await leadership.claim()
             self.successor, reason = await self._wait_for_successor()

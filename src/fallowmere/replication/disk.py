@@ -54,19 +54,19 @@ class Disk:
         self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
     ) -> _Result:
         """Call `function` on the one thread that owns the mirror."""
-        return await self._run(self._ordered_executor, partial(function, *arguments))
+        return await self._run_in_executor(self._ordered_executor, partial(function, *arguments))
 
     async def run_on_log(
         self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
     ) -> _Result:
         """Call `function` on the one thread that owns the commit log, where a commit waits for no fsync."""
-        return await self._run(self._log_executor, partial(function, *arguments))
+        return await self._run_in_executor(self._log_executor, partial(function, *arguments))
 
     async def run_parallel(
         self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
     ) -> _Result:
         """Call `function` on one of the threads for blobs."""
-        return await self._run(self._parallel_executor, partial(function, *arguments))
+        return await self._run_in_executor(self._parallel_executor, partial(function, *arguments))
 
     async def raise_on_failure(self) -> None:
         """Raise `StorageError` as soon as any operation has failed."""
@@ -79,7 +79,9 @@ class Disk:
         for executor in (self._ordered_executor, self._log_executor, self._parallel_executor):
             await asyncio.to_thread(executor.shutdown)
 
-    async def _run(self, executor: ThreadPoolExecutor, function: Callable[[], _Result]) -> _Result:
+    async def _run_in_executor(
+        self, executor: ThreadPoolExecutor, function: Callable[[], _Result]
+    ) -> _Result:
         self._check_health()
         loop = asyncio.get_running_loop()
         return await loop.run_in_executor(executor, self._call_function, function, loop)

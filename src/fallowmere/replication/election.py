@@ -90,7 +90,11 @@ def choose_successor(
     serving, central = select_serving(own, peers), list_central_candidates(own, peers)
     for report in sorted(serving[1:], key=lambda report: (count_more_central(report, serving), report.name)):
         result = report.probe_result
-        if result is None or result.request != probe.request or _is_unfit(report, result, probe, serving):
+        if (
+            result is None
+            or result.request != probe.request
+            or _is_ineligible(report, result, probe, serving)
+        ):
             continue
         if parts := list_slower_parts(confirmed, result.timings):
             own_seconds, other_seconds = getattr(confirmed, parts[0]), getattr(result.timings, parts[0])
@@ -116,7 +120,7 @@ def select_serving(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[R
     ]
 
 
-def _is_unfit(
+def _is_ineligible(
     report: ReplicaReport, result: ProbeResult, leader_probe: ProbeResult, serving: Sequence[ReplicaReport]
 ) -> bool:
     is_lagging = report.head_round < leader_probe.request.round - MAX_CANDIDATE_LAG_ROUNDS

@@ -105,12 +105,14 @@ class EtcdClient:
 
     async def get_status(self) -> MemberStatus:
         """Return the member's local view of the leadership."""
-        status = await self._call("maintenance/status", {}, _Status)
+        status = await self._call_method("maintenance/status", {}, _Status)
         return MemberStatus(status.header.member_id, status.leader)
 
     async def write_changes(self, changes: Changes, timeout_seconds: float) -> None:
         """Apply `changes` in one unconditional transaction."""
-        await self._call("kv/txn", {"success": _encode_changes(changes)}, _Transaction, timeout_seconds)
+        await self._call_method(
+            "kv/txn", {"success": _encode_changes(changes)}, _Transaction, timeout_seconds
+        )
 
     async def compare_and_swap(
         self, key: str, expected: bytes, changes: Changes, token_key: str, timeout_seconds: float
@@ -121,13 +123,18 @@ class EtcdClient:
             "success": _encode_changes(changes),
             "failure": [{"request_range": {"key": token_key.encode()}}],
         }
-        transaction = await self._call("kv/txn", body, _Transaction, timeout_seconds)
+        transaction = await self._call_method("kv/txn", body, _Transaction, timeout_seconds)
         if transaction.succeeded:
             return transaction.header.revision
         current = transaction.responses[0].response_range
         if current is not None and current.kvs and current.kvs[0].value == changes[token_key]:
             return current.kvs[0].mod_revision
         return None
+
+    async def read_value(self, key: str) -> bytes | None:
+        """Return this member's copy of the value of `key`, or None if it is absent."""
+        page = await self._call_method("kv/range", {"key": key.encode(), "serializable": True}, _Range)
+        return page.kvs[0].value if page.kvs else None
 
     async def read_all(self) -> tuple[int, dict[str, bytes]]:
         """Return the revision of a linearizable read, and every key and value at that revision."""
@@ -161,24 +168,24 @@ class EtcdClient:
 
     async def list_members(self) -> list[Member]:
         """Return the voters and learners."""
-        return self._name_members(await self._call("cluster/member/list", {}, _MemberList))
+        return self._name_members(await self._call_method("cluster/member/list", {}, _MemberList))
 
     async def add_learner(self, name: str) -> list[Member]:
         """Add a non-voting member with a new id, and return the new member list."""
         body = {"peerURLs": [self._peer_urls[name]], "isLearner": True}
-        return self._name_members(await self._call("cluster/member/add", body, _MemberList))
+        return self._name_members(await self._call_method("cluster/member/add", body, _MemberList))
 
     async def promote_learner(self, member_id: int) -> None:
         """Give a learner its vote. etcd refuses until the learner has caught up."""
-        await self._call("cluster/member/promote", {"ID": str(member_id)}, object)
+        await self._call_method("cluster/member/promote", {"ID": str(member_id)}, object)
 
     async def remove_member(self, member_id: int) -> None:
         """Remove a voter or learner. Its id is never accepted again."""
-        await self._call("cluster/member/remove", {"ID": str(member_id)}, object)
+        await self._call_method("cluster/member/remove", {"ID": str(member_id)}, object)
 
     async def transfer_leadership(self, member_id: int) -> None:
         """Make `member_id` the Raft leader."""
-        await self._call("maintenance/transfer-leadership", {"targetID": str(member_id)}, object)
+        await self._call_method("maintenance/transfer-leadership", {"targetID": str(member_id)}, object)
 
     def _name_members(self, listing: _MemberList) -> list[Member]:
         # After a move to another address, only the name identifies a replica's former member.
@@ -192,13 +199,13 @@ class EtcdClient:
         """Read one range. etcd limits only its keys, so `body["limit"]` is lowered until the bytes fit."""
         while True:
             try:
-                return await self._call("kv/range", body, _Range, READ_TIMEOUT_SECONDS)
+                return await self._call_method("kv/range", body, _Range, READ_TIMEOUT_SECONDS)
             except ResponseTooLargeError:
                 if body["limit"] == 1:
                     raise
                 body["limit"] //= 2
 
-    async def _call(
+    async def _call_method(
         self,
         method: str,
         body: Mapping[str, object],

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from fallowmere.plurals import format_count
 from fallowmere.replication.election import count_more_central
-from fallowmere.replication.reports import Lineage, Phase, ReplicaReport, Sighting, get_majority
+from fallowmere.replication.reports import Lineage, PeerIncarnation, Phase, ReplicaReport, get_majority
 
 
 class Wait(Struct, frozen=True):
@@ -93,7 +93,7 @@ def check_recovery_quorum(
 ) -> Wait | None:
     """Return why `own` and `peers` are no recovery quorum, or None if they are one."""
     # A quorum must know of this process before it acknowledges anything: that refutes older witnesses.
-    informed = [peer for peer in peers if own.is_trusted or _get_sighting(peer, own) is not None]
+    informed = [peer for peer in peers if own.is_trusted or _get_peer_incarnation(peer, own) is not None]
     return _check_quorum([own, *informed], names)
 
 
@@ -105,20 +105,22 @@ def observe_peer(lineage: Lineage, report: ReplicaReport) -> Lineage:
         and previous.is_current
         and previous.incarnation in (incarnation, *report.lineage.predecessors)
     )
-    sighting = Sighting(incarnation, report.is_trusted or is_continued)
-    return replace(lineage, peers={**lineage.peers, report.name: sighting})
+    observed = PeerIncarnation(incarnation, report.is_trusted or is_continued)
+    return replace(lineage, peers={**lineage.peers, report.name: observed})
 
 
-def _get_sighting(observer: ReplicaReport, report: ReplicaReport) -> Sighting | None:
-    sighting = observer.lineage.peers.get(report.name)
-    return sighting if sighting and sighting.incarnation == report.lineage.incarnation else None
+def _get_peer_incarnation(observer: ReplicaReport, report: ReplicaReport) -> PeerIncarnation | None:
+    observed = observer.lineage.peers.get(report.name)
+    return observed if observed and observed.incarnation == report.lineage.incarnation else None
 
 
 def _has_current_disk(report: ReplicaReport, reports: Sequence[ReplicaReport], replica_count: int) -> bool:
     """Return whether `report` is trusted, or has a witness and has run on no other machine since."""
     if report.is_trusted or not report.lineage.predecessors:
         return report.is_trusted
-    confirming = [other for other in reports if (item := _get_sighting(other, report)) and item.is_current]
+    confirming = [
+        other for other in reports if (item := _get_peer_incarnation(other, report)) and item.is_current
+    ]
     witnessed_count = sum(bool(other.lineage.predecessors) for other in confirming if not other.is_trusted)
     # If this witness is outdated, so may be those of the rest of a minority, which would confirm it.
     minority = get_majority(replica_count) - 1

@@ -88,7 +88,7 @@ class Leadership:
     async def claim(self) -> None:
         """Take the epoch, and complete a commit that the previous leader left unfinished."""
         self._replicator.start_senders()
-        await self._run(self._claim())
+        await self._run_operation(self._claim_epoch())
         self.is_established = True
         log_event("leadership_started", epoch=self.epoch)
         self._signal.notify()
@@ -120,11 +120,11 @@ class Leadership:
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return the entries whose keys start with `prefix`, ordered by key."""
-        return await self._run(self._read_prefix(prefix))
+        return await self._run_operation(self._read_prefix(prefix))
 
     async def write(self, puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> None:
         """Atomically and durably delete the keys `deletes` and store `puts`. Writes apply in call order."""
-        await self._run(self._write(_prefix_keys(puts, deletes)))
+        await self._run_operation(self._write_changes(_prefix_keys(puts, deletes)))
 
     async def commit_round(
         self,
@@ -137,7 +137,9 @@ class Leadership:
 
         `blobs` are its new blobs by digest. They must not change, because transfers outlast this call.
         """
-        return await self._run(self._commit(Head(encode_record(record)), blobs, _prefix_keys(puts, deletes)))
+        return await self._run_operation(
+            self._commit_head(Head(encode_record(record)), blobs, _prefix_keys(puts, deletes))
+        )
 
     def _check_leading(self) -> None:
         # A replica that catches up extends its log before its mirror moves on.
@@ -162,7 +164,7 @@ class Leadership:
             task.cancel()
         return task
 
-    async def _run(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+    async def _run_operation(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
         """Run an operation to its end even if the caller is cancelled, so that the token stays known."""
         task = self._start_task(coroutine)
         await asyncio.wait([task])
@@ -176,18 +178,18 @@ class Leadership:
         await self._signal.wait_until(lambda: self._history.position.watermark >= target)
         return await self._history.read_prefix(prefix)
 
-    async def _claim(self) -> None:
+    async def _claim_epoch(self) -> None:
         await self._history.storage.verify_entries()
         # A claim is not staged: several replicas may claim at once, and a disk stages one write only.
         changes = {EPOCH_KEY: b"%d" % self.epoch, TOKEN_KEY: _create_token()}
-        await self._swap(EPOCH_KEY, b"%d" % (self.epoch - 1), changes)
+        await self._swap_token(EPOCH_KEY, b"%d" % (self.epoch - 1), changes)
         await self._wait_for_majority(self._revision, None)
         # A head of a later epoch would not be known to be on a majority.
         self._check_leading()
         if self._history.position.head is not None:
             await self._history.log_head(self._history.position.head)
 
-    async def _commit(self, head: Head, blobs: Mapping[str, Buffer], changes: Changes) -> list[str]:
+    async def _commit_head(self, head: Head, blobs: Mapping[str, Buffer], changes: Changes) -> list[str]:
         async with self._commit_lock:
             self._check_leading()
             tail, record = self._history.tail, head.record
@@ -209,7 +211,7 @@ class Leadership:
             await self._history.log_head(head)
             return replicas
 
-    async def _write(self, changes: Changes) -> None:
+    async def _write_changes(self, changes: Changes) -> None:
         await self._wait_for_majority(*await self._propose_write(changes, {}, None))
 
     async def _propose_write(
@@ -230,10 +232,10 @@ class Leadership:
                 # If etcd gets a record whose blobs never leave this machine, a new generation must start.
                 await self._replicator.wait_until_sent(pending)
                 await evaluate_failpoint(RoundPhase.COMMIT, round_number)
-            await self._swap(TOKEN_KEY, self._token, changes)
+            await self._swap_token(TOKEN_KEY, self._token, changes)
             return self._revision, pending
 
-    async def _swap(self, key: str, expected: bytes, changes: Changes) -> None:
+    async def _swap_token(self, key: str, expected: bytes, changes: Changes) -> None:
         for timeout in itertools.chain(SWAP_TIMEOUTS_SECONDS, itertools.repeat(SWAP_TIMEOUTS_SECONDS[-1])):
             try:
                 revision = await self._client.compare_and_swap(key, expected, changes, TOKEN_KEY, timeout)

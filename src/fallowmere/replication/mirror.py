@@ -62,13 +62,13 @@ class Mirror:
         self.on_change: Callable[[MirrorState], None] = lambda _: None
         self._entries_checksum = 0
         try:
-            self._open()
+            self._open_database()
         except _CorruptMirrorError as error:
             log_event("mirror_corrupt", error=str(error))
             self._connection.close()
             self._path.replace(self._path.with_suffix(".corrupt"))
             Path(f"{self._path}-wal").unlink(missing_ok=True)
-            self._open()
+            self._open_database()
         self._load_staged_write()
         # A killed process may have left a change in the page cache only, and this one is about to report it.
         for path in (self._staged_path, *directory.glob(f"{MIRROR_FILE_NAME}-wal")):
@@ -155,7 +155,7 @@ class Mirror:
                 self.staged_write = write
                 self.state = replace(self.state, has_staged_write=True)
 
-    def _open(self) -> None:
+    def _open_database(self) -> None:
         self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
         try:
             self._connection.executescript(_SCHEMA)

@@ -37,35 +37,35 @@ class _RemotePeer:
         self._write_session = write_session
 
     async def get_report(self) -> ReplicaReport:
-        return await self._call(self._session, "GET", "report", ReplicaReport)
+        return await self._call_method(self._session, "GET", "report", ReplicaReport)
 
     async def promise_generation(self, generation: int) -> None:
-        await self._call(self._session, "POST", f"promises/{generation}", object)
+        await self._call_method(self._session, "POST", f"promises/{generation}", object)
 
     async def wait_for_watermark(self, target: Watermark) -> bool:
-        return await self._call(
+        return await self._call_method(
             self._session, "GET", f"watermarks/{target.generation}/{target.revision}", bool
         )
 
     async def stage_write(self, chunks: Chunks) -> bool:
-        return await self._call(self._write_session, "POST", "writes", bool, chunks)
+        return await self._call_method(self._write_session, "POST", "writes", bool, chunks)
 
     async def read_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
-        return await self._call(
+        return await self._call_method(
             self._session, "GET", f"records/{first_round}/{last_round}/{digest}", list[bytes]
         )
 
     async def store_blob(self, digest: str, round_number: int, chunks: Chunks) -> None:
-        await self._call(self._write_session, "POST", f"blobs/{digest}/{round_number}", object, chunks)
+        await self._call_method(self._write_session, "POST", f"blobs/{digest}/{round_number}", object, chunks)
 
     async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
-        async with self._request(self._session, "GET", f"blobs/{digest}", None) as response:
+        async with self._open_request(self._session, "GET", f"blobs/{digest}", None) as response:
             await consume(response.content.iter_any())
 
     async def receive_probe(self, chunks: Chunks) -> None:
-        await self._call(self._write_session, "POST", "probes", object, chunks)
+        await self._call_method(self._write_session, "POST", "probes", object, chunks)
 
-    async def _call(
+    async def _call_method(
         self,
         session: aiohttp.ClientSession,
         method: str,
@@ -73,11 +73,11 @@ class _RemotePeer:
         result_type: type[_Result],
         chunks: Chunks | None = None,
     ) -> _Result:
-        async with self._request(session, method, path, chunks) as response:
+        async with self._open_request(session, method, path, chunks) as response:
             return msgspec.json.decode(await response.read(), type=result_type)
 
     @asynccontextmanager
-    async def _request(
+    async def _open_request(
         self, session: aiohttp.ClientSession, method: str, path: str, chunks: Chunks | None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         url = f"{self._url}{PATH_PREFIX}/{path}"

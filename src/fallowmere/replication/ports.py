@@ -181,6 +181,9 @@ class EtcdApi(Protocol):
         an earlier attempt that was applied although its response was lost.
         """
 
+    async def read_value(self, key: str) -> bytes | None:
+        """Return this member's copy of the value of `key`, or None if it is absent."""
+
     async def read_all(self) -> tuple[int, dict[str, bytes]]:
         """Return the revision of a linearizable read, and every key and value at that revision."""
 

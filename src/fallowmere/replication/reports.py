@@ -24,7 +24,7 @@ class Phase(StrEnum):
     BLOCKED = "blocked"  # It has a commit record whose blobs no reachable replica has.
 
 
-class Sighting(Struct, frozen=True, array_like=True):
+class PeerIncarnation(Struct, frozen=True, array_like=True):
     """The latest process of a peer, and whether it continues a process that had caught up."""
 
     incarnation: str
@@ -42,7 +42,7 @@ class Lineage(Struct, frozen=True):
 
     incarnation: str = ""
     predecessors: tuple[str, ...] = ()
-    peers: dict[str, Sighting] = {}
+    peers: dict[str, PeerIncarnation] = {}
 
 
 class Timings(NamedTuple):

@@ -22,6 +22,7 @@ from fallowmere.replication.peers import (
 )
 from fallowmere.replication.ports import Environment, EtcdApi, Member, MemberStatus
 from fallowmere.replication.reports import Phase, ReplicaReport
+from fallowmere.replication.writes import GENERATION_KEY
 from fallowmere.transport.backoff import Backoff
 
 STALL_SECONDS = 3.0
@@ -175,6 +176,10 @@ class Supervisor:
         members = await self._add_learner(cluster)
         learner = next(member for member in members if member.is_learner and member.name == self._name)
         async with self._etcd.run_member(generation, [member for member in members if member != learner]):
+            # Since its report, the serving replica may have begun to seed the next generation. A vote there
+            # would cost the seed its quorum when this member stops.
+            if (actual := await cluster.read_value(GENERATION_KEY)) != b"%d" % generation:
+                raise SupersededError(f"the cluster has generation {actual!r}, expected {generation}")
             await _retry_until_started(self._client.get_status)
             await _retry_until_started(lambda: _promote_learner(cluster, learner.id))
             # A learner refuses this request, so it succeeds once the member has applied its promotion.
