@@ -46,6 +46,9 @@ place with `fdatasync`. All the others follow off the round's path. The price is
 The leader could send snapshots and name them in records. That doubles the traffic and competes with commits. As every delta is kept for export
 anyway, a snapshot is only a local cache: a torn one is ignored, and no protocol is needed. The price is that a new disk must fetch every delta before it serves.
 
+A restart at first verified only the latest round's blobs. Corrupting each disk in turn, with all replicas serving in between, then destroyed every copy
+of the chain before the scrubber reached it. A starting replica now verifies all its files, beside the gate and the start of etcd.
+
 ## Result
 
 On separate machines with the reference network and 600 banks, from the merge to a majority:

@@ -110,6 +110,15 @@ def test_witnesses_of_a_minority_do_not_confirm_each_other(names, started, can_s
     assert bool(find_seeds(reports, names)) == can_start
 
 
+@pytest.mark.parametrize(("predecessors", "expected_seeds"), [(("old",), ["a"]), (("old", "older"), [])])
+def test_witness_shows_that_a_process_caught_up_before_its_peer_noticed(predecessors, expected_seeds):
+    own = create_report("a", lineage=Lineage("new", predecessors))
+    peer = create_report(
+        "b", is_trusted=True, lineage=Lineage("b", peers={"a": PeerIncarnation("old", False)})
+    )
+    assert find_seeds(list(exchange_reports(own, peer))) == expected_seeds
+
+
 def test_restarted_replica_waits_until_its_peers_know_its_process():
     own = create_report("a", lineage=Lineage("unseen"))
     assert isinstance(decide_start(own, [create_serving("b"), create_serving("c")], NAMES), Wait)

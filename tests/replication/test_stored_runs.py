@@ -38,6 +38,19 @@ async def test_round_that_is_only_staged_is_exported_audited_and_recovered(tmp_p
         assert (replicas[name].head, await replicas[name].read_state_chain(0)) == (record, [b"state"])
 
 
+async def test_corrupt_deltas_are_repaired_before_the_replica_serves(tmp_path):
+    run, chain = provision_replicas(tmp_path, 3), [b"+%d" % index for index in range(40)]
+    async with run_replicas(tmp_path, run) as replicas:
+        name, leadership = await wait_for_leader(replicas)
+        records = [await commit_state(leadership, item, is_snapshot=item == chain[0]) for item in chain]
+        await wait_until(lambda: all(replica.head == records[-1] for replica in replicas.values()))
+    for path in (tmp_path / name / "blobs").iterdir():
+        path.write_bytes(b"corrupt")
+    async with run_replicas(tmp_path, run):
+        contents = [read_verified(tmp_path / name / "blobs", record.state) for record in records]
+    assert contents == chain
+
+
 async def test_run_of_version_1_continues_with_deltas_and_every_round_stays_readable(tmp_path, monkeypatch):
     monkeypatch.setattr(snapshots, "MIN_SNAPSHOT_INTERVAL_ROUNDS", 12)
     run = provision_replicas(tmp_path, 3)

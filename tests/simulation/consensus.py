@@ -27,7 +27,7 @@ from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.mirror import STAGED_FILE_NAME
 from fallowmere.replication.reports import Phase
-from fallowmere.replication.writes import decode_write
+from fallowmere.replication.writes import EPOCH_KEY, decode_write
 from fallowmere.training.state import RoundResult
 from tests.simulation.consensus_faults import FaultScript
 from tests.simulation.replicas import run_replica_set
@@ -255,9 +255,11 @@ async def _run_faults(rng):
     for failure in replicas.failures:
         text = "".join(traceback.format_exception(failure)) if isinstance(failure, BaseException) else failure
         workload.check_property("no_crash", False, text)
-    workload.outcome.coverage.update(
-        replicas.coverage, generation=len({id(item.cluster) for item in replicas.etcd.members.values()})
-    )
+    clusters = {member.cluster for member in replicas.etcd.members.values()}
+    for cluster in clusters:
+        epochs = [int(changes[EPOCH_KEY]) for changes in cluster.transactions if EPOCH_KEY in changes]
+        workload.check_property("single_leader", epochs == sorted(set(epochs)), f"etcd granted {epochs}")
+    workload.outcome.coverage.update(replicas.coverage, generation=len(clusters))
     return workload.outcome
 
 

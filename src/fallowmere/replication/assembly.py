@@ -44,6 +44,7 @@ class Assembly:
                 self.campaign.run(),
                 self.campaign.track_stability(),
                 self.history.follow_commits(),
+                self.blobs.verify_files(),
                 self.blobs.maintain_blobs(),
                 self.blobs.scrub_blobs(),
                 self.snapshots.write_snapshots(),

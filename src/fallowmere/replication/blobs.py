@@ -31,6 +31,7 @@ class Blobs:
     def __init__(self, history: History, peers: Peers, signal: Signal) -> None:
         self.missing_count = 0
         self.has_caught_up = asyncio.Event()
+        self.are_files_verified = asyncio.Event()
         self._storage = history.storage
         self._files = history.storage.blobs
         self._history = history
@@ -129,6 +130,16 @@ class Blobs:
     async def verify_blobs(self, record: CommitRecord) -> None:
         """Return once this replica has an intact copy of each blob of `record`."""
         await _run_concurrently(self._read_or_repair, record.blobs)
+
+    async def verify_files(self) -> None:
+        """Delete each file that was damaged while the replica was stopped, so that it is fetched again."""
+
+        async def verify_file(digest: str) -> None:
+            with suppress(DataUnavailableError):
+                await self._files.read_blob(digest)
+
+        await _run_concurrently(verify_file, sorted(self._files.digests))
+        self.are_files_verified.set()
 
     async def restore_retained_blobs(self, on_delay: Callable[[str], None]) -> None:
         """Fetch each missing retained blob, unless all peers that are reachable now say that they lack it.

@@ -100,10 +100,10 @@ def check_recovery_quorum(
 def observe_peer(lineage: Lineage, report: ReplicaReport) -> Lineage:
     """Return a replica's `lineage` after it has received a peer's `report`."""
     incarnation, previous = report.lineage.incarnation, lineage.peers.get(report.name)
-    is_continued = (
-        previous is not None
-        and previous.is_current
-        and previous.incarnation in (incarnation, *report.lineage.predecessors)
+    predecessors = report.lineage.predecessors
+    # The last predecessor had caught up, even if it stopped before this replica could see that.
+    is_continued = previous is not None and previous.incarnation in (
+        (incarnation, *predecessors) if previous.is_current else predecessors[-1:]
     )
     observed = PeerIncarnation(incarnation, report.is_trusted or is_continued)
     return replace(lineage, peers={**lineage.peers, report.name: observed})

@@ -37,6 +37,7 @@ class Lineage(Struct, frozen=True):
     Attributes:
         incarnation: The random id of this process.
         predecessors: The processes just before it, if the witness shows that its disk has all their writes.
+            They are ordered from the newest, and the last one had caught up.
         peers: What it has last seen of each other replica.
     """
 

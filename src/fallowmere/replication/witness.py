@@ -28,6 +28,7 @@ class _Content(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     state: MirrorState
     lineage: Lineage
+    has_caught_up: bool
 
 
 def get_witness_path(state_directory: Path) -> Path:
@@ -42,7 +43,7 @@ class Witness:
     def __init__(self, path: Path, state: MirrorState) -> None:
         self.lineage = Lineage(secrets.token_hex(8))
         self._state = state
-        self._is_recording = False
+        self._has_caught_up = False
         self._lock = threading.Lock()
         self._descriptor: int | None = None
         try:
@@ -54,9 +55,10 @@ class Witness:
             previous = msgspec.json.decode(encoded, type=_Content)
             if state.includes_state(previous.state):
                 lineage = previous.lineage
-                predecessors = (lineage.incarnation, *lineage.predecessors)[:MAX_PREDECESSOR_COUNT]
+                earlier = () if previous.has_caught_up else lineage.predecessors[-MAX_PREDECESSOR_COUNT:]
+                predecessors = (lineage.incarnation, *earlier)
                 self.lineage = Lineage(self.lineage.incarnation, predecessors, lineage.peers)
-                self.start_recording()
+                self._write_file()
 
     def close(self) -> None:
         """Close the file, which stays for the next process."""
@@ -64,8 +66,8 @@ class Witness:
             os.close(self._descriptor)
 
     def start_recording(self) -> None:
-        """Declare that the disk is current. Until then the file is blank."""
-        self._is_recording = True
+        """Declare that this process has caught up. Until then, the file is blank unless it is witnessed."""
+        self._has_caught_up = True
         self._write_file()
 
     def record_state(self, state: MirrorState) -> None:
@@ -80,8 +82,8 @@ class Witness:
 
     def _write_file(self) -> None:
         with self._lock:
-            if self._is_recording and self._descriptor is not None:
-                encoded = msgspec.json.encode(_Content(1, self._state, self.lineage))
+            if (self._has_caught_up or self.lineage.predecessors) and self._descriptor is not None:
+                encoded = msgspec.json.encode(_Content(1, self._state, self.lineage, self._has_caught_up))
                 os.pwrite(self._descriptor, encoded.ljust(_FILE_SIZE), 0)
 
 
