@@ -57,6 +57,10 @@ class FaultInjector:
             group.create_task(self._disturb_nodes(self._deployment.real_banks, bank_faults, is_over))
             await self._disturb_replicas(replica_faults, seconds)
             is_over.set()
+        # Last, when the chain is long: no replica may serve before it has repaired its old deltas.
+        for name in COORDINATORS:
+            await self.wait_for_recovery(round_count=0)
+            await self._run_fault(self.corrupt_blobs, name)
 
     async def revoke_members(self) -> None:
         """Revoke a bank and an aggregator while it is cut off, restart everything, and revoke the leader."""
@@ -172,9 +176,13 @@ class FaultInjector:
 
     async def corrupt(self, name: str) -> None:
         """Restart with one changed byte in each blob, the commit log, the mirror and the staged write."""
+        await self.corrupt_blobs(name, "commits.*", "mirror.sql*", "staged.*")
+
+    async def corrupt_blobs(self, name: str, *patterns: str) -> None:
+        """Restart with one changed byte in each blob, and in each file that matches one of `patterns`."""
 
         def change_bytes(disk) -> None:
-            for path in itertools.chain(*map(disk.glob, ["blobs/*", "commits.*", "mirror.sql*", "staged.*"])):
+            for path in itertools.chain(*map(disk.glob, ["blobs/*", *patterns])):
                 if content := bytearray(path.read_bytes()):
                     content[self._rng.randrange(len(content))] ^= 1
                     path.write_bytes(content)
