@@ -4,50 +4,37 @@ import statistics
 
 import click
 
-from benchmarks.learning.reporting import format_range, map_in_processes, print_table
-from benchmarks.learning.runs import Run, measure_run
-from benchmarks.learning.storage import REFERENCE_BANK_COUNT, REPORTED_SEEDS, Dataset
-from fallowmere.training.settings import TrainingSettings
+from benchmarks.learning.reporting import format_range, print_table
+from benchmarks.learning.runs import create_run, map_runs, measure_run
+from benchmarks.learning.storage import Dataset, parse_dataset
 
-EVALUATED_ROUNDS = (25, 100)
-NO_WEIGHTS = {"weighting_step": 0.0, "offsets_step": 0.0}
-VARIANTS: dict[str, dict] = {
+EVALUATED_ROUNDS = (40, 80)
+VARIANTS: dict[str, dict[str, float]] = {
     "Default": {},
-    "No example weights": {"options": NO_WEIGHTS},
-    "No hypergradient in the encoder": {"options": {"hypergradient_coefficient": 0.0}},
-    # The pure hypergradient needs an accurate auxiliary vector, and diverges once local steps have shrunk.
-    "No training loss in the encoder": {"options": {"train_coefficient": 0.0, "local_decay_rounds": 1e9}},
-    # With this much damping the step is proportional to the momentum. Its size was tuned on seed 100.
-    "No spectral equalization": {"options": {"spectral_damping": 1000.0, "spectral_step": 100.0}},
-    "No server momentum": {"options": {"initial_momentum": 0.0, "server_momentum": 0.0}},
-    "No variance reduction": {"options": {"correction": 0.0}},
-    "Constant local step sizes": {"options": {"local_decay_rounds": 1e9}},
-    "No extra steps at large banks": {"options": {"max_step_multiple": 1.0}},
-    "Equal weight for all banks": {"options": {"half_importance_batches": 1e-6}},
-    "No weight decay": {"options": {"weight_decay": 0.0, "weighting_decay": 0.0}},
-    "No input penalty": {"options": {"input_penalty": 0.0}},
-    "No embedding penalty": {"options": {"embedding_penalty": 0.0}},
-    "No annealing": {"options": {"annealing_start": 1e9}},
-    "No embedding": {"options": {"embedding_step": 0.0}},
-    "5 local steps": {"local_steps": 5},
-    "No compression": {"upload_bits": 32, "download_bits": 32},
+    # With this much damping the step follows the gradient, and `max_change` sets its size.
+    "No preconditioner": {"damping": 30.0, "server_step": 3000.0},
+    "No server momentum": {"momentum": 0.0},
+    "No source weights": {"source_step": 0.0},
+    "No hypergradient in the encoder": {"trusted_weight": 0.0},
+    "No variance reduction": {"correction": 0.0},
+    "No local steps on the shared blocks": {"local_step": 0.0},
+    "No tables": {"table_step": 0.0},
+    "No priors": {"prior_scale": 1e-3},
 }
 
 
 @click.command()
-@click.option("--banks", "bank_count", default=REFERENCE_BANK_COUNT)
-@click.option("--seed", "seeds", multiple=True, default=REPORTED_SEEDS)
-def main(bank_count: int, seeds: tuple[int, ...]) -> None:
+@click.argument("datasets", nargs=-1, required=True, type=parse_dataset)
+def main(datasets: tuple[Dataset, ...]) -> None:
     """Print each variant's mean AP, and the mean and range of its difference from the default."""
-    datasets = [Dataset("typical", seed, bank_count) for seed in seeds]
     for dataset in datasets:
         dataset.generate()
     runs = [
-        Run(dataset, TrainingSettings(seed=dataset.seed, **changes), EVALUATED_ROUNDS)
-        for changes in VARIANTS.values()
+        create_run(dataset, EVALUATED_ROUNDS, options=options)
+        for options in VARIANTS.values()
         for dataset in datasets
     ]
-    results = iter(map_in_processes(measure_run, runs))
+    results = iter(map_runs(measure_run, runs))
     checkpoints = {variant: [next(results) for _ in datasets] for variant in VARIANTS}
     rows = []
     for variant, by_seed in checkpoints.items():
@@ -60,7 +47,7 @@ def main(bank_count: int, seeds: tuple[int, ...]) -> None:
             row += [f"{statistics.fmean(values):.3f}", format_range(differences, "+.3f")]
         rows.append(row)
     header = [cell for count in EVALUATED_ROUNDS for cell in (f"AP, round {count}", "Difference")]
-    print_table(f"Ablation, {bank_count} banks", ["Variant", *header], rows)
+    print_table("Ablation", ["Variant", *header], rows)
 
 
 if __name__ == "__main__":

@@ -19,12 +19,11 @@ import math
 import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
-from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.census import report_count
 from fallowmere.bilevel.default.curvature import Basis, create_segments, is_refresh_round, measure_moments
 from fallowmere.bilevel.default.monitor import report_scores
 from fallowmere.bilevel.default.objective import Directions, Objective, ObjectiveSource, RoundContext
-from fallowmere.bilevel.default.outliers import DISAGREEMENT, compute_inlier_weight
+from fallowmere.bilevel.default.outliers import DISAGREEMENT, report_disagreement
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
     PRIOR_DIRECTION,
@@ -91,7 +90,7 @@ def run_local_steps(
         for name, step in steps[-1].private_steps.items():
             objective.private[name] -= step
 
-    weight = compute_inlier_weight(objective.disagreement, view.median_disagreement)
+    vote, weight = report_disagreement(objective.disagreement, view.median_disagreement)
     direction = np.mean(whitened, axis=0) + options.direction_momentum * correction
     upload |= {
         **create_segments(layout, weight * direction),
@@ -99,7 +98,7 @@ def run_local_steps(
         **report_count(objective.total_example_count, objective.secret_seed, private.round < 0),
         WEIGHTING_DIRECTION: weight * np.mean([step.weighting for step in steps], axis=0),
         PRIOR_DIRECTION: weight * objective.prior_direction,
-        DISAGREEMENT: create_scalar(objective.disagreement - view.median_disagreement),
+        DISAGREEMENT: vote,
         VALIDATION: weight * upload[VALIDATION],
     }
     if is_refresh_round(view.round):

@@ -49,7 +49,8 @@ class GradientObjective:
         self.total_example_count = max(BATCH_EXAMPLE_COUNT * problem.batches_per_epoch, 1)
         self.example_count = min(self.total_example_count, BATCH_EXAMPLE_COUNT * context.batch_count)
         self.secret_seed = getattr(problem, "secret_seed", 0)
-        self.data_version, self.disagreement = self.secret_seed % 2**24, 0.0
+        self.data_version = self.secret_seed % 2**24
+        self.disagreement: float | None = None
         self.table_rows: Mapping[str, NDArray[np.intp]] = dict.fromkeys(context.tables, self._list_rows())
         self.prior_direction = np.zeros(1 + context.offset_means.size, np.float32)
         self.private: Arrays = {}

@@ -72,7 +72,7 @@ class Objective(Protocol):
     total_example_count: float
     secret_seed: int
     data_version: int
-    disagreement: float
+    disagreement: float | None
     table_rows: Mapping[str, NDArray[np.intp]]
     private: Arrays
     prior_direction: Vector

@@ -10,15 +10,15 @@ Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
 class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Options of `Fallowmere`. Step sizes are multiples of a Newton step.
+    """Options of `Fallowmere`.
 
     Attributes:
-        max_rounds: The steps shrink until this round, by which the algorithm reports convergence.
-        server_step: The size of the server's step on the dense matrices.
+        max_rounds: The limit on the horizon: the round until which the steps shrink, and the run ends.
+        server_step: The server's step on the dense matrices, as a multiple of the Newton step.
         max_change: The limit on the root mean square singular value of that step on a matrix.
         momentum: The decay of the server's Nesterov momentum.
         damping: The share of its mean eigenvalue that is added to each Kronecker factor.
-        local_step: The sum of a round's local step sizes on the dense matrices.
+        local_step: The sum of a round's local step sizes, as a multiple of the server's last one.
         correction: The share of a bank's drift that its local steps correct; 0 turns variance reduction off.
         direction_momentum: The share of that correction that the upload carries: STORM's momentum.
         table_step: Multiplies the steps on the tables.

@@ -8,21 +8,27 @@ import math
 
 import numpy as np
 
+from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.bilevel.segments import Dense
 
 DISAGREEMENT = "disagreement"
-SEGMENT = Dense(1, 32, 0.08)  # A bank sends its difference from the median, which this limit clips.
-INITIAL_MEDIAN = 0.15
-MEDIAN_MULTIPLE, MARGIN, TRANSITION_WIDTH = 1.5, 0.2, 0.02
+SEGMENT = Dense(1, 32, 0.2)  # A bank sends its difference from the median, which this limit clips.
+INITIAL_MEDIAN = 0.2
+MAX_CHANCE_SHARE = 0.5  # The limit on the R^2 that random features would have.
+MEDIAN_SHARE, MARGIN, TRANSITION_WIDTH = 0.5, 0.2, 0.02
 RIDGE = 1e-3
 
 
-def measure_disagreement(features: Matrix, logits: Vector, labels: Vector) -> float:
-    """Return the adjusted R^2 of class-balanced `labels` on `features`, minus that on `logits`."""
+def measure_disagreement(features: Matrix, logits: Vector, labels: Vector) -> float | None:
+    """Return the adjusted R^2 of class-balanced `labels` on `features`, minus that on `logits`.
+
+    Return None if a class has too few rows. Such a bank does not vote, and is never an outlier.
+    """
     counts = np.bincount(labels.astype(np.intp), minlength=2)
-    if not counts.all():
-        return 0.0
+    chance_share = len(features) * float(np.sum(0.25 / (counts + 1e-9)))
+    if chance_share > MAX_CHANCE_SHARE:
+        return None
     weights = (0.5 / counts).astype(np.float32)[labels.astype(np.intp)]
     # The tanh keeps a few extreme logits from hiding a good ranking.
     columns = np.vstack([features, np.tanh((logits - np.median(logits)) / 4), 2 * labels - 1])
@@ -32,11 +38,13 @@ def measure_disagreement(features: Matrix, logits: Vector, labels: Vector) -> fl
     covariance, products = moments[:-2, :-2], moments[-1, :-2]
     covariance += (RIDGE * covariance.trace() / len(covariance) + 1e-12) * np.eye(len(covariance))
     unexplained = 1 - products @ np.linalg.solve(covariance, products)
-    chance_share = min(len(features) * float(weights @ weights), 0.99)
     explained_by_logits = max(moments[-1, -2], 0) ** 2 / (moments[-2, -2] + 1e-12)
     return float(max(1 - unexplained / (1 - chance_share) - explained_by_logits, 0))
 
 
-def compute_inlier_weight(disagreement: float, median: float) -> float:
-    """Return the factor on a bank's directions: 1 for a typical bank, and 0 for an outlier."""
-    return (1 + math.tanh((MEDIAN_MULTIPLE * median + MARGIN - disagreement) / TRANSITION_WIDTH)) / 2
+def report_disagreement(disagreement: float | None, median: float) -> tuple[Vector, float]:
+    """Return a bank's vote, and the factor on its directions: 1 for a typical bank, and 0 for an outlier."""
+    excess = 0.0 if disagreement is None else disagreement - median
+    return create_scalar(excess), (
+        1 + math.tanh((MEDIAN_SHARE * median + MARGIN - excess) / TRANSITION_WIDTH)
+    ) / 2

@@ -23,7 +23,7 @@ from fallowmere.bilevel.problem import AUXILIARY, CORRECTION, HEAD, Matrix, Vect
 INITIAL_PRECISION = 10.0
 MIN_PRECISION, MAX_PRECISION = 8.0, 1e6
 MAX_PRECISION_RATIO = 2.0  # The most by which one update multiplies or divides a precision.
-SELECTION_COST = 4.0
+SELECTION_COST = 4.0  # Times the logarithm of the factor's block count, this is added to `determined`.
 POOLED_COUNT = 0.02  # Each row also gets this many determined weights of its matrix's mean square.
 # A linear output can trade its scale against that of the features. A least precision fixes the split.
 MIN_BLOCK_PRECISIONS = {HEAD: 30.0}

@@ -7,6 +7,7 @@ With g and c a row's summed gradient and curvature in this round, and k its deca
 
 So w = sum(c w - step * g) / (sum(c) + P) over a window that grows with the run. `passes` is how often the
 window has read each distinct example, since a repeated example adds no evidence. A round costs only its rows.
+A soft threshold follows, which is the proximal step of an L1 penalty of `threshold` standard errors.
 """
 
 import numpy as np

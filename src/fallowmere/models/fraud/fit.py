@@ -64,7 +64,7 @@ class PrivateFit:
     hessian: Matrix
     precision: float
     fraud_odds: float
-    disagreement: float
+    disagreement: float | None
 
     @property
     def own(self) -> Solution:
