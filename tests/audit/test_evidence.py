@@ -12,6 +12,7 @@ from fallowmere.audit.budget import Transfer, compute_peak_bytes
 from fallowmere.cluster.faults.schedule import Kill
 from fallowmere.protocol.records import compute_record_digest, encode_record
 from fallowmere.replication.commit_log import read_commits
+from fallowmere.replication.mirror import STAGED_FILE_NAME
 from tests.support.commands import invoke_command
 
 ROUND_COUNT = 6
@@ -111,7 +112,8 @@ def test_one_wiped_and_one_rolled_back_replica(run):
     records = get_records(run)
     shutil.rmtree(run / REPLICAS[0])
     store_records(run, records[:3], [REPLICAS[1]])
-    (run / REPLICAS[1] / "blobs" / records[-1].state).unlink()
+    (run / REPLICAS[1] / "blobs" / records[-1].state).unlink(missing_ok=True)
+    (run / REPLICAS[1] / STAGED_FILE_NAME).unlink()
     assert_audit(run, 0, "no state directory: coordinator-1", f"minority only: round {ROUND_COUNT}")
 
 
@@ -320,7 +322,7 @@ def test_uncommitted_blob(run):
 def test_budget_window_spans_a_reboot(run, downtime, expected_status):
     def create_process(clock_id, time, monotonic):
         clocks = {"time": time, "monotonic": monotonic}
-        request = {"byte_count": 400_000, "started_at": monotonic, "ended_at": monotonic}
+        request = {"byte_count": 25_000_000, "started_at": monotonic, "ended_at": monotonic}
         return [
             {"event": "process_started", "format_version": 1, "clock_id": clock_id, **clocks},
             {"event": "bytes_sent", **request, **clocks},
@@ -329,7 +331,7 @@ def test_budget_window_spans_a_reboot(run, downtime, expected_status):
     (run / "clients" / "late-bank").mkdir()
     events = create_process("first", 0.0, 9000.0) + create_process("second", downtime, 0.5)
     store_events(run / "clients" / "late-bank" / "events.jsonl", events)
-    assert_audit(run, expected_status, "800,000 bytes" if expected_status else "400,000 bytes")
+    assert_audit(run, expected_status, "50,000,000 bytes" if expected_status else "25,000,000 bytes")
 
 
 @pytest.mark.parametrize("seed", range(20))
