@@ -141,3 +141,15 @@ def test_top_up_avoids_the_aggregator_whose_banks_are_late():
     script.upload("c")
     script.advance(1.5)
     assert script.get_assigned_banks() == "abyz"
+
+
+def test_failed_sum_of_the_only_aggregator_is_retried_after_a_delay():
+    script = start_round()
+    script.connected = ["left"]
+    script.upload("abc")
+    script.advance(1.8)
+    script.leader.fail_sum("left", "connection refused", script.now)
+    script.advance(STEP_SECONDS)
+    assert script.seal is None
+    script.advance()
+    assert script.commit() == "abc"

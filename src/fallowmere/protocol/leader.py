@@ -49,6 +49,8 @@ MAX_BATCH_WAIT_SECONDS = 2.0
 SUM_TIMEOUT_FACTOR = 4
 MIN_SUM_TIMEOUT_SECONDS = 2.0
 INITIAL_TREE_TIMEOUT_SECONDS = 20.0
+# The last usable aggregator cannot be suspended, so a sum that fails at once would be retried without end.
+SUM_RETRY_SECONDS = 0.1
 # If the banks of a suspended aggregator have not made a quorum elsewhere after this long, it is used again.
 MAX_SUSPENDED_STALL_SECONDS = 5.0
 # A restarted bank gets no work until the payload that a lost aggregator may hold of it is stale.
@@ -125,6 +127,7 @@ class _OpenRound:
     closing_at: float | None = None
     seal: Seal | None = None
     sealed_at: float = 0.0
+    reseal_at: float = -math.inf
     sealed_members: list[Member] = field(default_factory=list)
     missing_sums: dict[str, SumRequest] = field(default_factory=dict)
     sum_timeout_count: int = 0
@@ -246,6 +249,7 @@ class Leader:
         """Collect again: the sum which the latest `Seal` requested from `aggregator` is not available."""
         assert self.phase is Phase.SUMMING
         self._suspend_sender(self._open.missing_sums[aggregator], cause, now)
+        self._open.reseal_at = now + SUM_RETRY_SECONDS
         self._unseal_round(cause)
 
     def begin_merge(self, now: float) -> None:
@@ -581,6 +585,8 @@ class Leader:
                 return
             state.closing_at = now
             self._actions.append(SendDirectives())
+        if not self._has_passed(state.reseal_at, now):
+            return
         if not state.is_sum_pushed:
             self._seal_round(tally, tally.group_contributions(), self._list_relays(now), now)
             return
