@@ -27,7 +27,8 @@ being seeded, got its vote and left, so the seed had no quorum for 30 s. A learn
 
 The tests plant 15 bugs in the store, mirror, commit, join, gate, witness, generations and elections. Each is caught within 100 schedules. Two
 survived 150 schedules at first: a join without the barrier, and a witness without confirmation. They need four or five faults in order, and
-were caught once the scripted faults gave each step time to finish. Random single faults alone would hardly reach them.
+were caught once the scripted faults gave each step time to finish. Random single faults alone would hardly reach them. A claim that
+ignores the epoch was caught only by chance, until a fault made leaders resign while the watches lag.
 
 One more is not caught: staging without the check of the token. A deposed leader resigns as soon as its mirror shows the new epoch, so it never sends
 such a write. A unit test covers that check.

@@ -78,7 +78,13 @@ class FaultScript:
         machine.disk_seconds = 0.003
 
     async def _inject_lagging_watches(self):
-        self._replicas.etcd.watches_held_until = get_loop_time() + self._rng.uniform(0.2, 2.0)
+        """During a long lag, each leader resigns, so that replicas claim an epoch that is already taken."""
+        seconds = self._rng.uniform(0.2, 2.0)
+        self._replicas.etcd.watches_held_until = get_loop_time() + seconds
+        for _ in range(2 if seconds > 1.2 else 0):
+            if name := self._replicas.find_leader():
+                self._replicas.machines[name].replica._assembly.campaign.leadership.resign("a fault")
+            await asyncio.sleep(seconds / 2)
 
     async def _inject_data_loss(self):
         name = self._draw_damageable_name()
