@@ -125,7 +125,7 @@ async def test_override_recovers_without_a_replica_that_is_gone(tmp_path):
     cluster.check_history()
 
 
-async def test_replica_sets_aside_the_rounds_that_an_override_gave_up(tmp_path):
+async def test_replica_discards_the_rounds_that_an_override_abandoned(tmp_path):
     async with run_cluster(tmp_path) as cluster:
         returning = cluster.get_leader()
         wiped, lagging = cluster.get_followers()

@@ -18,8 +18,7 @@ from fallowmere.replication.disk import Disk
 from fallowmere.replication.errors import DataUnavailableError, StorageError, SupersededError
 from fallowmere.replication.mirror import Mirror, MirrorState
 from fallowmere.replication.reports import Watermark
-from fallowmere.replication.writes import StagedWrite, encode_write
-from fallowmere.transport.client import iterate_chunks
+from fallowmere.replication.writes import StagedWrite, encode_write, split_chunks
 from tests.support.records import create_record
 
 
@@ -145,7 +144,7 @@ def test_reader_continues_from_an_offset_and_skips_an_incomplete_line(tmp_path):
     [(lambda content: content[:-9], 3), (lambda content: content.replace(b'"round":2', b'"round":\xff'), 1)],
     ids=["torn", "corrupt"],
 )
-def test_log_keeps_the_intact_prefix_and_sets_the_rest_aside(tmp_path, damage, expected_round):
+def test_log_keeps_the_intact_prefix_and_discards_the_rest(tmp_path, damage, expected_round):
     records = create_chain(5)
     write_log(tmp_path, records).close()
     path = tmp_path / "commits.jsonl"
@@ -213,13 +212,13 @@ def test_staged_write_survives_a_restart_unless_it_is_torn_or_obsolete(tmp_path,
 @pytest.mark.parametrize("size", [0, 1, 2 * BATCH_BYTES + 1])
 async def test_blob_round_trip(store, size):
     content = os.urandom(size)
-    await store.write_blob(compute_digest(content), iterate_chunks(content))
+    await store.write_blob(compute_digest(content), split_chunks(content))
     assert await store.read_blob(compute_digest(content)) == content
 
 
 async def test_blob_with_another_digest_leaves_no_file(store, tmp_path):
     with pytest.raises(DataUnavailableError):
-        await store.write_blob(compute_digest(b"expected"), iterate_chunks(b"actual"))
+        await store.write_blob(compute_digest(b"expected"), split_chunks(b"actual"))
     assert not list((tmp_path / "blobs").iterdir())
 
 
@@ -240,7 +239,7 @@ async def test_cancelled_transfer_leaves_no_file(store, tmp_path):
 
 async def test_corrupt_blob_is_never_returned(store, tmp_path):
     digest = compute_digest(b"content")
-    await store.write_blob(digest, iterate_chunks(b"content"))
+    await store.write_blob(digest, split_chunks(b"content"))
     (tmp_path / "blobs" / digest).write_bytes(b"cOntent")
     with pytest.raises(DataUnavailableError, match="corrupt"):
         await store.read_blob(digest)
@@ -255,7 +254,7 @@ async def test_failed_fsync_publishes_nothing_and_is_never_retried(store, tmp_pa
     with monkeypatch.context() as patch:
         patch.setattr(os, "fsync", fail_fsync)
         with pytest.raises(StorageError, match="Input/output error"):
-            await store.write_blob(digest, iterate_chunks(b"content"))
+            await store.write_blob(digest, split_chunks(b"content"))
     with pytest.raises(StorageError, match="Input/output error"):
-        await store.write_blob(digest, iterate_chunks(b"content"))
+        await store.write_blob(digest, split_chunks(b"content"))
     assert not (tmp_path / "blobs" / digest).exists()

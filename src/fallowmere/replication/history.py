@@ -156,7 +156,7 @@ class History:
             await self.log_head(self.position.head)
 
     async def discard_abandoned_records(self, head: Head | None) -> None:
-        """Set aside the records beyond `head`, which only a damaged line or a forced recovery leaves."""
+        """Discard the records beyond `head`, which only a damaged line or a forced recovery leaves."""
         is_logged = head is not None and self.storage.index.has_record(head.record.round, head.digest)
         await self.storage.truncate_records(0 if head is None else head.record.round + is_logged)
 

@@ -102,7 +102,7 @@ class Storage(Protocol):
         """Append the longest prefix of `records` that extends the chain, and return its length."""
 
     async def truncate_records(self, record_count: int) -> None:
-        """Set aside all but the first `record_count` records."""
+        """Discard all but the first `record_count` records."""
 
     async def write_snapshot(self, round_number: int, content: Buffer) -> None:
         """Replace the local snapshot by `content`, the whole state of the committed `round_number`."""

@@ -1,9 +1,8 @@
 """Client sessions over mutual TLS."""
 
-import asyncio
 import socket
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -16,7 +15,6 @@ from blake3 import blake3
 from yarl import URL
 
 from fallowmere.errors import InputError
-from fallowmere.hashing import Buffer
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, RefusalError
 from fallowmere.transport.identity import Credentials, Role
 from fallowmere.transport.metering import SendMeteredSocket
@@ -25,7 +23,6 @@ from fallowmere.transport.wire import (
     IDLE_TIMEOUT_SECONDS,
     REFUSAL_CONTENT_TYPE,
     VERSION_HEADER,
-    WRITE_CHUNK_BYTES,
     Refusal,
     limit_write_stall,
 )
@@ -156,15 +153,3 @@ async def fetch_blob(
     if hasher.hexdigest() != digest:
         raise CorruptBlobError(f"{url} has digest {hasher.hexdigest()}, expected {digest}")
     return blob
-
-
-async def iterate_chunks(buffer: Buffer) -> AsyncIterator[memoryview]:
-    """Yield `buffer` as a request body that is encrypted and metered only as fast as it is sent.
-
-    The request needs an explicit `Content-Length` header.
-    """
-    content = memoryview(buffer).cast("B")
-    for offset in range(0, len(content), WRITE_CHUNK_BYTES):
-        yield content[offset : offset + WRITE_CHUNK_BYTES]
-        # The sender suspends only when the socket is full; a fast peer must not hold the event loop.
-        await asyncio.sleep(0)
