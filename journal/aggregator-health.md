@@ -44,4 +44,21 @@ Each such entry deletes the previous one, so an hour's wait adds one key and not
 
 ## Results
 
-RESULTS
+Virtual time, 600 banks, the worst of three seeds (`benchmarks.round_simulation --rounds 70`). The model has the links and the banks' shared cores. It lacks the servers'
+CPU time, handshakes and first downloads, and on real machines those made a paused or slow leaf cost over 4 s before the smaller top-ups. So it compares rules, and is no forecast.
+
+| case | round p50, s | p99 | the fault's cost, s |
+| --- | --- | --- | --- |
+| Healthy | 0.421 | 0.516 | |
+| Healthy, 1,000 banks | 0.409 | 0.488 | |
+| Healthy, 2,000 rounds (one seed; no suspension) | 0.412 | 0.502 | |
+| 30% drop out silently | 0.505 | 0.677 | |
+| 10% are ten times slower (one seed, 150 rounds; all were merged) | 0.420 | 0.585 | |
+| An aggregator is killed, or out of disk | 0.433 | 0.534 | 0.35 |
+| Paused, or cut off in any direction | 0.427 | 0.741 | 0.77 |
+| Its link is ten times slower | 0.554 | 0.788 | 1.00 |
+| A region is cut off | 0.427 | 0.744 | 0.64 |
+
+With real processes, nine banks and emulated links, the worst of three trials cost 0.03 s for a killed leaf, 0.56 s for a paused one, 2.29 and 0.99 s for a cut inbound and outbound,
+0.42 s for a tenth of a CPU, 0.15 s for a tenth of the link, and 3.52 s for a region. Rounds during a fault took at most 1.19 times as long, except for 1.62 in one outbound trial. In that one
+the banks' own computation had slowed down on the shared machine.

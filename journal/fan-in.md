@@ -157,6 +157,12 @@ were in branches in round 5. I attribute them to zeroing a sum on pages that the
 
 An aggregator now gives its additions half of its cores, and at most four. The sums' 0.35 s on the wire are the largest part of what is left.
 
+## After the three-round-trip path
+
+100 dense `noop` uploads on 4 shared vCPUs, alternately with 8a9433c. From the last upload to the commit took 0.259 and 0.245 s at the median in two runs, against 0.241 s. The first
+seven rounds took 3 to 10 s instead of 2 s, because every bank's column check spent 0.12 s a column in `np.isin`; that is fixed. Later rounds took 1.4 to 2.2 s, against medians of 1.8 to 2.0 s.
+It was not repeated with 1,000 uploads.
+
 ## Tried or considered, and dropped
 
 - **Faster TLS in asyncio.** Receiving and adding 21.6 MB took 40 and 44 ms. Reading whole records straight from the

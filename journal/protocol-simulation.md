@@ -64,7 +64,7 @@ So 10,000 schedules say little about bugs that need that many coincidences.
 
 The first design's price grew when the commit began to carry grants and revocation began to depend on the order of awaits. All of that lives in the code that
 it replaced by copies. The simulation now runs the real epoch runner, committer, replicas, link and bank sessions, on an event loop whose processes can crash
-and pause. A schedule costs about 0.3 s of CPU time instead of 35 ms. It found these within its first 600 schedules:
+and pause. A schedule costs about 0.3 s of CPU time instead of 35 ms. It found these within 1,000 schedules:
 
 | finding | fix |
 | --- | --- |
@@ -72,6 +72,9 @@ and pause. A schedule costs about 0.3 s of CPU time instead of 35 ms. It found t
 | Once payloads were dated by their computation, a quorum that computes for longer than the staleness limit could never deliver. The release had made progress only through its bug. | Timeouts and grant lifetimes double each time a round's payloads go stale. |
 | A bank whose grant had gone stale stayed in the selector's cohort, and got no new grant. | Top-ups consider every bank of the round. |
 | A bank whose uploads kept failing took every top-up, because it might have had a payload. | It is preferred once, and then comes last. |
+| The failed sum of the only aggregator was retried in a busy loop. | The leader waits 0.1 s. |
+| A replica that began a new generation during a partition never finished seeding. | Fixed in the replicas' start gate. |
+| With the wait after a takeover shortened to 1.5 s, a bank uploaded twice, because its aggregator still held a half-open link. | It is 2 s again. A link can take 3 s to time out, so this remains possible. |
 
 Two mistakes were the model's. All processes shared one clock, which hid the planted bug that reads the local clock as ledger time. And a machine that had lost
 power never reset its old connections, so a dead session of a bank kept getting its grants.
