@@ -37,6 +37,9 @@ The directive therefore says how long an assignment may take, and such a bank tr
 With that, long waits gain little. An extended round first waited for up to 2.2 typical rounds, which on 66 machines made every eighth round take 1.0 to 1.6 s
 for a few banks on slow machines. It now waits for twice the time to the quorum.
 
+That merged none of 60 real banks with a tenth of a CPU: their fixed costs, which the simulation lacks, keep an assignment at 1.2 to 1.6 s. So the limit is 4.5 times the time to the quorum
+while a quarter of a cohort needs it. Only a scenario test covers this rule so far.
+
 ## Ledger time across failovers
 
 An idle leader recorded its ledger time every twentieth of the window, and a successor lost the rest: up to 180 s. It now records it every second.

@@ -153,3 +153,10 @@ def test_failed_sum_of_the_only_aggregator_is_retried_after_a_delay():
     assert script.seal is None
     script.advance()
     assert script.commit() == "abc"
+
+
+@pytest.mark.parametrize(("slow_banks", "expected"), [("st", "ab"), ("stu", "abstu")])
+def test_extended_round_waits_longer_only_for_many_slow_banks(slow_banks, expected):
+    script = start_round("ab" + slow_banks, cohort_size=12)
+    work_seconds = dict.fromkeys("ab", 1) | dict.fromkeys(slow_banks, 4)
+    assert run_timed_rounds(script, work_seconds, EXTENDED_ROUND_INTERVAL)[-1][0] == expected

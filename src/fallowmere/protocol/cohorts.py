@@ -23,6 +23,9 @@ ORDINARY_WAIT_FACTOR = 1.5
 EXTENDED_ROUND_INTERVAL = 8
 EXTENDED_WAIT_FACTOR = 2.0
 MIN_EXTENDED_WAIT_SECONDS = 0.5
+# The limit while enough banks need it to fill an extended round. A few stragglers never cause this wait.
+LONG_WAIT_FACTOR = 4.5
+MIN_LONG_WAIT_BANK_COUNT = 3
 
 
 class CohortPlanner:
@@ -132,7 +135,7 @@ class CohortPlanner:
         if self._missed_counts[bank] < 2:
             return 0.0
         is_extended = self.is_slow(bank) and _is_extended_round(round_number)
-        limit_seconds = self._extended_wait_seconds if is_extended else self._ordinary_wait_seconds
+        limit_seconds = self._get_slow_wait_limit() if is_extended else self._ordinary_wait_seconds
         work_seconds = self._work_seconds[bank]
         return (
             min(WORK_TIME_ALLOWANCE * work_seconds, limit_seconds) if work_seconds <= limit_seconds else 0.0
@@ -150,11 +153,21 @@ class CohortPlanner:
     def _extended_wait_seconds(self) -> float:
         return max(EXTENDED_WAIT_FACTOR * self.quorum_durations.median_seconds, MIN_EXTENDED_WAIT_SECONDS)
 
+    @property
+    def _long_wait_seconds(self) -> float:
+        return max(LONG_WAIT_FACTOR * self.quorum_durations.median_seconds, MIN_EXTENDED_WAIT_SECONDS)
+
+    def _get_slow_wait_limit(self) -> float:
+        limit_seconds = self._extended_wait_seconds
+        slower_count = sum(self._work_seconds[bank] > limit_seconds for bank in self._slow_banks)
+        is_full = slower_count >= max(self._max_slow_count, MIN_LONG_WAIT_BANK_COUNT)
+        return self._long_wait_seconds if is_full else limit_seconds
+
     def _classify_bank(self, bank: str) -> None:
         work_seconds = self._work_seconds.get(bank, 0.0)
         if (
             self._missed_counts[bank] > 1
-            and self._ordinary_wait_seconds < work_seconds <= self._extended_wait_seconds
+            and self._ordinary_wait_seconds < work_seconds <= self._long_wait_seconds
         ):
             self._slow_banks.setdefault(bank)
         else:
