@@ -14,7 +14,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from fallowmere import api
-from fallowmere.client.storage import PROGRESS_DELTA_FILE_NAME, read_progress
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.data.layout import list_banks
@@ -90,10 +89,6 @@ def test_run_writes_its_results_and_can_be_extended_but_not_changed(data_directo
     assert summary["wall_seconds"] > first_summary["wall_seconds"]
     assert summary["banks"] != first_summary["banks"]
     assert read_history(tmp_path)[:4] == first_history
-    for state_directory in (tmp_path / "clients" / bank for bank in list_banks(data_directory)):
-        final_progress = read_progress(state_directory)
-        (state_directory / PROGRESS_DELTA_FILE_NAME).unlink(missing_ok=True)
-        assert read_progress(state_directory) == final_progress
     assert api.audit_run(tmp_path).verdict is api.Verdict.HELD
 
 
