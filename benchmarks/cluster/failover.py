@@ -74,13 +74,14 @@ def create_trials(
     action: str, targets: tuple[schedule.Selector, ...], trial_count: int, duration_rounds: int = 2
 ) -> tuple[AnyFault, ...]:
     """Return faults that go through all `PHASES` and `targets`, with normal rounds in between."""
+    first_round = max(FIRST_FAULT_ROUND, 3 * duration_rounds)
     cases = zip(range(trial_count), cycle(targets), cycle(PHASES))
     return tuple(
         FAULT_TYPES[action](
             target=target,
             count=1 if target == "followers" else None,
             phase=phase,
-            round=max(FIRST_FAULT_ROUND, duration_rounds) + index * (duration_rounds + RECOVERY_ROUND_COUNT),
+            round=first_round + index * (duration_rounds + RECOVERY_ROUND_COUNT),
             # A replica that has not joined yet would be the second failure among three.
             wait_for_replicas=True,
             duration_rounds=duration_rounds,
@@ -126,7 +127,9 @@ def measure_failovers(
     assert len(faults) == len(trials)
     records = CommitHistory(RunDirectory(run_path)).read_new_records()
     round_seconds = compute_round_seconds({record.round: record.time for record in records})
-    normal_seconds = statistics.median(round_seconds[number] for number in range(3, trials[0].round))
+    # The first rounds are slower, because each of them also uploads curvature.
+    normal_rounds = range(trials[0].round // 2, trials[0].round)
+    normal_seconds = statistics.median(round_seconds[number] for number in normal_rounds)
     round_ratios, extra_seconds = [], []
     for trial in trials:
         end = trial.round + trial.duration_rounds
