@@ -74,3 +74,60 @@ Three findings did change behaviour:
 
 `None` is returned only for "not yet" or "absent" (`Leaf.get_work`, `find_table`, `read_progress`). No refusal
 in the code that was read is returned as `None`.
+
+# Second review, after the redesign
+
+The sections above describe release 0.1.0. Most packages were then rebuilt in parallel, and a model that had written
+none of the new code read it again. It read all of `src` apart from the baselines, the generator, fault injection, the
+PyTorch adapter, the shared modules of `bilevel` and about a third of `models`, which got only the scans.
+
+## Scans
+
+| scan | result |
+| --- | --- |
+| Import cycles among modules and among packages, with lazy and `TYPE_CHECKING` imports (grimp) | None. The import contract covered only `data`, and now covers every package. |
+| Runs of six equal or same-shaped lines | 67 pairs, 56 by shape alone. Of the 40 longest, only the codec's kernels repeat logic. |
+| vulture | 23 reports, of which 5 were dead code. Tests kept three of them alive, so coverage would not have shown them. |
+| Unused parameters (ruff) | One outside an interface |
+| Events that are echoed, or that release 0.1.0 logged, but that nothing logs | None |
+
+Running the test directories together found more than reading did. Five had failures that were caused by a change in
+another package: the budget became an input of round 0, its default grew, a replica gained a second copy of its latest blobs, a
+bank lost a file, and the default path stopped compiling. In each case the test was out of date and the product right. The first
+had disabled all 27 tests of refusals in their common fixture.
+
+## Changed
+
+| finding | change |
+| --- | --- |
+| A bank's column check sorted 50,000 rows of each column twice, during the first rounds, and hashed the scaling every 10 s. | It reads 10,000 rows: from 1.30-1.44 to 0.22-0.24 s of CPU time for 200 columns (three runs). Sorting once gives 0.20-0.23 s. The scaling is constant after round 1, so only the index is compared. |
+| An aggregator's suspension and spool failure, and a revocation that could not be stored, did not reach a service's journal. | They are echoed. |
+| `predict` and `evaluate` each split, scored and joined a batch. | `serving/scorer.py`, and `SharedModel.restore_architecture`. |
+| The banks' and the leader's WebSockets each had their own framing, and there were two asynchronous chunk iterators. | One of each. |
+| `read_verified_blob`, `wait_for_complete_index`, `compute_data_digest` and two codec benchmarks had no user. | Deleted, with the one test of the second. |
+
+## Left
+
+The six codec kernels stay in both NumPy and numba. NumPy alone would slow dense uploads, and numba alone would put the compiler
+back on the default path ([cold-start-compilation.md](cold-start-compilation.md)). The guess that at least the two elementwise
+kernels would be as fast in NumPy was wrong. CPU milliseconds for 5.2M values at 1 bit, as the median of five alternating runs:
+
+| kernel | NumPy | numba |
+| --- | --- | --- |
+| `encode_blocks` | 419 | 3.5 |
+| `decode_blocks` | 159 | 2.7 |
+| `accumulate_blocks` | 47 | 1.9 |
+| `restore_blocks` | 78 | 2.5 |
+| `accumulate_values` | 21 | 3.4 |
+| `compute_norm` | 8.4 | 1.2 |
+
+| finding | reason |
+| --- | --- |
+| `get_kernels` chooses by whether the process has imported the compiled module. | Both give the same bits, so this state decides only speed. A parameter would have to pass through every caller of the codec. |
+| `UploadReceiver._add_payload` looks like a twin of `AggregatorState.add_payload`. | It calls that method, and adds the admission and the handling of a full disk. |
+| `leader.py` has grown to over 700 lines. | It is one state machine; selection, deadlines, membership and the ledger are already separate. |
+| The events `term_started` and `term_ended` and the metric `polling_banks` have outdated names. | They are stored or documented. |
+| `initialize`, `personalize`, `score`, `calibrate` and `evaluate` are bare verbs, as are conventional methods such as `write` and `decode`. | The first five belong to the interfaces that custom models and algorithms implement or call. |
+| SplitMix64 is in the codec and in `data/held_out.py`. | Each fixes another stored result, and the two packages may not import each other. |
+| `explain` repeats the default algorithm's formula for source weights. | Not changed. It should be a method of the model. |
+| `compute_histograms`, `check_bank` and `CommitRecord.includes` are used only by tests. | Not changed. Each is one expression. |
