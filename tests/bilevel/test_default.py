@@ -121,8 +121,8 @@ def test_precision_of_a_well_determined_row_is_its_inverse_mean_square():
     layout, identity = DenseLayout({ENCODER: [(2, 8)]}), np.eye(8, dtype=np.float32)[None]
     factors, precisions = pack_triangles([Factors(identity[:, :2, :2], identity)]), np.full(2, 10, np.float32)
     for _ in range(6):
-        precisions = update_precisions(precisions, layout, factors, np.repeat(np.float32([0.4, 0.1]), 8), 1e6)
-    np.testing.assert_allclose(precisions, [1 / 0.4**2, 1 / 0.1**2], rtol=0.03)
+        precisions = update_precisions(precisions, layout, factors, np.repeat(np.float32([0.3, 0.1]), 8), 1e6)
+    np.testing.assert_allclose(precisions, [1 / 0.3**2, 1 / 0.1**2], rtol=0.03)
 
 
 def test_step_scale_stabilizes_steps_that_are_ten_times_too_long():
@@ -162,9 +162,9 @@ def test_slow_rise_of_the_validation_loss_counts_only_in_a_constant_cohort(absen
     for round_index, change in enumerate([-0.3] * 10 + [0.02] * 40):
         total = 20 * stopping.report_loss(change, 0.0)[0]
         state = stopping.update_stopping(
-            state, total, 20 + absent_count, 1000, create_scalar(round_index), round_index
+            state, total, 20 + absent_count, 1000, create_scalar(round_index - 1), round_index
         )
-    assert state.best_point == state.best_round
+    assert stopping.get_best_point(state, create_scalar(49), 50) == state.best_round
     assert (10 <= state.best_round < 25) == is_kept
 
 

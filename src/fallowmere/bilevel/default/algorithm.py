@@ -185,7 +185,8 @@ class Fallowmere:
     def get_model(self, state: Arrays) -> Arrays:
         """Return the tables, the moving average of the dense matrices, and the private parameters' prior."""
         current = unpack_state(ServerState, state)
-        view = replace(self._create_view(current), point=current.stopping.best_point)
+        point = stopping.get_best_point(current.stopping, current.average, current.round)
+        view = replace(self._create_view(current), point=point)
         model = self._create_model(view, self._settings.select_tables(state))
         if current.round == 0 and POSITIVE_RATIO in state:  # Still the model of format version 1.
             model[POSITIVE_RATIO] = state[POSITIVE_RATIO]

@@ -43,5 +43,5 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     prior_scale: Positive = 1.0
     train_weight: StepSize = 1.0
     trusted_weight: StepSize = 1.0
-    fraud_rows: PositiveCount = 2000
-    legitimate_rows: PositiveCount = 12000
+    fraud_rows: PositiveCount = 1300
+    legitimate_rows: PositiveCount = 8000

@@ -166,7 +166,7 @@ def keep_best_average(state: ServerState, current: Round) -> ServerState:
         current.sums[VALIDATION],
         current.contributor_count,
         state.census.bank_example_count,
-        average,
+        state.average,
         state.round,
     )
     return replace(state, average=average, stopping=stopping)

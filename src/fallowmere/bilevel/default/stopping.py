@@ -28,14 +28,15 @@ class StoppingState:
 
     Attributes:
         loss, smoothed_loss, best_loss: The curve, its moving average, and that average's lowest value.
-        best_round, best_point: The last round that was not significantly worse than `best_loss`.
+        best_round: The last round that was not significantly worse than `best_loss`.
+        best_point: That round's point, once a later round is worse. Until then it is not rewritten.
     """
 
     best_point: Vector
     loss: float = 0.0
     smoothed_loss: float = 0.0
     best_loss: float = 0.0
-    best_round: int = 0
+    best_round: int = -1
 
 
 def report_loss(loss: float, reported_loss: float | None) -> tuple[Vector, float]:
@@ -51,7 +52,7 @@ def update_stopping(
     total: Vector,
     contributor_count: int,
     bank_example_count: float,
-    point: Vector,
+    previous_point: Vector,
     round_index: int,
 ) -> StoppingState:
     """Return the state after a round whose sum of `report_loss` is `total`."""
@@ -63,6 +64,11 @@ def update_stopping(
     state = replace(
         state, loss=loss, smoothed_loss=smoothed_loss, best_loss=min(state.best_loss + drift, smoothed_loss)
     )
-    if smoothed_loss > state.best_loss + TOLERANCE / root / math.sqrt(contributor_count):
-        return state
-    return replace(state, best_point=point, best_round=round_index)
+    if smoothed_loss <= state.best_loss + TOLERANCE / root / math.sqrt(contributor_count):
+        return replace(state, best_round=round_index)
+    return replace(state, best_point=previous_point) if state.best_round == round_index - 1 else state
+
+
+def get_best_point(state: StoppingState, point: Vector, round_count: int) -> Vector:
+    """Return the model to deliver, given the `point` after `round_count` rounds."""
+    return point if state.best_round == round_count - 1 else state.best_point

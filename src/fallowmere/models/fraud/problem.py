@@ -18,7 +18,7 @@ from fallowmere.models.stratified import StratifiedProblem
 
 CHUNK_ROW_COUNT = 1000  # Activations of this many rows stay in the processor's cache.
 # The fraud labels and the legitimate ones in the final fit of the private parameters.
-FINAL_ROW_COUNTS = {"local": (10_000, 100_000), "global": (2_500, 17_500)}
+FINAL_ROW_COUNTS = {"local": (10_000, 50_000), "global": (2_500, 17_500)}
 FINAL_ITERATIONS = 8
 
 
