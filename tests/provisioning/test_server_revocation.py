@@ -74,9 +74,13 @@ async def test_revoked_aggregator_stays_out_after_restarts_and_banks_learn_of_it
         cluster.start_members(*cluster.coordinator_names)
         await cluster.wait_for_rounds(5)
 
-    accepted_digests = {event["digest"] for event in cluster.list_events("leaf", "upload_accepted")}
-    contributions = cluster.list_contributions(first_round)
-    assert not accepted_digests & {entry.digest for entry in contributions}
+    # A bank sends a payload that the revoked aggregator held again, so the digest alone shows no path.
+    records, contributions = cluster.list_commits()[first_round:], cluster.list_contributions(first_round)
+    root_uploads = cluster.list_events("root", "upload_accepted")
+    for record in records:
+        root_digests = {event["digest"] for event in root_uploads if event["time"] < record.time}
+        assert {entry.digest for entry in record.contributions} <= root_digests
+    assert max(event["round"] for event in cluster.list_events("leaf", "upload_accepted")) <= first_round
     followed_epoch = max(event["epoch"] for event in cluster.list_events("leaf", "leader_followed"))
     assert followed_epoch <= cluster.list_commits()[first_round].epoch
     with pytest.raises(CONNECTION_ERRORS, match="of server leaf is revoked"):
