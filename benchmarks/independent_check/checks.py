@@ -81,6 +81,8 @@ def check_outcomes(record: Record) -> Iterator[str]:
     for notice in record.select_events("notice"):
         if notice["tags"] != sorted(tags[notice["round"]]):
             yield f"{notice['bank']} was told other outcomes of round {notice['round']} than its record has"
+    if all(commit.get("is_applied", True) for commit in record.chain):
+        yield "no round was skipped"
 
 
 def check_one_payload_per_round(record: Record) -> Iterator[str]:

@@ -36,6 +36,7 @@ class Deployment:
 
     Attributes:
         damaged_replicas: Those whose disk was wiped, rolled back or corrupted since all were last serving.
+        forces_skipped_round: Tells the scripted banks to make the open round unusable.
         probe_bank: A bank that only provokes refusals.
     """
 
@@ -56,6 +57,7 @@ class Deployment:
         self.ports: dict[str, int] = {}
         self.processes: dict[str, subprocess.Popen] = {}
         self.damaged_replicas: set[str] = set()
+        self.forces_skipped_round = False
         self.unrevoked_replicas = list(COORDINATORS)
 
     async def provision(self, head: str) -> None:

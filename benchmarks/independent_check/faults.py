@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import random
 import shutil
 import signal
@@ -61,6 +62,19 @@ class FaultInjector:
         for name in COORDINATORS:
             await self.wait_for_recovery(round_count=0)
             await self._run_fault(self.corrupt_blobs, name)
+
+    async def force_skipped_round(self) -> None:
+        """Leave the quorum to one real client and to scripted banks that make its round unusable."""
+        deployment = self._deployment
+        await self.wait_for_recovery(round_count=1)
+        deployment.forces_skipped_round = True
+
+        def is_skipped() -> bool:
+            return json.loads(deployment.read_log(COORDINATORS[0])[-1]).get("is_applied") is False
+
+        with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
+            await self.wait_until(is_skipped, "a skipped round")
+        deployment.forces_skipped_round = False
 
     async def revoke_members(self) -> None:
         """Revoke a bank and an aggregator while it is cut off, restart everything, and revoke the leader."""
@@ -217,8 +231,6 @@ class FaultInjector:
         await asyncio.sleep(ROUNDS["timeout_seconds"] * (ROUNDS["staleness_limit"] + 4))
         for bank in self._deployment.real_banks:
             self._deployment.signal_node(bank, signal.SIGCONT)
-            # The scripted banks are then the majority of the round.
-            await asyncio.sleep(1)
 
     async def kill_etcd(self, name: str) -> None:
         """Kill only the etcd member."""

@@ -24,10 +24,10 @@ _ERRORS = (aiohttp.ClientError, TimeoutError, ConnectionError)
 # The payload's header in docs/codec.md.
 _ABSTENTION_OFFSET, _SEED_OFFSET, _HEADER_SIZE = 6, 8, 16
 # Norm buckets are half octaves.
-_INFLATED_BUCKET_COUNT = 7
+_INFLATED_BUCKET_COUNT = 10
 _BEHAVIORS = [
-    *["conflict", "wrong_offer", "replay", "race", "after_seal"] * 3,
-    *["delay", "cut", "decline", "abstention", "nan", "huge", "junk"],
+    *["conflict", "wrong_offer", "replay", "race", "after_seal", "huge"] * 2,
+    *["delay", "cut", "decline", "abstention", "nan", "junk"],
 ]
 # A flood costs its bank a whole window.
 _FLOOD_INTERVAL = 60
@@ -109,16 +109,13 @@ class ScriptedBank:
     async def _answer_assignment(self, socket: _Socket, offer: dict, view) -> None:
         async with self._trainer_lock:
             payload, _ = await asyncio.to_thread(self._trainer.train_on_view, view, None, offer["attempt"])
+        if self._deployment.forces_skipped_round:
+            return await _force_skipped_round(socket, offer, payload, len(view.header.layout.segments))
         upload = partial(_upload_payload, socket, offer)
         old_offer, old_payload = self._previous_upload or (offer, payload)
         self._previous_upload = offer, payload
         if old_offer["round"] == offer["round"] and old_offer["attempt"] < offer["attempt"]:
             return await upload(old_payload, attempt=old_offer["attempt"])
-        if offer["attempt"] > ROUNDS["staleness_limit"]:
-            # If most banks of a round report norms far above the limit, the round is skipped.
-            inflated, start = bytearray(payload), len(payload) - 2 * len(view.header.layout.segments)
-            inflated[start::2] = [bucket and bucket + _INFLATED_BUCKET_COUNT for bucket in payload[start::2]]
-            return await upload(bytes(inflated))
         # Another valid payload for the same round.
         variant = _replace_bytes(payload, _SEED_OFFSET, self._rng.randbytes(8))
         match behavior := next(self._behaviors):
@@ -163,6 +160,16 @@ class ScriptedBank:
                 for _ in range(BUDGET["limit_bytes"] // len(payload)):
                     await upload(payload, grant=0)
         return await upload(payload)
+
+
+async def _force_skipped_round(socket: _Socket, offer: dict, payload: bytes, segment_count: int) -> None:
+    """Decline until attempt 0 is stale, offer `payload` for it, and then report norms far above the limit."""
+    if offer["attempt"] <= ROUNDS["staleness_limit"]:
+        return await _send_message(socket, "Decline")
+    await _upload_payload(socket, offer, payload, attempt=0)
+    inflated, start = bytearray(payload), len(payload) - 2 * segment_count
+    inflated[start::2] = [bucket and bucket + _INFLATED_BUCKET_COUNT for bucket in payload[start::2]]
+    return await _upload_payload(socket, offer, bytes(inflated))
 
 
 def _replace_bytes(payload: bytes, offset: int, content: bytes) -> bytes:
