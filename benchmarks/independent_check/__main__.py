@@ -49,9 +49,9 @@ async def run_phases(deployment: Deployment, seconds: float, seed: int) -> None:
     await injector.wait_until(is_finished, "the end of the run")
 
 
-async def record_run(deployment: Deployment, head: str, seconds: float, seed: int) -> Record:
+async def record_run(deployment: Deployment, training: dict[str, str], seconds: float, seed: int) -> Record:
     """Start the cluster and the scripted banks, call `run_phases`, and store the record."""
-    await deployment.provision(head)
+    await deployment.provision(training)
     run, recorder = load_run(deployment.directory / "run.toml"), deployment.recorder
     behaviors = iterate_behaviors(seed)
     banks = [ScriptedBank(name, deployment, run, behaviors) for name in deployment.scripted_banks]
@@ -120,12 +120,13 @@ def report_checks(record: Record) -> bool:
 @click.option("--seconds", default=0.0, help="The least duration of the faults.  [default: each kind once]")
 @click.option("--seed", default=0, show_default=True, help="Determines the data and the order of faults.")
 @click.option("--head", type=click.Choice(["auto", "global", "local"]), default="auto", show_default=True)
+@click.option("--algorithm", default="default", help="Only with another one is a round skipped.")
 @output_option
-def main(seconds: float, seed: int, head: str, output_directory: Path | None) -> None:
+def main(seconds: float, seed: int, output_directory: Path | None, **training: str) -> None:
     """Exit with status 1 unless every check passes."""
     started_at = time.monotonic()
     with open_output(output_directory) as directory, threadpool_limits(1):
-        record = asyncio.run(record_run(Deployment(directory.resolve(), seed), head, seconds, seed))
+        record = asyncio.run(record_run(Deployment(directory.resolve(), seed), training, seconds, seed))
         for name, value in summarize_record(record).items():
             click.echo(f"{name}: {json.dumps(value)}")
         has_passed = report_checks(record)

@@ -2,6 +2,7 @@
 
 import re
 import signal
+import tomllib
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import cache
@@ -81,7 +82,8 @@ def check_outcomes(record: Record) -> Iterator[str]:
     for notice in record.select_events("notice"):
         if notice["tags"] != sorted(tags[notice["round"]]):
             yield f"{notice['bank']} was told other outcomes of round {notice['round']} than its record has"
-    if all(commit.get("is_applied", True) for commit in record.chain):
+    algorithm = tomllib.loads((record.directory / "run.toml").read_text())["training"]["algorithm"]
+    if algorithm != "default" and all(commit.get("is_applied", True) for commit in record.chain):
         yield "no round was skipped"
 
 

@@ -60,7 +60,7 @@ class Deployment:
         self.forces_skipped_round = False
         self.unrevoked_replicas = list(COORDINATORS)
 
-    async def provision(self, head: str) -> None:
+    async def provision(self, training: dict[str, str]) -> None:
         """Write `run.toml` with the relay's addresses, and create the bundles."""
         servers = {}
         for name in COORDINATORS + AGGREGATORS:
@@ -76,7 +76,7 @@ class Deployment:
             "banks": [*self.real_banks, *self.scripted_banks, self.probe_bank],
             "coordinators": [servers[name] for name in COORDINATORS],
             "aggregators": [servers[name] for name in AGGREGATORS],
-            "training": {"head": head, "local_steps": 2},
+            "training": training | {"local_steps": 2},
             "budget": BUDGET,
         }
         await self.write_bundles(ROUNDS["count"])

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import random
 import shutil
 import signal
@@ -64,16 +63,15 @@ class FaultInjector:
             await self._run_fault(self.corrupt_blobs, name)
 
     async def force_skipped_round(self) -> None:
-        """Leave the quorum to one real client and to scripted banks that make its round unusable."""
+        """Leave two rounds to one real client and to scripted banks that report huge norms.
+
+        The default algorithm declares all its norm limits, so only the others skip such a round.
+        """
         deployment = self._deployment
         await self.wait_for_recovery(round_count=1)
         deployment.forces_skipped_round = True
-
-        def is_skipped() -> bool:
-            return json.loads(deployment.read_log(COORDINATORS[0])[-1]).get("is_applied") is False
-
         with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
-            await self.wait_until(is_skipped, "a skipped round")
+            await self._wait_for_rounds(2)
         deployment.forces_skipped_round = False
 
     async def revoke_members(self) -> None:
