@@ -70,7 +70,7 @@ Three findings did change behaviour:
 | `StratifiedRows.sample` and `.read`, and some private methods, are verbs without a noun. | Their callers were in use by running experiments. |
 | `validate_payload` is a second name for `parse_payload`, used only by tests and a benchmark. | As above. |
 | A follower answers a link request with a bare 421, not a typed refusal. | The WebSocket client reads only the status, and a refusal would be logged every few seconds. |
-| Three test helpers named `wait_until`. | One watches child processes, one a signal, and one polls. |
+| Three test functions named `wait_until`. | One watches child processes, one a signal, and one polls. |
 
 `None` is returned only for "not yet" or "absent" (`Leaf.get_work`, `find_table`, `read_progress`). No refusal
 in the code that was read is returned as `None`.
