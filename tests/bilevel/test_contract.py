@@ -34,7 +34,7 @@ ROUND_COUNT = 8  # More than one iteration of FedNest, so that every phase runs.
 @pytest.fixture(scope="module")
 def consortium(tmp_path_factory):
     directory, cache_directory = tmp_path_factory.mktemp("data"), tmp_path_factory.mktemp("cache")
-    generate_data(directory, GeneratorSettings(bank_count=4, regime="clean", min_rows=2000, test_frauds=1))
+    generate_data(directory, GeneratorSettings(bank_count=4, regime="clean", min_rows=10_000, test_frauds=1))
     schema, bank_ids = load_schema(directory / SCHEMA_FILE_NAME), list_banks(directory)
     histograms = sum(
         compute_histograms(directory / name, schema, cache_directory / name) for name in bank_ids

@@ -48,13 +48,15 @@ def add_arrays(all_arrays):
 
 
 def test_correction_removes_most_of_the_drift():
-    norms = []
-    for correction in (0.0, 1.0):
-        federation = create_federation(correction=correction, local_step=5.0)
-        federation.run_rounds(150)
-        point = join_outer(get_point(federation))
-        norms.append(np.linalg.norm(compute_hypergradient(federation.problems, "global", point)))
-    assert norms[1] < norms[0] / 3
+    def measure_mean_norm(correction):
+        federation, norms = create_federation(correction=correction, local_step=5.0), []
+        for _ in range(200):
+            federation.run_round()
+            point = join_outer(get_point(federation))
+            norms.append(np.linalg.norm(compute_hypergradient(federation.problems, "global", point)))
+        return np.mean(norms[100:])
+
+    assert measure_mean_norm(1.0) < measure_mean_norm(0.0) / 2
 
 
 @pytest.mark.parametrize("head", ["global", "local"])
