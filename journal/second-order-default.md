@@ -84,6 +84,12 @@ false positives. A linear R^2 is: what the features explain beyond the shared lo
 ones. With 12 of 60 banks misconfigured, the others reach 166.1 against 165.6 without them, and 142.3 against 144.6 with a global head. At first,
 banks with hardly any frauds voted too, and made every informative bank an outlier.
 
+## Calibration without trusted rows
+
+Banks vote on the share of frauds that the labels miss, each with one sign. With votes of 0.1 the estimate overshot, and a bank without trusted rows
+predicted a rate of 0.033 against a true 0.025. Votes of 0.03 give 0.029. With three voters this depends on the seed: another gives 0.017, because a
+bank whose fraud labels are nine tenths false explains all of them as false positives.
+
 ## Drift
 
 Estimate error on the quadratics, mean of seeds 100 to 102:

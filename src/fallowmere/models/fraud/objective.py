@@ -40,7 +40,7 @@ from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_secret_seed,
 
 FIT_EXAMPLE_COUNT = 600  # The private parameters are first fitted on batches with this many examples.
 FIT_ITERATIONS = 6
-RATE_STEP = 0.1
+RATE_STEP = 0.03  # The size of a vote on the entry RATE_INDEX. Larger votes make that entry oscillate.
 MAX_AUXILIARY_STEP = 1.0
 AUXILIARY_DAMPING = 0.3  # The share of its mean eigenvalue that is added to H_yy g.
 INDIRECT_SHARE = 0.25  # The share of the hypergradient's Hessian term that the encoder follows.
