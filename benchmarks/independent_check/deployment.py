@@ -159,10 +159,13 @@ class Deployment:
 
     def _inspect_replicas(self, round_number: int, state: str) -> dict:
         logs = [self.read_log(name)[: round_number + 1] for name in COORDINATORS]
-        states = [json.loads(line)["state"] for line in max(logs, key=len)]
+        commits = [json.loads(line) for line in max(logs, key=len)]
+        states = [commit["state"] for commit in commits]
+        snapshot_rounds = [commit["round"] for commit in commits if commit.get("is_snapshot", True)]
+        chain = states[max(snapshot_rounds, default=0) : round_number]
         intact_names = set(self.unrevoked_replicas) - self.damaged_replicas
         return {
-            "copy_count": sum(self._has_chain(name, states[:round_number], state) for name in intact_names),
+            "copy_count": sum(self._has_chain(name, chain, state) for name in intact_names),
             "is_logged": states[round_number:] == [state],
             "damaged_count": len(self.damaged_replicas),
         }

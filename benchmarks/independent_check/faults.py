@@ -63,7 +63,7 @@ class FaultInjector:
             await self._run_fault(self.corrupt_blobs, name)
 
     async def force_skipped_round(self) -> None:
-        """Leave two rounds to one real client and to scripted banks that report huge norms.
+        """Leave two rounds to one real client and to scripted banks that report tiny norms.
 
         The default algorithm declares all its norm limits, so only the others skip such a round.
         """

@@ -23,8 +23,8 @@ from fallowmere.training.views import ViewCache
 _ERRORS = (aiohttp.ClientError, TimeoutError, ConnectionError)
 # The payload's header in docs/codec.md.
 _ABSTENTION_OFFSET, _SEED_OFFSET, _HEADER_SIZE = 6, 8, 16
-# Norm buckets are half octaves.
-_INFLATED_BUCKET_COUNT = 10
+# The bucket of the norm 2**-24.
+_TINY_NORM_BUCKET = 80
 _BEHAVIORS = [
     *["conflict", "wrong_offer", "replay", "race", "after_seal", "huge"] * 2,
     *["delay", "cut", "decline", "abstention", "nan", "junk"],
@@ -159,17 +159,19 @@ class ScriptedBank:
             case "flood":
                 for _ in range(BUDGET["limit_bytes"] // len(payload)):
                     await upload(payload, grant=0)
+                    # An aggregator that reads a whole budget at once closes the connection without an answer.
+                    await asyncio.sleep(0.03)
         return await upload(payload)
 
 
 async def _force_skipped_round(socket: _Socket, offer: dict, payload: bytes, segment_count: int) -> None:
-    """Decline until attempt 0 is stale, offer `payload` for it, and then report norms far above the limit."""
+    """Decline until attempt 0 is stale, offer `payload` for it, and then make any real update an outlier."""
     if offer["attempt"] <= ROUNDS["staleness_limit"]:
         return await _send_message(socket, "Decline")
     await _upload_payload(socket, offer, payload, attempt=0)
-    inflated, start = bytearray(payload), len(payload) - 2 * segment_count
-    inflated[start::2] = [bucket and bucket + _INFLATED_BUCKET_COUNT for bucket in payload[start::2]]
-    return await _upload_payload(socket, offer, bytes(inflated))
+    buckets = bytes([_TINY_NORM_BUCKET, 0]) * segment_count
+    zeros = payload[:_HEADER_SIZE].ljust(len(payload) - len(buckets), b"\0")
+    return await _upload_payload(socket, offer, zeros + buckets)
 
 
 def _replace_bytes(payload: bytes, offset: int, content: bytes) -> bytes:
