@@ -158,7 +158,9 @@ class ScriptedBank:
                 return await upload(_replace_bytes(payload, 0, b"JUNK"))
             case "flood":
                 for _ in range(BUDGET["limit_bytes"] // len(payload)):
-                    await upload(payload, grant=0)
+                    # Rounds commit meanwhile, and the base is checked before the budget.
+                    head = next(event for event in self._deployment.recorder.events[::-1] if "proof" in event)
+                    await upload(payload, grant=0, round=head["round"] + 1, base=head["state"])
                     # An aggregator that reads a whole budget at once closes the connection without an answer.
                     await asyncio.sleep(0.03)
         return await upload(payload)
