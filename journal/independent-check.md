@@ -1,38 +1,105 @@
 # Independent check of the promises
 
 `fallowmere audit` was written together with the system and reads the system's own event logs, so both could
-share one mistake. This check was written separately, from the requirements and `docs/`. It uses no audit code, no
-fault injection code of the product and no event log. `--head`, `--seed` and `--output` vary it or keep the record.
+share one mistake. This check was written separately, from the requirements and `docs/`. Its verdicts use no audit code,
+no decision code and no event log.
 
-    python -m benchmarks.independent_check --seed 1 --seconds 240
+    python -m benchmarks.independent_check --seed 11 [--head local] [--algorithm fedbio]
 
 ## Method
 
-It provisions and starts 3 coordinators with etcd, a root and 2 leaf aggregators, and 6 real clients with the
-operator's commands. Every port, etcd's too, is behind a relay that terminates TLS with the provisioned
-certificates. The relay knows each connection's source, so it can partition in one direction. It parses every HTTP
-exchange of a bank, keeps each payload, and counts the ciphertext. Three scripted banks have no meter. They poll two
-aggregators at once, and duplicate, race, replay, delay, cut off and flood their uploads.
+The operator's commands start 3 coordinators with etcd, 3 aggregators and 6 real clients. Every port is behind a relay that
+terminates TLS, holds or slows any direction of any link, parses the banks' WebSockets, keeps their payloads and counts their
+ciphertext. Three scripted banks have no meter, join two aggregators at once, and duplicate, race, replay, delay, corrupt and
+flood their uploads. The run has the small model, a cohort of 6, a quorum of 4, a 3 s timeout, a staleness limit of 1, and
+600 kB in 40 s, so that the budget binds.
 
-Faults run in three concurrent sequences, for coordinators, aggregators and banks. The first pass of coordinator
-faults hits the leader. The next one starts once all replicas serve and a round has committed, which is the documented
-fault model for disks. The run uses the small model with private heads and 2 local steps, a cohort of 6, a quorum
-of 4, a 3 s timeout, a staleness limit of 1, and 200 kB in 45 s, so that aborts happen and the budget binds.
-The window was 20 s up to `9ae4a28`, when uploads were larger. Every second round is a checkpoint.
+Three sequences of faults run at once. Nodes of every role are killed, paused, slowed in processor or link, partitioned and wiped.
+Replicas and banks are rolled back. Replicas are also corrupted and lose their witness. Four faults are scripted: one replica is
+down while a second restarts; the only intact holder of some rounds is down while a second replica is rolled back; a bank is wiped
+right after its receipt; a wiped bank reaches only an aggregator that has missed rounds. Then a bank and an aggregator are revoked
+during a partition, everything restarts, the leader is revoked, and the run ends.
 
-| promise, with the guarantees in `docs/` | check |
+| promise | check |
 | --- | --- |
-| 1. Durability: a majority stores a round first; it is never lost or rewritten; damaged replicas catch up | When a round first reaches a bank, a majority of disks (less one that was just damaged) has its state. All logs end as one hash chain with every round that was served. Every checkpoint ends with an intact copy. |
-| 2. At most once: the right base; duplicates absorbed; conflicts and stale uploads refused; true outcomes; one payload a round; private state advances only on a merge | Each merged payload was delivered whole and unrefused, for that round and base. Every state and view is recomputed bit for bit from the recorded payloads. Attempts are within the limit. Outcomes match the records. A real client offers one digest a round, across crashes, and it is recomputed from the private state of that client's latest merge. |
-| 3. Committed reads: committed states only; rounds never decrease, across restarts | Each assignment and download is in the final chain, and a commit log had it when it was served. No assignment is below the poll's round, and no real client goes back. |
-| 4. Quorum | Each round has at least 4 distinct banks. |
-| 5. Budget: all bytes of a real client; payload bytes of any client, across failovers and aggregators; single-use grants | Sliding windows over the relay's counts. Each admitted upload has an unused grant from that aggregator. |
-| Progress; typed refusals | A commit within 120 s of each coordinator fault, also while the leader is cut off from all aggregators, and 20 within 120 s of the last, with every real client merged. No process exits by itself, and no error is untyped. |
+| Durability | When a round first reaches a bank, a majority of disks (less one just damaged) has its snapshot and deltas. All logs end as one hash chain. |
+| Export | After all damage, the replicas in turn export every round, equal to the recomputed model. |
+| At most once | Each merged payload was delivered whole and unrefused for that base. Every state and view is recomputed bit for bit. Age counts from a payload's first assignment. A real client sends other bytes only if the first are stale, or lost at both the bank and the aggregator. |
+| A round applies everywhere or nowhere | Proofs name exactly the applied payloads. A client's stored private state is that of its latest applied payload. |
+| Committed reads | Each statement and blob is in the chain, and was logged when served. No bank is served a round below one that it has used, across lost disks. |
+| Signatures | Every proof verifies with the authority. No client uploads after a proof with one flipped bit. |
+| Quorum | At least 4 distinct banks, without abstentions |
+| Budget | Sliding windows over a real bank's ciphertext, across lost disks and with its exports, and over any bank's admitted payloads. Grants are used once. |
+| Revocation | No later round has a payload by or at a revoked member. The revoked replica gets no later state, and a restart readmits nobody. |
+| Privacy | No merchant id, planted amount, category key or bank's TLS key is in what banks sent or in a server's files. |
+| Refusals | All 20 reasons of `docs/protocol.md` are provoked, and no other. |
+| Progress | No stall of 120 s and no crash. Every real client is merged after the faults, and gets the final model. |
 
-Not checked here: that fsync really precedes an acknowledgement (SIGKILL leaves the page cache intact), clock skew,
-5 replicas, a full disk, a bank that loses its disk, certificate expiry and revocation, malformed and non-finite
-payloads, privacy, the end of a run, and the full model. The staleness check trusts the attempt numbers in the record,
-and the recomputation uses the product's arithmetic. Windows are 0.5 s short, as the relay timestamps bytes when it reads them.
+Not checked: that an fsync really precedes an acknowledgement (SIGKILL leaves the page cache), clock skew, 5 replicas, a full disk,
+the full model, payloads over 1 MB and sums along the tree, and what can be inferred from updates. Recomputation uses the product's
+arithmetic. Windows are 0.5 s short, because the relay timestamps bytes when it reads them.
+
+## Results
+
+On `af3805d`, with up to three runs at once on 5 cores of a shared machine:
+
+| options | seconds | faults | rounds | aborts | offers | fullest window of a real bank | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--seed 11` | 383 | 80 | 124 | 17 | 974 | 562 kB | Passed |
+| `--seed 12 --head local` | 422 | 87 | 135 | 20 | 1,153 | 568 kB | Passed |
+| `--seed 5 --head local --algorithm fedbio` | 277 | 63 | 328, 1 skipped | 12 | 2,743 | 523 kB | Passed |
+
+Seeds 1, 2 (`local`) and 6 (`global`) passed on earlier commits, with 255 faults in 439 rounds. Three runs failed through mistakes of the check:
+
+| run | report | cause |
+| --- | --- | --- |
+| Seed 3 | No round was skipped. | It expected a skip of the default algorithm. |
+| Seed 5, first run | Two rounds were served with one copy. | It required every earlier state, but each state of FedBiO is a snapshot. It now requires the chain since the last snapshot. |
+| The same | A stale payload was merged. | A scripted bank had offered a fresh payload with a false, old attempt, and then the same bytes with the true one. |
+| The same, and its second run | No round was skipped (first run only), and `budget_exceeded` was not provoked. | Large norms do not skip quantized segments, and the flood was refused for its base first. |
+
+## Can the checks fail?
+
+Each run makes 36 changes to copies of its record, at least one for each of the 21 checks, and fails if one is missed.
+
+One more run had five bugs in a copy of the product. It reported two: a staleness limit one too high, and a bank that verifies no
+signature. It missed three:
+
+| bug | likely reason |
+| --- | --- |
+| A bank skips its catch-up | Other rules hide it: a bank joins no aggregator without a leader, and the ledger withholds grants. `tests/client/test_lost_disk.py` covers the catch-up itself. |
+| The leader counts revoked contributions | The aggregator drops them too. The protocol simulation catches this bug. |
+| A skipped round counts as merged | That run skipped no round. The default algorithm declares all its norm limits, so norms cannot make it skip one; hence `--algorithm`. |
+
+## Findings
+
+Random faults found no fault of the product. All three came from reading the code.
+
+| fault | reproduction | now |
+| --- | --- | --- |
+| **Loss of the whole run within the fault model.** A restarted replica verified only the latest round's blobs before it served, and left the rest to a scrubber that takes over 0.2 s a blob. Since states are deltas, the latest one depends on all of them. | Real processes: after 80 rounds, the blobs of each replica in turn were corrupted, with all three serving in between. No replica could export round 5, and after a restart nothing committed. Two earlier attempts that also corrupted the snapshots lost nothing. | A replica verifies every blob before it serves. The sequence is part of the check. |
+| **A wiped bank could exceed its budget.** A payload sent into a cut link reaches no ledger, and its grant was closed as unused. | On the state machines, in `tests/protocol/test_bank_session.py` | An assigned grant stays charged until it is answered, and is charged in full otherwise. |
+| **Exports during a run were not metered.** Each had an empty meter of its own. | By reading; `tests/client/test_meter.py` has the new rule. | They share a stored meter with 0.25% of the budget plus 6 kB, which the client leaves unused. One meter for both would need a lock between processes on the upload path. |
+
+Left as they are: `preflight` sends about 2 kB to each aggregator outside the bank's meters. A bank that loses its disk may send a second
+payload once the aggregator with the first has restarted; only one can be merged. Reading staged writes, the witness, the grants in
+the commit and the bank's deferred fsync found no further fault.
+
+## Are the changed fault tests as strict as in 8a9433c?
+
+| change | verdict |
+| --- | --- |
+| The simulation did not check the private state of a bank with a restored disk | Weaker; mended |
+| It no longer required a failed sum or a pruned ledger entry, and no longer isolated an aggregator right after an assignment | Weaker; mended |
+| `test_blobs_are_replicated_repaired_and_pruned` no longer asserted who acknowledged | Weaker; mended |
+| `benchmarks.cluster.failover` no longer failed on aborts or repeated uploads | Weaker; mended |
+| The protocol simulation no longer counts copies, and half of its mixed schedules have one replica | The consensus simulation counts them on the real code. |
+| The campaign's budget is 700 kB instead of 150 kB in 21 s | As strict. In one run of `benchmarks.cluster.traffic` with 6 banks and 40 rounds, the fullest windows had 0.76 to 0.94 of the budget, against 0.73 to 0.83 recorded for protocol 1. Each bank sends 2.4 to 2.7 budgets in all. |
+| Larger budgets in `tests/guards` and in the audit's planted violation | As strict: the same assertions, with larger uploads |
+
+# Protocol 1
+
+The rest is the record of the earlier check, which had 16 checks and did not cover revocation, privacy or lost disks of banks.
 
 ## Results
 
