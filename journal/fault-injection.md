@@ -102,3 +102,87 @@ rollback now happen in known rounds, so the test requires four lost states to be
 An independent check accepted both tests: old and new detect the same five planted bugs, and the changed tests passed 40 times on 2 and 8 cores.
 By delaying one join by 15 s, it found three more test files with the same assumption. One showed a fault in the launcher, which
 stopped a joining replica once it had the last record, before it had the retained blobs. The launcher now waits until it serves.
+
+## The figures of release 8a9433c
+
+Unless stated otherwise, the hardware is a 32-vCPU machine shared with other jobs, and the model is `small`. Each command exits
+with code 1 if its goal is missed. `tests/cluster/test_faults.py` runs a seeded subset of each.
+
+### Random faults
+
+    python -m benchmarks.cluster.campaign
+
+16 banks train under a budget of 150 kB in 21 s, of which lost grants use a part. Two faults begin in each round and overlap with earlier ones.
+They hit one node, two coordinators, a region or every process. The audit recomputes every round bit for bit.
+The four seeds ran side by side on 13 cores:
+
+| seed | head | faults | on servers | rounds | aborted attempts | fullest window / budget | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | global | 280 | 234 | 146 | 0 | 0.65 | 0 |
+| 1 | local | 280 | 227 | 146 | 3 | 0.63 | 0 |
+| 2 | global | 280 | 223 | 146 | 0 | 0.61 | 0 |
+| 3 | local | 280 | 224 | 146 | 1 | 0.70 | 0 |
+
+The 1,120 faults were 275 partitions, 258 kills, 129 restarts, 127 pauses, 113 slow links, 101 wipes, 93 rollbacks and 24 duplicates.
+No process crashed by itself.
+
+### Failover
+
+    python -m benchmarks.cluster.failover
+    python -m benchmarks.cluster.failover --banks 16 --trials 7 --action pause --action partition
+
+Seconds from the fault to the next commit, minus a normal round. The trials go through all seven phases of the leader, and
+the node stays away for two commits. Each trial begins with all replicas serving. A negative figure means that the fault came late in a round.
+
+| fault | banks | cores | trials | normal round | median | worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| kill the leader | 60 | 5 | 21 | 0.63 | -0.18 | 0.42 |
+| kill an aggregator | 60 | 5 | 21 | 0.55 | -0.06 | 0.27 |
+| pause the leader | 16 | 2 | 7 | 0.67 | 2.15 | 2.87 |
+| partition the leader | 16 | 2 | 7 | 0.79 | 2.11 | 2.71 |
+| pause an aggregator | 16 | 2 | 7 | 0.76 | 1.38 | 10.15 |
+| partition an aggregator | 16 | 2 | 7 | 0.79 | 1.29 | 10.18 |
+
+No attempt was aborted, and no bank uploaded again what a live aggregator held. A silent aggregator costs its banks their 10 s
+timeout. It delays a round only if the other banks cannot form the quorum, as with 16 banks on two leaves.
+
+### Bytes counted by the proxy
+
+    python -m benchmarks.cluster.traffic --rounds 100
+
+16 banks under the same budget, while the leader or a leaf is killed every third round and a fifth of the uploads are repeated.
+
+| ratio, over the banks | lowest | highest |
+| --- | --- | --- |
+| bank's meter / proxy's count | 1.005 | 1.011 |
+| proxy's count / accepted payloads | 1.16 | 1.24 |
+| fullest sliding window at the proxy / budget | 0.73 | 0.83 |
+
+The meter is higher because it includes requests to the proxy itself ([security.md](../docs/security.md)).
+
+### Separate machines
+
+Five virtual machines ran the per-process commands: three with a coordinator and an aggregator, and two with eight banks each. Power
+loss killed the processes and dropped all writes without fsync. The event logs were on a file system that it spared. These faults came
+from the virtual machines' host, so the repository has no command for them.
+
+| | private heads, paced by the budget | global head, not paced |
+| --- | --- | --- |
+| partitions (of which one-way) | 8 (3) | 3 (1) |
+| power loss of one machine / all servers / all machines | 4 / 1 / 3 | 3 / 2 / 4 |
+| leader paused for 8 to 40 s, then resumed | 3 | 2 |
+| largest difference between clocks, stepped during the run | 8 h | 10 h |
+| committed rounds, all recomputed by `fallowmere audit` | 323 | 1,733 |
+| violations | 0 | 0 |
+
+Across machines, the audit cannot check that a bank's read came after the commit in time, only that it was a committed state.
+
+## Timing faults with half-second rounds
+
+The benchmark now counts everything that a fault costs, during it and for five rounds after it. Its first version took rounds 3 to 11
+as normal. Those also upload curvature, and took 0.48 s against 0.40 s later, so every fault looked about 1.3 s cheaper and most
+costs were negative. Normal rounds are now 18 to 35. One run's normal round still varies by about 0.05 s, which is 0.9 s of cost.
+
+That first, interrupted run began its faults in round 12 instead of 36. Despite its bias it had worse cases than the second run, which
+the documentation lists: 9.4 s and a ratio of 2.6 for a leaf's slow CPU, 4.5 s and 3.8 s for a leader cut off one way, and 4.4 s for
+a leader's slow CPU. Aggregators are not judged in the first rounds, which may explain the first. The cause was not established.

@@ -233,3 +233,26 @@ Commit 0180c9c, on 18 bank machines and six servers. No data of this size was in
 | Global head, 600 rounds | Not reached | | | 252 |
 
 The global head reaches in 600 rounds what took 1,000, and is still short of 257.
+
+## The reference network
+
+One run each on 66 machines, typical seed 0. Times are seconds until 99% of the banks can score.
+
+| build | time | round p50 / p99 | AP | what it showed |
+| --- | --- | --- | --- | --- |
+| Deltas and pushed sums, old algorithm, 80 rounds | over 260 | 2.54 / 3.07 | | Its dense table kept merge and store at 1.1 s |
+| New algorithm, global head | 125 | 0.69 / 1.19 | 0.239 | A leaf's one thread spent 0.33 s a round |
+| Banks also use the root; fewer writes | 112 | 0.59 / 1.51 | 0.241 | Every eighth round waited for slow banks |
+| Private heads (43bf6f0) | 134 | 0.60 / 1.35 | 0.292 | One machine needed 27 s for its final fits, the others under 9 s |
+| The same, 30% killed in each round | 158 | 0.79 / 1.49 | 0.290 | Last commit at 135 s against 108 s |
+| The same, 1,000 banks on the same machines | 134 | 0.65 / 1.66 | | Last commit at 120 s; the slow machine's banks are left out |
+| Wider layers, capped wait, slow machine replaced (5142090) | 132 | 0.72 / 1.03 | 0.305 | The 15-round runs against the release used this build |
+| The same, 10% of the banks at a tenth of a CPU | 138 | 0.70 / 1.13 | 0.306 | All got the model, but no slow bank was ever merged |
+| Two thirds of the rows, half the final fit (ed01fff) | 119, 138, 132 | 0.67 to 0.80 | 0.302 | Compute fell from 0.22 to 0.18 s |
+
+Wrong guesses: the first AP of 0.239 was taken for a fault of the cluster, but the plan had stored `head = "global"`. The first
+slow-bank fault slept after the computation, so a bank could not notice it; it now pauses the process. Fewer rows looked free on the
+tuning seeds, but the round time did not clearly fall, and AP fell by 0.003, together with other changes to the algorithm.
+
+Not measured: the longer wait for slow banks (31b58bd), dropout together with killed servers, 100 and 300 banks, and five replicas.
+A machine was lost during that series. Commit 581b23c and later changes to the algorithm followed the last runs.
