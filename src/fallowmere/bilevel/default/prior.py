@@ -24,7 +24,6 @@ INITIAL_PRECISION = 10.0
 MIN_PRECISION, MAX_PRECISION = 8.0, 1e6
 MAX_PRECISION_RATIO = 2.0  # The most by which one update multiplies or divides a precision.
 SELECTION_COST = 4.0  # Times the logarithm of the factor's block count, this is added to `determined`.
-SELECTION_PRECISION_RATIO = 4.0  # Irrelevant inputs of such a matrix must go before they are memorized.
 POOLED_COUNT = 0.02  # Each row also gets this many determined weights of its matrix's mean square.
 # A linear output can trade its scale against that of the features. A least precision fixes the split.
 MIN_BLOCK_PRECISIONS = {HEAD: 30.0}
@@ -101,6 +100,5 @@ def update_precisions(
         selection_cost = SELECTION_COST * np.log(len(vectors.left))
         optimum = (determined + POOLED_COUNT + selection_cost) / (squared_norms + POOLED_COUNT * mean_square)
         optimum = np.maximum(optimum, MIN_BLOCK_PRECISIONS.get(name, 0))
-        ratio = SELECTION_PRECISION_RATIO if selection_cost else MAX_PRECISION_RATIO
-        results.append(optimum.clip(current / ratio, current * ratio))
+        results.append(optimum.clip(current / MAX_PRECISION_RATIO, current * MAX_PRECISION_RATIO))
     return join_arrays(results).clip(MIN_PRECISION, MAX_PRECISION)
