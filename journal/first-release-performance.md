@@ -23,7 +23,7 @@ With 20 to 40 rounds, p99 is close to the worst round.
 | [1,000 small clients](#scale) in 32 GB | Met: 21.7 GB |
 | [Soak](#soak) of 2,000 rounds | Flat, apart from the commit records and capped logs. etcd's memory takes about 4,000 rounds to level off, at 80 MB. |
 
-Other pages have the [codec's speed and download sizes](../docs/codec.md#speed-and-memory), the
+Other pages have the [codec's speed and download sizes](../docs/codec.md), the
 [client's arithmetic](../docs/algorithm.md#client-arithmetic), a [bank with 80M rows](../docs/data.md#sampling-and-the-cache),
 [replication](../docs/recovery.md#measurements) and [failover](../docs/faults.md#failover).
 
@@ -91,7 +91,7 @@ another day; its hours are set by bytes and so do not depend on the machine.
 That is 5 to 8 times faster than `baseline`, mostly because of smaller uploads. `baseline` had a lower bar, from older options of fine-tuning. The model is level with the bar in rounds 20 to 30,
 and stays above it from round 32, at 25 to 28 s.
 Round 2 is committed after 6.5 s, and a later round takes 0.65 s: 0.38 for the banks, 0.05 to fetch the sums, 0.06 to merge, 0.11 to store and 0.02 to commit. The model goes on improving, to 0.223 in round 44.
-[methods.md](../docs/methods.md#on-a-cluster) has the small model's hours.
+[methods.md](../docs/methods.md) has the small model's hours.
 
 ## Roofline
 

@@ -49,7 +49,7 @@ On `af3805d`, with up to three runs at once on 5 cores of a shared machine:
 | `--seed 12 --head local` | 422 | 87 | 135 | 20 | 1,153 | 568 kB | Passed |
 | `--seed 5 --head local --algorithm fedbio` | 277 | 63 | 328, 1 skipped | 12 | 2,743 | 523 kB | Passed |
 
-Seeds 1, 2 (`local`) and 6 (`global`) passed on earlier commits, with 255 faults in 439 rounds. Three runs failed through mistakes of the check:
+Seeds 1, 2 (`local`) and 6 (`global`) passed on earlier commits, with 255 faults in 439 rounds. Four runs failed through mistakes of the check:
 
 | run | report | cause |
 | --- | --- | --- |
