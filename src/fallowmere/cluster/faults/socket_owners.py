@@ -12,6 +12,9 @@ import psutil
 
 Address = tuple[str, int]
 
+# The kernel's listing is no snapshot: it can omit a socket while others close.
+TABLE_READ_COUNT = 3
+
 
 class SocketOwners:
     """Maps connections to servers. A server's sockets include those of its child processes.
@@ -44,8 +47,13 @@ class SocketOwners:
 
 def _find_inode(local: Address, remote: Address) -> int:
     endpoints = f"{_format_address(local)} {_format_address(remote)}"
-    with Path("/proc/net/tcp").open() as table:
-        return next((int(line.split()[9]) for line in table if endpoints in line), 0)
+    for _ in range(TABLE_READ_COUNT):
+        with Path("/proc/net/tcp").open() as table:
+            # A closed connection with the same endpoints has inode 0.
+            inodes = (int(line.split()[9]) for line in table if endpoints in line)
+            if inode := next(filter(None, inodes), 0):
+                return inode
+    return 0
 
 
 def _format_address(address: Address) -> str:
