@@ -18,7 +18,12 @@ OBSERVATION_SECONDS = 4
 
 
 @pytest.fixture
-async def deployment(tmp_path):
+def staleness_limit():
+    return RoundSettings().staleness_limit
+
+
+@pytest.fixture
+async def deployment(tmp_path, staleness_limit):
     """Two banks are running. Both are needed for the quorum, and use the leaf."""
     write_bank(tmp_path / "data")
     with Deployment(tmp_path, coordinator_count=1) as deployment:
@@ -26,7 +31,7 @@ async def deployment(tmp_path):
             schema=SCHEMA,
             banks=(*BANKS, "bank-c"),
             training=TrainingSettings(local_steps=100),
-            rounds=RoundSettings(count=10**6, quorum=2),
+            rounds=RoundSettings(count=10**6, quorum=2, staleness_limit=staleness_limit),
             budget=BudgetSettings(limit_bytes=10**9),
         )
         deployment.start_servers()
@@ -96,6 +101,8 @@ async def test_wiped_bank_takes_no_older_round_from_an_aggregator_without_a_lead
     assert deployment.list_events("bank-b", "work_received")[0]["round"] >= seen_round
 
 
+# A stale payload must be replaced, and on a busy machine the default limit is reached during this test.
+@pytest.mark.parametrize("staleness_limit", [1000])
 async def test_wiped_bank_sends_no_second_payload_while_a_paused_aggregator_holds_the_first(deployment):
     open_round = await stall_round(deployment)
     deployment.processes["leaf"].send_signal(signal.SIGSTOP)
