@@ -7,10 +7,11 @@ import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.data import cache_builder, indexer, tables, versions
-from fallowmere.data.index import TableChangedError, open_first_index, open_index
-from fallowmere.data.indexer import BankIndexer
+from fallowmere.data.index import TableChangedError, list_entries, open_first_index, open_index
+from fallowmere.data.indexer import BankIndexer, open_offline_index
 from fallowmere.data.versions import has_changed, identify_data
 from fallowmere.errors import FallowmereError, InputError
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
@@ -110,13 +111,37 @@ def test_background_build_gives_the_reproducible_index(location, tmp_path, sched
 
 
 @pytest.mark.parametrize(("name", "valid", "invalid"), [("fraud", None, None), ("amount", "1.5", "1.5 EUR")])
-def test_invalid_row_outside_the_first_sample_is_refused(location, scheduling_policies, name, valid, invalid):
+def test_invalid_row_outside_the_first_sample_is_reported_and_never_completed(
+    location, scheduling_policies, caplog, name, valid, invalid
+):
     values = TABLE[name].to_pylist() if valid is None else [valid] * ROW_COUNT
     write_train(location[0], replace_column(TABLE, name, [*values[:5], invalid, *values[6:]]))
+    cause = f"column '{name}', row 6: "
+    with BankIndexer(*location) as bank_indexer:
+        wait_until(lambda: not bank_indexer.get_index().train.is_complete and cause in caplog.text)
+        with pytest.raises(InputError, match=cause):
+            bank_indexer.get_complete_index()
+
+
+def test_complete_index_is_built_on_demand(location, monkeypatch):
+    monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
+    with BankIndexer(*location) as bank_indexer:
+        assert not bank_indexer.get_index().train.is_complete
+        assert bank_indexer.get_complete_index() == bank_indexer.get_index() == open_index(*location)
+
+
+def test_build_is_repeated_after_a_transient_error(location, scheduling_policies, monkeypatch, caplog):
+    monkeypatch.setattr(indexer, "RETRY_SECONDS", 0.1)
+    open_index(*location)
     with BankIndexer(*location) as bank_indexer:
         bank_indexer.get_index()
-        with pytest.raises(InputError, match=f"column '{name}', row 6: "):
-            wait_until(lambda: bank_indexer.get_index().train.is_complete)
+        write_train(location[0], create_table(60, 9))
+        with monkeypatch.context() as patch:
+            # Only the child process, which gets this path, cannot read the tables.
+            patch.setattr(bank_indexer, "_list_entries", lambda: list_entries(*location))
+            patch.setattr(bank_indexer, "_bank_directory", location[0] / "unmounted")
+            wait_until(lambda: bank_indexer.get_index() and "unmounted" in caplog.text)
+        wait_until(lambda: count_classes(bank_indexer.get_index()) == (9, 51))
 
 
 def test_rewritten_table_is_replaced_without_an_interruption(location, scheduling_policies, caplog):
@@ -138,8 +163,8 @@ def test_rewritten_table_is_replaced_without_an_interruption(location, schedulin
     assert "has changed" in caplog.text
 
 
-def test_start_during_a_rewrite_is_an_error_that_a_restart_can_fix(location):
-    open_index(*location)
+def test_start_during_a_rewrite_without_a_cache_is_an_error_that_a_restart_can_fix(location):
+    open_index(*location).train.path.unlink()
     (location[0] / "train.parquet").write_bytes(b"PAR1")
     with (
         BankIndexer(*location) as bank_indexer,
@@ -147,6 +172,64 @@ def test_start_during_a_rewrite_is_an_error_that_a_restart_can_fix(location):
     ):
         bank_indexer.get_index()
     assert not isinstance(caught.value, InputError)
+
+
+@pytest.fixture(params=["missing", "truncated", "null label", "growing"])
+def previous_index(request, location, monkeypatch):
+    """The index of a training table that has since been replaced by an unusable one."""
+    index, path = open_index(*location), location[0] / "train.parquet"
+    write_train(location[0], replace_column(create_table(), "fraud", [None] + [0] * 59))
+    if request.param == "missing":
+        path.unlink()
+    elif request.param == "truncated":
+        path.write_bytes(b"PAR1")
+    elif request.param == "growing":
+        write_train(location[0], create_table(60))
+        monkeypatch.setattr(indexer.time, "sleep", lambda _: write_train(location[0], create_table(70)))
+    return index
+
+
+def test_restart_keeps_the_previous_rows(location, previous_index, caplog):
+    with BankIndexer(*location) as bank_indexer:
+        assert bank_indexer.get_index() == previous_index
+    assert "indexed earlier" in caplog.text
+    assert len(previous_index.train.read_records(1000)) == 1000
+
+
+def test_offline_index_keeps_the_previous_rows(location, previous_index, caplog):
+    assert open_offline_index(*location) == previous_index
+    assert "indexed earlier" in caplog.text
+    assert len(previous_index.train.read_records(1000)) == 1000
+
+
+def test_restart_keeps_the_previous_rows_if_only_the_complete_index_fails(location, scheduling_policies):
+    previous = open_index(*location)
+    labels = TABLE["fraud"].to_pylist()
+    write_train(location[0], replace_column(TABLE, "fraud", [*labels[:5], None, *labels[6:]]))
+    with BankIndexer(*location) as bank_indexer:
+        assert not bank_indexer.get_index().train.is_complete
+        wait_until(lambda: bank_indexer.get_index() == previous)
+
+
+def test_restart_uses_a_valid_new_table_and_no_cache_of_another_schema(location):
+    open_index(*location)
+    write_train(location[0], create_table(60, 9))
+    with BankIndexer(*location) as bank_indexer:
+        assert count_classes(bank_indexer.get_index()) == (9, 51)
+    schema = replace(SCHEMA, numeric=("amount", "balance"))
+    with (
+        BankIndexer(location[0], schema, location[2]) as bank_indexer,
+        pytest.raises(FallowmereError, match="lacks the columns"),
+    ):
+        bank_indexer.get_index()
+
+
+def test_offline_index_of_a_new_table_leaves_the_caches_of_the_client(location):
+    open_index(*location)
+    paths = set(location[2].glob("*.cache"))
+    write_train(location[0], create_table(60, 9))
+    assert count_classes(open_offline_index(*location)) == (9, 51)
+    assert set(location[2].glob("*.cache")) == paths
 
 
 def test_table_that_changes_while_it_is_read_leaves_no_cache(location, monkeypatch):

@@ -3,8 +3,11 @@
 import fcntl
 import os
 from collections.abc import Collection
+from contextlib import suppress
+from copy import copy
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 import msgspec
 
@@ -16,6 +19,7 @@ from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 
 INDEXED_TABLES = (TRAIN, VALIDATION)
+_SIGNATURE_KEY_LENGTH = 24
 
 
 class TableChangedError(FallowmereError):
@@ -38,20 +42,35 @@ class CacheEntry:
         self._name, self._schema, self._directory = name, schema, cache_directory
         self.table_path = require_table(bank_directory, name)
         self.signature = compute_table_signature(self.table_path)
-        key = compute_digest(msgspec.json.encode((CACHE_FORMAT_VERSION, schema, self.signature)))[:32]
-        self._complete_path = cache_directory / f"{name}.{key}.cache"
-        self._provisional_path = cache_directory / f"{name}.{key}.provisional.cache"
+        key = _compute_schema_key(schema) + self.signature[:_SIGNATURE_KEY_LENGTH]
+        self._stem = f"{name}.{key}"
+
+    @property
+    def _complete_path(self) -> Path:
+        return self._directory / f"{self._stem}.cache"
+
+    @property
+    def _provisional_path(self) -> Path:
+        return self._directory / f"{self._stem}.provisional.cache"
+
+    def relocate(self, cache_directory: Path) -> Self:
+        """Return the entry of the same version of the table in another `cache_directory`."""
+        entry = copy(self)
+        entry._directory = cache_directory
+        return entry
 
     def find_cache(self, can_estimate: bool = False) -> TableCache | None:
         """Return the complete cache or, with `can_estimate`, the provisional one, if it exists."""
         cache = load_cache(self._complete_path, self._schema)
         return cache or (load_cache(self._provisional_path, self._schema) if can_estimate else None)
 
-    def open_cache(self, can_estimate: bool = False, is_background: bool = False) -> TableCache:
+    def open_cache(
+        self, can_estimate: bool = False, is_background: bool = False, keep_others: bool = False
+    ) -> TableCache:
         """Return the result of `find_cache`, after building it if necessary.
 
-        A background build has its own lock, so that no process waits for one of idle priority, and keeps
-        the caches of earlier versions, which its client is still reading.
+        A background build has its own lock, so that no process waits for one of idle priority. A complete
+        build deletes the caches of earlier versions, unless `keep_others` is set.
         """
         while (cache := self.find_cache(can_estimate)) is None:
             self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -60,7 +79,7 @@ class CacheEntry:
                 fcntl.flock(lock_file, fcntl.LOCK_EX)
                 if self.find_cache(can_estimate) is None:
                     self._build_cache(lock_path.with_suffix(".tmp"), can_estimate)
-                    if not is_background:
+                    if not keep_others and self._complete_path.exists():
                         self.delete_other_caches([self._provisional_path])
         return cache
 
@@ -89,6 +108,28 @@ class CacheEntry:
             temporary_path.replace(self._complete_path if footer.table_digest else self._provisional_path)
         finally:
             temporary_path.unlink(missing_ok=True)
+
+
+def _compute_schema_key(schema: Schema) -> str:
+    return compute_digest(msgspec.json.encode((CACHE_FORMAT_VERSION, schema)))[:16]
+
+
+def find_latest_index(schema: Schema, cache_directory: Path, can_estimate: bool = False) -> BankIndex | None:
+    """Return the newest complete caches of any version of the tables, without reading a table.
+
+    With `can_estimate`, a table that has no complete cache may have a provisional one.
+    """
+
+    def find_latest_cache(name: str) -> TableCache | None:
+        candidates = []
+        for path in cache_directory.glob(f"{name}.{_compute_schema_key(schema)}*.cache"):
+            with suppress(FileNotFoundError):
+                if (cache := load_cache(path, schema)) and (cache.is_complete or can_estimate):
+                    candidates.append(((cache.is_complete, path.stat().st_mtime_ns), cache))
+        return max(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
+
+    train, validation = map(find_latest_cache, INDEXED_TABLES)
+    return BankIndex(schema, train, validation) if train and validation else None
 
 
 def list_entries(bank_directory: Path, schema: Schema, cache_directory: Path) -> list[CacheEntry]:

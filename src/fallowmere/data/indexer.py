@@ -6,19 +6,23 @@ import subprocess
 import sys
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
-from fallowmere.data.index import BankIndex, CacheEntry, list_entries
+from fallowmere.data.index import BankIndex, CacheEntry, TableChangedError, find_latest_index, list_entries
 from fallowmere.data.schema import Schema
-from fallowmere.errors import INPUT_ERROR_EXIT_CODE, FallowmereError, InputError
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 
 # A changed table is indexed once it has not been written for this long, since half a CSV file is valid too.
 DEBOUNCE_SECONDS = 5.0
-RETRY_SECONDS = 60.0
+# A failed build is repeated, since a read error may be transient. The delay doubles up to the maximum.
+RETRY_SECONDS, MAX_RETRY_SECONDS = 60.0, 3600.0
+# The subdirectory of a client's cache directory to which `open_offline_index` writes.
+OFFLINE_DIRECTORY_NAME = "offline"
 # Listing a table of thousands of files takes at most this share of the time.
 _MAX_LISTING_SHARE = 0.01
 
@@ -38,6 +42,7 @@ class BankIndexer:
         self._indexed_signatures: list[str] = []
         self._observed_signatures: list[str] = []
         self._next_build_time = self._next_listing_time = 0.0
+        self._retry_seconds = RETRY_SECONDS
         self._process: subprocess.Popen[bytes] | None = None
         self._reported_cause = ""
 
@@ -52,11 +57,11 @@ class BankIndexer:
     def get_index(self) -> BankIndex:
         """Return the latest index. Only the first call reads rows, and only a bounded number of them.
 
-        While a table is being replaced, or if its replacement is invalid, the result is the previous index.
+        While a table is being replaced, or if its replacement is invalid, the result is the previous index,
+        also after a restart. An invalid value that only the complete index reaches is reported as a warning.
 
         Raises:
-            InputError: The tables that the first call found are invalid, which a later call may be the
-                first to know.
+            InputError: The first call found an invalid value, and no earlier index exists.
         """
         with self._lock:
             index = self._index
@@ -75,20 +80,50 @@ class BankIndexer:
             )
             return self._update_index(index, entries)
 
+    def get_complete_index(self) -> BankIndex:
+        """Return the result of `get_index`, after completing it in this thread if it is provisional.
+
+        Raises:
+            InputError: The training table has an invalid value, and no earlier complete index exists.
+        """
+        index = self.get_index()
+        while not index.train.is_complete:
+            with self._lock, suppress(TableChangedError):
+                self._stop_build()
+                index = self._open_index(can_estimate=False)
+        return index
+
     def _list_entries(self) -> list[CacheEntry]:
         return list_entries(self._bank_directory, self._schema, self._cache_directory)
 
     def _open_first_index(self) -> BankIndex:
         try:
-            entries = self._list_entries()
-            index = BankIndex(self._schema, *(entry.open_cache(can_estimate=True) for entry in entries))
+            index = self._open_index(can_estimate=True)
         except InputError as error:
             if self._index is None and not any(self._cache_directory.glob("validation.*.cache")):
                 raise
             # A supervisor restarts the client after any error but InputError.
             raise FallowmereError(f"{error} (the table was valid earlier; is it being rewritten?)") from error
+        if self._indexed_signatures and not index.train.is_complete:
+            self._start_build()
+        return index
+
+    def _open_index(self, can_estimate: bool) -> BankIndex:
+        """Adopt the index of the current tables or, if they are invalid or changing, the previous one."""
+        previous = find_latest_index(self._schema, self._cache_directory, can_estimate)
+        try:
+            entries = _list_stable_entries(self._bank_directory, self._schema, self._cache_directory)
+            index = BankIndex(
+                self._schema, *(entry.open_cache(can_estimate, keep_others=True) for entry in entries)
+            )
+        except (InputError, TableChangedError) as error:
+            if previous is None:
+                raise
+            self._adopt_index(previous, [])
+            self._report_failure(str(error))
+            return previous
         self._adopt_index(index, entries)
-        return self._update_index(index, entries)
+        return index
 
     def _update_index(self, index: BankIndex, entries: list[CacheEntry]) -> BankIndex:
         signatures = [entry.signature for entry in entries]
@@ -97,6 +132,7 @@ class BankIndexer:
         if signatures != self._observed_signatures:
             self._stop_build()
             self._observed_signatures, self._next_build_time = signatures, time.monotonic() + DEBOUNCE_SECONDS
+            self._retry_seconds = RETRY_SECONDS
         has_exited = self._process is not None and self._process.poll() is not None
         train, validation = (entry.find_cache() for entry in entries)
         if train and validation:
@@ -104,24 +140,31 @@ class BankIndexer:
             self._adopt_index(index, entries)
         elif has_exited:
             exit_code, message = self._stop_build()
-            if exit_code == INPUT_ERROR_EXIT_CODE and signatures == self._indexed_signatures:
-                raise InputError(message)
+            if not index.train.is_complete and (
+                previous := find_latest_index(self._schema, self._cache_directory)
+            ):
+                index = previous
+                self._adopt_index(index, [])
+                self._observed_signatures = signatures
             self._report_failure(message or f"the indexing process ended with exit code {exit_code}")
-            is_invalid = exit_code == INPUT_ERROR_EXIT_CODE
-            self._next_build_time = float("inf") if is_invalid else time.monotonic() + RETRY_SECONDS
+            self._next_build_time = time.monotonic() + self._retry_seconds
+            self._retry_seconds = min(2 * self._retry_seconds, MAX_RETRY_SECONDS)
         elif self._process is None and time.monotonic() >= self._next_build_time:
             self._start_build()
         return index
 
     def _adopt_index(self, index: BankIndex, entries: list[CacheEntry]) -> None:
+        """Serve `index`. `entries` is empty if it is not the index of the current tables."""
         self._stop_build()
         previous, self._index = self._index or index, index
         self._indexed_signatures = self._observed_signatures = [entry.signature for entry in entries]
         self._next_build_time, self._reported_cause = 0.0, ""
         pairs = (previous.train, index.train), (previous.validation, index.validation)
-        for entry, (old, new) in zip(entries, pairs, strict=True):
-            # Another thread may still be reading the previous index.
-            entry.delete_other_caches([old.path, new.path])
+        for entry, (old, new) in zip(entries, pairs, strict=False):
+            # The last complete cache stays until the new table is known to be valid.
+            if new.is_complete:
+                # Another thread may still be reading the previous index.
+                entry.delete_other_caches([old.path, new.path])
             if old.is_complete and old.table_digest != new.table_digest:
                 _logger.warning("%r has changed; training continues on its new rows", str(entry.table_path))
         log_event(
@@ -157,6 +200,38 @@ class BankIndexer:
         return process.returncode, message.decode()
 
 
+def open_offline_index(bank_directory: Path, schema: Schema, cache_directory: Path) -> BankIndex:
+    """Return a complete index without changing the caches of the client that owns `cache_directory`.
+
+    While a table is being rewritten or is invalid, the result is the previous index, as for that client.
+    """
+    offline_directory = cache_directory / OFFLINE_DIRECTORY_NAME
+    try:
+        entries = list_entries(bank_directory, schema, offline_directory)
+        if not all(entry.find_cache() for entry in entries):
+            entries = _list_stable_entries(bank_directory, schema, cache_directory)
+        cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        caches = (entry.find_cache() or entry.relocate(offline_directory).open_cache() for entry in entries)
+        return BankIndex(schema, *caches)
+    except (InputError, TableChangedError) as error:
+        if (previous := find_latest_index(schema, cache_directory)) is None:
+            raise
+        _logger.warning("the head is fitted to the rows that the client indexed earlier: %r", str(error))
+        return previous
+
+
+def _list_stable_entries(bank_directory: Path, schema: Schema, cache_directory: Path) -> list[CacheEntry]:
+    """Return `list_entries`. Tables that changed since they were indexed must not change for the debounce."""
+    entries = list_entries(bank_directory, schema, cache_directory)
+    is_indexed = all(entry.find_cache(can_estimate=True) for entry in entries)
+    if not is_indexed and find_latest_index(schema, cache_directory, can_estimate=True):
+        time.sleep(DEBOUNCE_SECONDS)
+        for entry, later in zip(entries, list_entries(bank_directory, schema, cache_directory), strict=True):
+            if entry.signature != later.signature:
+                raise TableChangedError(f"{later.table_path} is being written")
+    return entries
+
+
 def _exit_with_parent() -> None:
     os.read(sys.stdin.fileno(), 1)
     os._exit(1)
@@ -167,11 +242,11 @@ def _run_build(bank_directory: str, cache_directory: str, encoded_schema: str) -
     schema = msgspec.json.decode(encoded_schema, type=Schema)
     try:
         for entry in list_entries(Path(bank_directory), schema, Path(cache_directory)):
-            entry.open_cache(is_background=True)
+            entry.open_cache(is_background=True, keep_others=True)
     except (FallowmereError, OSError) as error:
         # A longer message could fill the pipe, which the parent reads only after the exit.
         sys.stdout.buffer.write(str(error)[:4000].encode(errors="backslashreplace"))
-        return INPUT_ERROR_EXIT_CODE if isinstance(error, InputError) else 1
+        return 1
     return 0
 
 

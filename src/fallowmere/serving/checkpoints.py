@@ -13,6 +13,7 @@ from fallowmere.client.storage import (
 )
 from fallowmere.config import RunConfig
 from fallowmere.data.bank import BankData
+from fallowmere.data.indexer import open_offline_index
 from fallowmere.errors import InputError
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import read_commits
@@ -46,13 +47,14 @@ class LocalBank:
         return self._create_trainer(model).open_bank(model.scaling)
 
     def _create_trainer(self, model: SharedModel) -> ClientTrainer:
-        header = model.header
+        header, cache_directory = model.header, self.state_directory / CACHE_DIRECTORY_NAME
         return ClientTrainer(
             header.settings,
             header.schema,
             self.name,
             self.data_directory,
-            self.state_directory / CACHE_DIRECTORY_NAME,
+            cache_directory,
+            get_index=partial(open_offline_index, self.data_directory, header.schema, cache_directory),
         )
 
     def _read_private_blob(self) -> bytes | None:
