@@ -116,6 +116,12 @@ def parse_proxy(proxy: str) -> URL:
         raise InputError(f"proxy is not a URL; {expected}") from None
     if url.scheme not in ("http", "https") or not url.host:
         raise InputError(f"proxy has another scheme or no host; {expected}")
+    user, password = url.user or "", url.password or ""
+    if ":" in user or max(user + password, default="") > "\xff":
+        raise InputError(
+            "proxy has credentials that basic authentication cannot send: expected Latin-1 characters only, "
+            "and no colon in the user name"
+        )
     return url
 
 

@@ -104,10 +104,10 @@ class Guard:
             raise RefusalError(
                 Reason.CERTIFICATE_REVOKED, f"certificate {peer.serial:x} of {peer.name} is revoked"
             )
-        now = time.time()
-        if not peer.not_before <= now <= peer.not_after:
+        if not peer.is_in_validity_period:
             start, end, clock = (
-                datetime.fromtimestamp(int(value), UTC) for value in (peer.not_before, peer.not_after, now)
+                datetime.fromtimestamp(int(value), UTC)
+                for value in (peer.not_before, peer.not_after, time.time())
             )
             raise RefusalError(
                 Reason.CERTIFICATE_EXPIRED,

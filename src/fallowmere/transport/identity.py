@@ -2,11 +2,13 @@
 
 import enum
 import ssl
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 import msgspec
+from cryptography import x509
 
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
@@ -33,6 +35,11 @@ class Identity(msgspec.Struct, frozen=True):
     not_before: float
     not_after: float
 
+    @property
+    def is_in_validity_period(self) -> bool:
+        """Whether this machine's clock is within the certificate's validity period."""
+        return self.not_before <= time.time() <= self.not_after
+
 
 class Credentials(msgspec.Struct, frozen=True):
     """Paths of the PEM files with the trusted certificate authority and a node's certificate and key.
@@ -47,13 +54,17 @@ class Credentials(msgspec.Struct, frozen=True):
 
 
 class CredentialLoader(Generic[_Loaded]):
-    """Holds the result of `load`, and calls it again when the certificate or the key changes on disk."""
+    """Holds the result of `load`, and calls it again when the certificate or the key changes on disk.
+
+    A certificate with another subject is not loaded: the process would act as another member.
+    """
 
     def __init__(self, credentials: Credentials, load: Callable[[], _Loaded]) -> None:
         self._credentials = credentials
         self._load = load
         self._current = load()
         self._file_contents = self._read_files()
+        self._subject = load_certificate(credentials.certificate_path).subject
 
     def get_current(self) -> _Loaded:
         """Return the result for the latest files that could be loaded."""
@@ -61,6 +72,7 @@ class CredentialLoader(Generic[_Loaded]):
             contents = self._read_files()
             if contents != self._file_contents:
                 self._file_contents = contents
+                self._check_subject()
                 self._current = self._load()
                 log_event("certificate_reloaded")
         except (OSError, InputError) as error:
@@ -68,8 +80,23 @@ class CredentialLoader(Generic[_Loaded]):
             log_event("certificate_reload_failed", error=str(error))
         return self._current
 
+    def _check_subject(self) -> None:
+        path = self._credentials.certificate_path
+        if (subject := load_certificate(path).subject) != self._subject:
+            raise InputError(
+                f"{path} is for {subject.rfc4514_string()}, expected {self._subject.rfc4514_string()}"
+            )
+
     def _read_files(self) -> bytes:
         return self._credentials.certificate_path.read_bytes() + self._credentials.key_path.read_bytes()
+
+
+def load_certificate(path: Path) -> x509.Certificate:
+    """Return the certificate in the PEM file `path`."""
+    try:
+        return x509.load_pem_x509_certificate(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot load certificate {path}: {error}") from error
 
 
 def parse_identity(certificate: dict[str, Any]) -> Identity:

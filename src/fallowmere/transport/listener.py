@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import cached_property
 
@@ -11,6 +12,7 @@ from aiohttp import web
 from fallowmere.events import log_event
 from fallowmere.transport.identity import Identity, Role, parse_identity
 from fallowmere.transport.metering import ReceiveMeteredSocket
+from fallowmere.transport.revocations import Revocations
 from fallowmere.transport.wire import limit_write_stall
 
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
@@ -25,7 +27,7 @@ ByteObserver = Callable[[Identity, int], bool]
 class Connection:
     """One accepted connection."""
 
-    def __init__(self, protocol: web.RequestHandler, on_bytes_received: ByteObserver | None) -> None:
+    def __init__(self, protocol: web.RequestHandler, on_bytes_received: ByteObserver) -> None:
         self.protocol = protocol
         self._on_bytes_received = on_bytes_received
         self._transport: asyncio.Transport | None = None
@@ -49,7 +51,7 @@ class Connection:
         if self._transport is None:
             self.handshake_byte_count += byte_count
             return
-        if self._on_bytes_received is not None and not self._on_bytes_received(self.identity, byte_count):
+        if not self._on_bytes_received(self.identity, byte_count):
             self.abort()
         if self._remaining_byte_count is not None:
             self._remaining_byte_count -= byte_count
@@ -67,15 +69,29 @@ class Connection:
 
 
 class Listener:
-    """Hands the connections of `listening_socket` to aiohttp."""
+    """Hands the connections of `listening_socket` to aiohttp.
+
+    A revoked or expired certificate does not act for the member that it names: its bytes are not reported
+    to `on_bytes_received`, and its connections displace none of a valid certificate.
+
+    Attributes:
+        serials_by_name: The certificates that each member has presented.
+    """
 
     def __init__(
-        self, listening_socket: socket.socket, context: ssl.SSLContext, on_bytes_received: ByteObserver | None
+        self,
+        listening_socket: socket.socket,
+        context: ssl.SSLContext,
+        revocations: Revocations,
+        on_bytes_received: ByteObserver | None,
     ) -> None:
         self.connections: dict[web.RequestHandler, Connection] = {}
+        self.serials_by_name: defaultdict[str, set[int]] = defaultdict(set)
         self._socket = listening_socket
         self._context = context
+        self._revocations = revocations
         self._on_bytes_received = on_bytes_received
+        self._deferred_byte_counts: Counter[Identity] = Counter()
         self._client_connections: dict[str, list[Connection]] = {}
         self._handshakes: set[asyncio.Task[None]] = set()
 
@@ -95,6 +111,12 @@ class Listener:
             # `sock_accept` does not suspend while connections are queued, and a handshake takes about 1 ms.
             await asyncio.sleep(0)
 
+    async def report_deferred_bytes(self) -> None:
+        """Report the bytes that arrive before the revocations are known, once they are."""
+        await self._revocations.wait_until_current(None)
+        while self._deferred_byte_counts:
+            self._report_bytes(*self._deferred_byte_counts.popitem())
+
     async def abort_connections(self) -> None:
         """Close all remaining connections."""
         for handshake in self._handshakes:
@@ -106,7 +128,7 @@ class Listener:
             await asyncio.sleep(0)
 
     async def _open_connection(self, server: web.Server, accepted_socket: socket.socket, host: str) -> None:
-        connection = Connection(server(), self._on_bytes_received)
+        connection = Connection(server(), self._report_bytes)
         self.connections[connection.protocol] = connection
         metered_socket = ReceiveMeteredSocket(
             accepted_socket, connection.count_bytes, on_closed=lambda: self._forget_connection(connection)
@@ -130,6 +152,7 @@ class Listener:
             if transport is not None:
                 transport.abort()
             return
+        self.serials_by_name[peer.name].add(peer.serial)
         connection.start_reporting(transport)
         if peer.role is Role.CLIENT:
             self._limit_connections(connection)
@@ -139,9 +162,23 @@ class Listener:
         name = connection.identity.name
         previous = self._client_connections.get(name, [])
         current = [other for other in (*previous, connection) if other.protocol in self.connections]
-        if len(current) > MAX_CONNECTIONS_PER_CLIENT:
-            current.pop(0).abort()
+        is_valid = self._is_valid(connection.identity)
+        competing = [other for other in current if self._is_valid(other.identity) == is_valid]
+        if len(competing) > MAX_CONNECTIONS_PER_CLIENT:
+            current.remove(competing[0])
+            competing[0].abort()
         self._client_connections[name] = current
+
+    def _report_bytes(self, peer: Identity, byte_count: int) -> bool:
+        if self._on_bytes_received is None or not self._is_valid(peer):
+            return True
+        if not self._revocations.is_current:
+            self._deferred_byte_counts[peer] += byte_count
+            return True
+        return self._on_bytes_received(peer, byte_count)
+
+    def _is_valid(self, peer: Identity) -> bool:
+        return peer.serial not in self._revocations and peer.is_in_validity_period
 
     def _forget_connection(self, connection: Connection) -> None:
         del self.connections[connection.protocol]

@@ -26,7 +26,7 @@ class RefusalCounts:
     """The refusals of all processes that have used `state_directory`.
 
     Attributes:
-        saved: The counts of the latest write. Only these are reported, so a crash lowers no reported count.
+        saved: The counts of the latest write, which is repeated if it failed. Only these are reported.
     """
 
     def __init__(self, state_directory: Path) -> None:
@@ -49,8 +49,10 @@ class RefusalCounts:
             self._changed.clear()
             counts = {peer: dict(reasons) for peer, reasons in self._counts.items()}
             # Statistics must not stop a server whose disk is full.
-            with suppress(OSError):
+            try:
                 encoded = msgspec.json.encode(_RefusalsFile(counts))
                 await asyncio.to_thread(write_atomically, self._path, encoded)
+            except OSError:
+                self._changed.set()
             self.saved = counts
             await asyncio.sleep(SAVE_INTERVAL_SECONDS)

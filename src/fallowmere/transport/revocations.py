@@ -77,7 +77,7 @@ class Revocations:
             self.is_current = True
             self._updates.notify()
 
-    async def wait_until_current(self, timeout_seconds: float) -> bool:
+    async def wait_until_current(self, timeout_seconds: float | None) -> bool:
         """Wait at most `timeout_seconds` for `mark_current`, and return `is_current`."""
         return self.is_current or await self._updates.wait_until(lambda: self.is_current, timeout_seconds)
 

@@ -15,6 +15,7 @@ LINK_PATH = "/v1/link"
 STATUS_PATH = "/v1/status"
 HELLO_PATH = "/v1/hello"
 REVOCATIONS_PATH = "/v1/revocations"
+CERTIFICATES_PATH = "/v1/certificates"
 METRICS_PATH = "/metrics"
 
 BLOB_ROUTE = BLOBS_PATH + "/{digest:[0-9a-f]{64}}"
