@@ -14,8 +14,7 @@ from fallowmere.config import AggregatorConfig, load_node
 from fallowmere.provisioning.certificates import PEM
 from fallowmere.toml_files import encode_toml
 from fallowmere.training.settings import TrainingSettings
-from fallowmere.transport.identity import Role
-from fallowmere.transport.signatures import load_certificate
+from fallowmere.transport.identity import Role, load_certificate
 from fallowmere.transport.tls import load_context
 from tests.support.bundles import create_run
 from tests.support.commands import run_command

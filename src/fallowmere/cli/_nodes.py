@@ -12,6 +12,7 @@ from fallowmere.concurrency import run_until_terminated
 from fallowmere.config import NodeConfig, load_node
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE, InputError
 from fallowmere.events import EVENT_FILE_NAME
+from fallowmere.provisioning.preflight import check_identity
 from fallowmere.training.warmup import load_codec_kernels
 from fallowmere.transport.identity import Role
 
@@ -47,6 +48,8 @@ def run_node(
             raise InputError(
                 f"{bundle_directory} is the bundle of {node.role} {node.name!r}, expected role {role}"
             )
+        if failures := check_identity(node):
+            raise InputError(f"{bundle_directory}: {failures[0].detail}. {failures[0].advice}")
         _announce_node(node)
         load_codec_kernels(node.run.training)
         with echo_events():

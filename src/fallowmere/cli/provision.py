@@ -1,6 +1,5 @@
 """`fallowmere provision`: certificates and start-up bundles."""
 
-import asyncio
 from datetime import timedelta
 from pathlib import Path
 
@@ -13,7 +12,6 @@ from fallowmere.provisioning import lifecycle
 from fallowmere.provisioning.provision import (
     BUNDLES_DIRECTORY_NAME,
     DEFAULT_LIFETIME,
-    load_operator,
     provision,
 )
 
@@ -49,9 +47,12 @@ def command() -> None:
     "--output", type=OUTPUT_DIRECTORY, required=True, help="Directory of the authority and the bundles."
 )
 @click.option("--requests", type=EXISTING_DIRECTORY, help="Directory of NAME.csr files from key holders.")
+@click.option("--new-category-key", is_flag=True, help="Replace the banks' category key; only for a new run.")
 @_days_option
-def create_bundles(config: Path, output: Path, requests: Path | None, lifetime: timedelta) -> None:
-    """Create or update a bundle for each node and bank in CONFIG. No key is ever replaced."""
+def create_bundles(
+    config: Path, output: Path, requests: Path | None, new_category_key: bool, lifetime: timedelta
+) -> None:
+    """Create or update a bundle for each node and bank in CONFIG. No member's key is ever replaced."""
     # The import compiles kernels, which must not delay a revocation or a signing request.
     from fallowmere.training.job import create_learner
 
@@ -59,11 +60,23 @@ def create_bundles(config: Path, output: Path, requests: Path | None, lifetime: 
     # Rejects an unknown model, algorithm or option before any bundle is handed out.
     create_learner(run.training, run.schema)
     signing_requests = lifecycle.find_signing_requests(requests) if requests else None
-    result = provision(run, output, signing_requests, lifetime)
+    result = provision(run, output, signing_requests, lifetime, new_category_key)
     click.echo(
         f"Issued {format_count(len(result.issued), 'certificate')} and kept {len(result.unchanged)}. "
         f"The bundles are in {output / BUNDLES_DIRECTORY_NAME}."
     )
+    if result.has_replaced_category_key:
+        click.echo(
+            "The banks' bundles have a new category.key, for a new run. Every bank must install it, "
+            "or else a new key at its category_key_path.",
+            err=True,
+        )
+    if result.category_key_holders:
+        click.echo(
+            f"The category key is unchanged, and {', '.join(result.category_key_holders)} may still hold it. "
+            "For a new run, --new-category-key replaces it.",
+            err=True,
+        )
     for name in result.without_category_key:
         click.echo(f"No bundle has category.key any more; {name} must get it from another bank.", err=True)
     for name in result.revoked:
@@ -114,9 +127,9 @@ def replace_key(directory: Path, name: str, request: Path | None, lifetime: time
 @click.option("--timeout", type=click.FloatRange(min=0), default=30.0, show_default=True, help="In seconds.")
 def revoke_members(directory: Path, names: tuple[str, ...], offline: bool, timeout: float) -> None:
     """Revoke every certificate of NAMES, and tell the running cluster."""
-    serials = lifecycle.revoke_members(directory, names)
     if offline:
+        lifecycle.revoke_members(directory, names)
         click.echo("Revoked. Copy revoked.json from each bundle before its holder starts.")
         return
-    leader = asyncio.run(lifecycle.publish_revocations(load_operator(directory), serials, timeout))
+    leader = lifecycle.revoke_running_members(directory, names, timeout)
     click.echo(f"Revoked {', '.join(names)}; recorded by {leader}.")

@@ -1,6 +1,6 @@
 """The operator's certificate authorities and the registry of all that they issued."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import timedelta
 from pathlib import Path
@@ -50,26 +50,42 @@ class Issuance(msgspec.Struct, frozen=True, kw_only=True):
         """Return `certificate` parsed."""
         return x509.load_pem_x509_certificate(self.certificate.encode())
 
+    def list_serials(self) -> list[int]:
+        """Return the serial numbers of both certificates."""
+        if self.etcd_certificate is None:
+            return [self.serial]
+        return [self.serial, x509.load_pem_x509_certificate(self.etcd_certificate.encode()).serial_number]
+
 
 class _Registry(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     issuances: dict[str, list[Issuance]]
+    other_revoked_serials: frozenset[int] = frozenset()
+    departed_serials: frozenset[int] = frozenset()
 
 
 class Authority:
-    """Issues and revokes certificates. Changes take effect on disk with `save_registry`."""
+    """Issues and revokes certificates. Changes take effect on disk with `save_registry`.
+
+    Attributes:
+        departed_serials: The certificates of the banks that had left when the category key was generated.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.signer = Signer.load_or_create(directory, "ca")
         # etcd accepts every certificate of the authority that it trusts, so it gets one of its own.
         self.etcd_signer = Signer.load_or_create(directory, "etcd-ca")
         self._path = directory / REGISTRY_FILE_NAME
-        self._issuances: dict[str, list[Issuance]] = {}
+        registry = _Registry(1, {})
         if self._path.exists():
             try:
-                self._issuances = msgspec.json.decode(self._path.read_bytes(), type=_Registry).issuances
+                registry = msgspec.json.decode(self._path.read_bytes(), type=_Registry)
             except msgspec.DecodeError as error:
                 raise InputError(f"cannot read {self._path}: {error}") from error
+        self.departed_serials = registry.departed_serials
+        self._issuances = registry.issuances
+        # Revoked certificates that are newer than the backup from which the registry was restored.
+        self._other_revoked_serials = registry.other_revoked_serials
 
     def get_valid_issuances(self) -> dict[str, Issuance]:
         """Return the latest issuance of each member for whom it is not revoked."""
@@ -78,6 +94,14 @@ class Authority:
     def get_issuances(self, name: str) -> list[Issuance]:
         """Return all that was issued to `name`, oldest first."""
         return self._issuances.get(name, [])
+
+    def list_issuances(self) -> list[Issuance]:
+        """Return all that was issued."""
+        return [issuance for history in self._issuances.values() for issuance in history]
+
+    def add_issuance(self, issuance: Issuance) -> None:
+        """Make `issuance` the latest of its member."""
+        self._issuances[issuance.member.name] = [*self.get_issuances(issuance.member.name), issuance]
 
     def issue_certificate(self, member: Member, key: CertificatePublicKeyTypes, lifetime: timedelta) -> None:
         """Certify `key` as that of `member`, unless it is the key of a revoked certificate."""
@@ -99,25 +123,37 @@ class Authority:
             if etcd_certificate is None
             else etcd_certificate.public_bytes(PEM).decode(),
         )
-        self._issuances[member.name] = [*history, issuance]
+        self.add_issuance(issuance)
 
     def revoke_certificates(self, name: str) -> None:
         """Mark every certificate of `name` as revoked."""
-        history = self.get_issuances(name)
-        self._issuances[name] = [msgspec.structs.replace(issuance, is_revoked=True) for issuance in history]
+        self.revoke_serials(issuance.serial for issuance in self.get_issuances(name))
+
+    def revoke_serials(self, serials: Iterable[int]) -> None:
+        """Mark the certificates `serials` as revoked, whether or not the registry has them."""
+        serials = self._other_revoked_serials.union(serials)
+        for name, history in self._issuances.items():
+            self._issuances[name] = [
+                msgspec.structs.replace(entry, is_revoked=True) if entry.serial in serials else entry
+                for entry in history
+            ]
+        self._other_revoked_serials = serials.difference(self._list_registered_revoked_serials())
 
     def list_revoked_serials(self) -> list[int]:
         """Return the serial numbers of all revoked certificates, including those for etcd."""
-        revoked = [entry for history in self._issuances.values() for entry in history if entry.is_revoked]
-        return [entry.serial for entry in revoked] + [
-            x509.load_pem_x509_certificate(entry.etcd_certificate.encode()).serial_number
-            for entry in revoked
-            if entry.etcd_certificate is not None
-        ]
+        return [*self._list_registered_revoked_serials(), *sorted(self._other_revoked_serials)]
 
     def save_registry(self) -> None:
         """Durably store the registry. A certificate that is handed out earlier may be irrevocable."""
-        write_atomically(self._path, msgspec.json.format(msgspec.json.encode(_Registry(1, self._issuances))))
+        registry = _Registry(1, self._issuances, self._other_revoked_serials, self.departed_serials)
+        write_atomically(
+            self._path, msgspec.json.format(msgspec.json.encode(registry, order="deterministic"))
+        )
+
+    def _list_registered_revoked_serials(self) -> list[int]:
+        return [
+            serial for entry in self.list_issuances() if entry.is_revoked for serial in entry.list_serials()
+        ]
 
 
 @contextmanager

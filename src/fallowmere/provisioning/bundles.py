@@ -1,8 +1,12 @@
 """Writes the directory from which one node or bank starts."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.x509.oid import NameOID
 
 from fallowmere.config import (
     CA_FILE_NAME,
@@ -15,13 +19,14 @@ from fallowmere.config import (
     NodeSettings,
     RunConfig,
 )
+from fallowmere.errors import InputError
 from fallowmere.protocol.settings import resolve_cohort
-from fallowmere.provisioning.authority import Authority, Issuance, list_members
+from fallowmere.provisioning.authority import Authority, Issuance, Member, list_members
 from fallowmere.provisioning.certificates import PEM
 from fallowmere.provisioning.systemd import format_unit
 from fallowmere.toml_files import encode_toml
-from fallowmere.transport.identity import Role
-from fallowmere.transport.revocations import encode_revocation_list
+from fallowmere.transport.identity import Role, load_certificate
+from fallowmere.transport.revocations import encode_revocation_list, read_revocation_list
 
 _SETTING_EXAMPLES = {
     Role.COORDINATOR: '# listen_host = "0.0.0.0"\n# etcd_path = "/usr/bin/etcd"\n',
@@ -35,13 +40,50 @@ _SETTING_EXAMPLES = {
 def write_bundles(directory: Path, authority: Authority, run: RunConfig) -> None:
     """Bring `directory/<name>` up to date for each member of `run` that is not revoked.
 
-    Keys and `node.toml` belong to the bundle's holder and are never changed.
+    Keys and `node.toml` belong to the bundle's holder and are never changed. The operator's `run.toml` is
+    written even if it is revoked, because the other commands take the run from there.
     """
     files_by_role = _create_role_files(authority, run)
     issuances = authority.get_valid_issuances()
     for member in list_members(run):
         if member.name in issuances:
             _write_bundle(directory / member.name, issuances[member.name], files_by_role[member.role])
+        elif member.role is Role.OPERATOR and (directory / member.name).is_dir():
+            _update_file(directory / member.name / RUN_FILE_NAME, files_by_role[member.role][RUN_FILE_NAME])
+
+
+def update_registry(directory: Path, authority: Authority) -> None:
+    """Add the certificates and revocations of the bundles in `directory` that `authority` lacks.
+
+    A registry that was restored from a backup would otherwise undo them, and could not revoke them.
+    """
+    known_serials = {issuance.serial for issuance in authority.list_issuances()}
+    revoked_serials: set[int] = set()
+    for path in sorted(directory.glob(f"*/{CERTIFICATE_FILE_NAME}")):
+        # `write_bundles` replaces a file that is damaged or of another authority.
+        with suppress(InputError, ValueError, InvalidSignature):
+            certificate = load_certificate(path)
+            if certificate.serial_number not in known_serials:
+                certificate.verify_directly_issued_by(authority.signer.certificate)
+                authority.add_issuance(
+                    _create_issuance(certificate, path.with_name(ETCD_CERTIFICATE_FILE_NAME))
+                )
+                known_serials.add(certificate.serial_number)
+            revoked_serials |= read_revocation_list(path.with_name(REVOCATIONS_FILE_NAME))
+    authority.revoke_serials(revoked_serials)
+
+
+def _create_issuance(certificate: x509.Certificate, etcd_certificate_path: Path) -> Issuance:
+    subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    role, host = Role(subject[NameOID.ORGANIZATIONAL_UNIT_NAME]), None
+    if role in (Role.COORDINATOR, Role.AGGREGATOR):
+        host = str(certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value[0].value)
+    return Issuance(
+        member=Member(subject[NameOID.USER_ID], role, host),
+        serial=certificate.serial_number,
+        certificate=certificate.public_bytes(PEM).decode(),
+        etcd_certificate=_read_file(etcd_certificate_path).decode() or None,
+    )
 
 
 def _create_role_files(authority: Authority, run: RunConfig) -> dict[Role, dict[str, bytes]]:

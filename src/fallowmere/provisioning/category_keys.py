@@ -4,10 +4,30 @@ from collections.abc import Sequence
 from concurrent.futures import Executor
 from pathlib import Path
 
+from fallowmere.config import CATEGORY_KEY_FILE_NAME, RunConfig
 from fallowmere.files import write_atomically
 from fallowmere.privacy.keys import CategoryKey, encode_category_key, read_category_key
+from fallowmere.provisioning.authority import Authority
+from fallowmere.transport.identity import Role
 
 FINGERPRINT_FILE_NAME = "category-key-fingerprint.txt"
+
+
+def list_departed_serials(authority: Authority, run: RunConfig) -> frozenset[int]:
+    """Return the banks' certificates that are revoked, or whose holder is not in `run`."""
+    banks = set(run.banks)
+    return frozenset(
+        issuance.serial
+        for issuance in authority.list_issuances()
+        if issuance.member.role is Role.CLIENT and (issuance.is_revoked or issuance.member.name not in banks)
+    )
+
+
+def discard_category_key(authority_directory: Path, bundles_directory: Path) -> None:
+    """Delete the key from every bundle, so that `supply_category_key` generates another."""
+    for path in bundles_directory.glob(f"*/{CATEGORY_KEY_FILE_NAME}"):
+        path.unlink()
+    (authority_directory / FINGERPRINT_FILE_NAME).unlink(missing_ok=True)
 
 
 def supply_category_key(authority_directory: Path, key_paths: Sequence[Path], executor: Executor) -> None:

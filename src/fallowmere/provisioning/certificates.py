@@ -16,8 +16,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from fallowmere.config import parse_ip_address
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
-from fallowmere.transport.identity import Role
-from fallowmere.transport.signatures import load_certificate
+from fallowmere.transport.identity import Role, load_certificate
 
 PEM = serialization.Encoding.PEM
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)

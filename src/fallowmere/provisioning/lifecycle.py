@@ -1,16 +1,19 @@
 """Signing requests, renewal and revocation."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
+from typing import Annotated
 
 import aiohttp
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 
 from fallowmere.config import (
+    OPERATOR_NAME,
     NodeConfig,
     RunConfig,
     ServerConfig,
@@ -21,9 +24,16 @@ from fallowmere.errors import FallowmereError, InputError
 from fallowmere.files import write_atomically
 from fallowmere.protocol.messages import Revocation
 from fallowmere.protocol.refusals import RefusalError
-from fallowmere.provisioning.authority import REGISTRY_FILE_NAME, Authority, list_members, open_authority
-from fallowmere.provisioning.bundles import write_bundles
+from fallowmere.provisioning.authority import (
+    REGISTRY_FILE_NAME,
+    Authority,
+    Member,
+    list_members,
+    open_authority,
+)
+from fallowmere.provisioning.bundles import update_registry, write_bundles
 from fallowmere.provisioning.certificates import (
+    MAX_SERIAL,
     create_signing_request,
     generate_key,
     load_or_create_key,
@@ -37,16 +47,16 @@ from fallowmere.provisioning.provision import (
     get_bundle_directory,
     load_operator,
 )
-from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
-from fallowmere.transport.diagnosis import diagnose_failure
 from fallowmere.transport.identity import Role
-from fallowmere.transport.routes import REVOCATIONS_PATH
+from fallowmere.transport.revocation_requests import send_revocations
+from fallowmere.transport.routes import CERTIFICATES_PATH
 
 REQUEST_SUFFIX = ".csr"
-# The leader answers only after the commit that is in progress.
-REQUEST_TIMEOUT = aiohttp.ClientTimeout(connect=5.0, sock_read=20.0)
+QUERY_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
 MIN_PUBLISH_SECONDS = 2.0
+
+_Serial = Annotated[int, msgspec.Meta(ge=1, le=MAX_SERIAL)]
 
 
 def write_signing_request(name: str, bundle_directory: Path) -> Path:
@@ -85,8 +95,13 @@ def replace_key(
     key: CertificatePublicKeyTypes = (
         load_requested_key(request_path) if request_path else private_key.public_key()
     )
-    with _update_authority(output_directory, [name]) as (authority, _):
-        authority.issue_certificate(authority.get_issuances(name)[-1].member, key, lifetime)
+    with _update_authority(output_directory, [name]) as (authority, run):
+        if any(past.parse_certificate().public_key() == key for past in authority.get_issuances(name)):
+            raise InputError(
+                f"{request_path} is for a key that {name} has had before; a new certificate needs a new key. "
+                "`fallowmere provision request` creates one in a directory without key.pem"
+            )
+        authority.issue_certificate(_get_member(authority, run, name), key, lifetime)
         if request_path:
             # Copied with the bundle, the previous key would overwrite the holder's own.
             key_path.unlink(missing_ok=True)
@@ -103,41 +118,79 @@ def revoke_members(output_directory: Path, names: Sequence[str]) -> list[int]:
 
 
 async def publish_revocations(operator: NodeConfig, serials: Sequence[int], timeout_seconds: float) -> str:
-    """Have the leading coordinator durably record `serials`, and return its name.
-
-    Every coordinator is told, each on its own, so that the followers replace a leader that is revoked.
-    """
-    body = msgspec.json.encode(Revocation(tuple(serials)))
-    failures = {coordinator.name: "no answer within the timeout" for coordinator in operator.run.coordinators}
-
-    async def send_until_recorded(session: aiohttp.ClientSession, coordinator: ServerConfig) -> str:
-        backoff = Backoff(max_seconds=1.0)
-        while True:
-            try:
-                url = coordinator.url + REVOCATIONS_PATH
-                async with session.post(url, data=body, timeout=REQUEST_TIMEOUT) as response:
-                    await raise_for_refusal(response)
-                return coordinator.name
-            except (RefusalError, *CONNECTION_ERRORS) as error:
-                failures[coordinator.name] = diagnose_failure(error).cause
-            await backoff.wait()
-
+    """Have the leading coordinator durably record `serials`, and return its name."""
+    urls = {coordinator.name: coordinator.url for coordinator in operator.run.coordinators}
+    failures = dict.fromkeys(urls, "no answer within the timeout")
     async with create_session(operator.credentials, Role.COORDINATOR, operator.proxy) as session:
-        tasks = [
-            asyncio.create_task(send_until_recorded(session, coordinator))
-            for coordinator in operator.run.coordinators
-        ]
-        timeout = max(timeout_seconds, MIN_PUBLISH_SECONDS)
-        finished, _ = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
-    if finished:
-        return finished.pop().result()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(max(timeout_seconds, MIN_PUBLISH_SECONDS)):
+                return await send_revocations(
+                    session, urls, msgspec.json.encode(Revocation(tuple(serials))), failures
+                )
     causes = "".join(f"\n  {name}: {cause}" for name, cause in failures.items())
     raise FallowmereError(
         f"the revocation is in the registry, but no coordinator accepted it within {timeout_seconds:g} s. "
         f"Running servers still accept the certificates; run this command again.{causes}"
+    )
+
+
+def revoke_running_members(output_directory: Path, names: Sequence[str], timeout_seconds: float) -> str:
+    """Revoke `names` in the registry and in the running cluster, and return the leader that recorded it.
+
+    This includes certificates that they have presented to a server and that a restored registry lacks.
+    """
+    serials = revoke_members(output_directory, names)
+    operator = load_operator(output_directory)
+    # The operator can ask nothing after its own revocation. Other revocations do not wait for the answers.
+    leader = (
+        "" if OPERATOR_NAME in names else asyncio.run(publish_revocations(operator, serials, timeout_seconds))
+    )
+    presented_serials = asyncio.run(_fetch_presented_serials(operator))
+    with _update_authority(output_directory, names) as (authority, _):
+        known_serials = {
+            *authority.list_revoked_serials(),
+            *(entry.serial for entry in authority.list_issuances()),
+        }
+        unknown_serials = {name: entries - known_serials for name, entries in presented_serials.items()}
+        authority.revoke_serials(serial for name in names for serial in unknown_serials.get(name, ()))
+        all_serials = authority.list_revoked_serials()
+    if not leader or all_serials != serials:
+        leader = asyncio.run(publish_revocations(operator, all_serials, timeout_seconds))
+    absent_names = [name for name in names if name not in presented_serials]
+    if absent_names and any(unknown_serials.values()):
+        raise FallowmereError(
+            f"members use certificates that are newer than {REGISTRY_FILE_NAME}, and no running server has "
+            f"seen that of {', '.join(absent_names)}, which may therefore still be valid. Restore the latest "
+            "backup of the authority, or run this command again once the member has connected."
+        )
+    return leader
+
+
+async def _fetch_presented_serials(operator: NodeConfig) -> dict[str, set[int]]:
+    """Return the certificates that each member has presented to one of the servers that answer."""
+    serials_by_name: defaultdict[str, set[int]] = defaultdict(set)
+
+    async def add_serials(server: ServerConfig) -> None:
+        role = Role.COORDINATOR if server in operator.run.coordinators else Role.AGGREGATOR
+        with suppress(RefusalError, msgspec.DecodeError, *CONNECTION_ERRORS):
+            async with (
+                create_session(operator.credentials, role, operator.proxy) as session,
+                session.get(server.url + CERTIFICATES_PATH, timeout=QUERY_TIMEOUT) as response,
+            ):
+                await raise_for_refusal(response)
+                answer = msgspec.json.decode(await response.read(), type=dict[str, set[_Serial]])
+            for name, serials in answer.items():
+                serials_by_name[name] |= serials
+
+    await asyncio.gather(*map(add_serials, operator.run.servers))
+    return dict(serials_by_name)
+
+
+def _get_member(authority: Authority, run: RunConfig, name: str) -> Member:
+    """Return `name` as `run` has it, or else as its latest certificate does."""
+    member = authority.get_issuances(name)[-1].member
+    return next(
+        (entry for entry in list_members(run) if (entry.name, entry.role) == (name, member.role)), member
     )
 
 
@@ -149,6 +202,7 @@ def _update_authority(output_directory: Path, names: Sequence[str]) -> Iterator[
         raise InputError(f"{output_directory} is not an output directory of `fallowmere provision`")
     run = load_operator(output_directory).run
     with open_authority(directory) as authority:
+        update_registry(output_directory / BUNDLES_DIRECTORY_NAME, authority)
         for name in names:
             if not authority.get_issuances(name):
                 raise InputError(f"no certificate was issued to {name!r}")

@@ -20,9 +20,8 @@ from fallowmere.protocol.refusals import PROTOCOL_VERSION, RefusalError
 from fallowmere.training.settings import compute_job_digest
 from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
 from fallowmere.transport.diagnosis import diagnose_failure
-from fallowmere.transport.identity import Role
+from fallowmere.transport.identity import Role, load_certificate
 from fallowmere.transport.routes import HELLO_PATH
-from fallowmere.transport.signatures import load_certificate
 from fallowmere.transport.tls import load_context
 
 EXPIRY_WARNING = timedelta(days=30)
@@ -58,9 +57,10 @@ async def run_preflight(node: NodeConfig, timeout_seconds: float) -> list[Findin
     return findings
 
 
-def _check_bundle(node: NodeConfig) -> list[Finding]:
+def check_identity(node: NodeConfig) -> list[Finding]:
+    """Return a failure for each way in which the certificate does not belong to the bundle of `node`."""
     certificate = load_certificate(node.credentials.certificate_path)
-    findings = [_check_validity(certificate)]
+    findings = []
     try:
         certificate.verify_directly_issued_by(load_certificate(node.credentials.ca_path))
     except (ValueError, InvalidSignature):
@@ -71,6 +71,11 @@ def _check_bundle(node: NodeConfig) -> list[Finding]:
     if (role, name) != (node.role, node.name):
         detail = f"the certificate is for {role} {name!r}, node.toml is for {node.role} {node.name!r}"
         findings.append(Finding("bundle", "failed", "identity_mismatch", detail, "Copy the bundle again."))
+    return findings
+
+
+def _check_bundle(node: NodeConfig) -> list[Finding]:
+    findings = [_check_validity(load_certificate(node.credentials.certificate_path)), *check_identity(node)]
     key_path = node.credentials.key_path
     if key_path.stat().st_mode & stat.S_IROTH:
         detail = f"every user may read {key_path}"

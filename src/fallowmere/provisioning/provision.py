@@ -17,10 +17,12 @@ from fallowmere.config import (
     CATEGORY_KEY_FILE_NAME,
     CERTIFICATE_FILE_NAME,
     OPERATOR_NAME,
+    RUN_FILE_NAME,
     NodeConfig,
     RunConfig,
     get_credentials,
     load_node,
+    load_run,
 )
 from fallowmere.errors import InputError
 from fallowmere.provisioning.authority import (
@@ -30,8 +32,13 @@ from fallowmere.provisioning.authority import (
     list_members,
     open_authority,
 )
-from fallowmere.provisioning.bundles import write_bundles
-from fallowmere.provisioning.category_keys import supply_category_key
+from fallowmere.provisioning.bundles import update_registry, write_bundles
+from fallowmere.provisioning.category_keys import (
+    FINGERPRINT_FILE_NAME,
+    discard_category_key,
+    list_departed_serials,
+    supply_category_key,
+)
 from fallowmere.provisioning.certificates import load_or_create_key, load_requested_key
 from fallowmere.transport.identity import Role
 
@@ -51,6 +58,8 @@ class ProvisionResult(msgspec.Struct, frozen=True):
         revoked: Are configured but revoked, and were skipped.
         unlisted: Are no longer configured, but their certificates are not revoked.
         without_category_key: Are new banks that must get the category key from another bank.
+        has_replaced_category_key: The banks' bundles have another category key than before.
+        category_key_holders: Have left or were revoked, and may hold the category key that is in use.
     """
 
     issued: tuple[str, ...]
@@ -58,6 +67,8 @@ class ProvisionResult(msgspec.Struct, frozen=True):
     revoked: tuple[str, ...]
     unlisted: tuple[str, ...]
     without_category_key: tuple[str, ...]
+    has_replaced_category_key: bool
+    category_key_holders: tuple[str, ...]
 
 
 def get_bundle_directory(output_directory: Path, name: str) -> Path:
@@ -79,12 +90,16 @@ def provision(
     output_directory: Path,
     signing_requests: Mapping[str, Path] | None = None,
     lifetime: timedelta = DEFAULT_LIFETIME,
+    replaces_category_key: bool = False,
 ) -> ProvisionResult:
-    """Create or update the bundles of `run`. An existing key is never replaced.
+    """Create or update the bundles of `run`. A member's key is never replaced.
+
+    The category key is replaced if a bank that held it has left, and `run` is a new run without a warm start.
 
     Args:
         signing_requests: Request files by name, of the members that keep their own key.
         lifetime: The validity period of the certificates that this call issues.
+        replaces_category_key: Replace the category key in any case.
     """
     members = {member.name: member for member in list_members(run)}
     keys = {name: load_requested_key(path) for name, path in (signing_requests or {}).items()}
@@ -93,6 +108,7 @@ def provision(
     _check_authority_is_present(output_directory)
     authority_directory = output_directory / AUTHORITY_DIRECTORY_NAME
     with open_authority(authority_directory) as authority:
+        update_registry(output_directory / BUNDLES_DIRECTORY_NAME, authority)
         new_names = [name for name in members if not authority.get_issuances(name) and name not in keys]
         keys |= _create_keys(output_directory, new_names)
         issued = [
@@ -100,6 +116,18 @@ def provision(
             for name, member in members.items()
             if _update_member(authority, member, keys.get(name), lifetime)
         ]
+        departed_serials = list_departed_serials(authority, run)
+        had_key = (authority_directory / FINGERPRINT_FILE_NAME).exists()
+        if had_key and departed_serials - authority.departed_serials:
+            replaces_category_key |= _is_new_cold_start(output_directory, run)
+        if replaces_category_key:
+            discard_category_key(authority_directory, output_directory / BUNDLES_DIRECTORY_NAME)
+        if replaces_category_key or not had_key:
+            authority.departed_serials = departed_serials
+        holder_serials = departed_serials - authority.departed_serials
+        holders = {
+            entry.member.name for entry in authority.list_issuances() if entry.serial in holder_serials
+        }
         authority.save_registry()
         write_bundles(output_directory / BUNDLES_DIRECTORY_NAME, authority, run)
         valid = authority.get_valid_issuances()
@@ -118,7 +146,17 @@ def provision(
         without_category_key=tuple(
             name for name in issued if name in key_paths and not key_paths[name].exists()
         ),
+        has_replaced_category_key=had_key and replaces_category_key,
+        category_key_holders=tuple(sorted(holders)),
     )
+
+
+def _is_new_cold_start(output_directory: Path, run: RunConfig) -> bool:
+    """Return whether `run` cannot continue the run that was provisioned last, and needs nothing of it."""
+    path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
+    if run.training.warm_start or not path.exists():
+        return False
+    return load_run(path).get_policy().job != run.get_policy().job
 
 
 def _check_authority_is_present(output_directory: Path) -> None:

@@ -62,7 +62,10 @@ WantedBy=multi-user.target
 def format_unit(role: Role, run: RunConfig) -> str:
     """Return the content of `fallowmere-<role>.service`, with the capability that its ports need."""
     servers = {Role.COORDINATOR: run.coordinators, Role.AGGREGATOR: run.aggregators}.get(role, ())
-    has_privileged_port = any(server.port < MIN_UNPRIVILEGED_PORT for server in servers)
+    ports = [server.port for server in servers]
+    if role is Role.COORDINATOR:
+        ports += [min(server.etcd_client_port, server.etcd_peer_port) for server in run.coordinators]
+    has_privileged_port = any(port < MIN_UNPRIVILEGED_PORT for port in ports)
     return _UNIT_TEMPLATE.format(
         role=role,
         input_error_exit_code=INPUT_ERROR_EXIT_CODE,

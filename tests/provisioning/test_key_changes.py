@@ -1,0 +1,119 @@
+"""Commands that change keys and certificates have the effect that they report, and no other."""
+
+import shutil
+
+import pytest
+from cryptography import x509
+
+from fallowmere.config import AggregatorConfig, CoordinatorConfig, load_node
+from fallowmere.errors import InputError
+from fallowmere.protocol.settings import BudgetSettings
+from fallowmere.provisioning.lifecycle import (
+    renew_certificates,
+    replace_key,
+    revoke_members,
+    write_signing_request,
+)
+from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.provisioning.systemd import format_unit
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.transport.identity import Role, load_certificate
+from tests.support.bundles import HOST, create_run
+from tests.support.commands import run_command
+
+
+@pytest.fixture
+def output(tmp_path):
+    provision(create_run(), tmp_path / "output")
+    return tmp_path / "output"
+
+
+def get_certificate(output, name):
+    return load_certificate(get_bundle_directory(output, name) / "certificate.pem")
+
+
+def load_member(output, name):
+    return load_node(get_bundle_directory(output, name))
+
+
+def test_restored_registry_keeps_later_certificates_and_revocations(output):
+    registry = output / "authority" / "registry.json"
+    backup = registry.read_bytes()
+    renew_certificates(output, [])
+    replace_key(output, "aggregator-0", None)
+    earlier_serials = revoke_members(output, ["bank-b"])
+    certificates = {name: get_certificate(output, name) for name in ("bank-a", "aggregator-0")}
+    registry.write_bytes(backup)
+    result = provision(create_run(), output)
+    assert (result.issued, result.revoked) == ((), ("bank-b",))
+    assert {name: get_certificate(output, name) for name in certificates} == certificates
+    registry.write_bytes(backup)
+    assert {*earlier_serials, certificates["bank-a"].serial_number} <= set(revoke_members(output, ["bank-a"]))
+
+
+def test_rekey_refuses_a_key_that_the_member_has_had(output, tmp_path):
+    request = write_signing_request("bank-a", tmp_path / "bank")
+    replace_key(output, "bank-a", request)
+    with pytest.raises(InputError, match="needs a new key"):
+        replace_key(output, "bank-a", write_signing_request("bank-a", tmp_path / "bank"))
+
+
+def test_rekey_certifies_the_current_host(output):
+    revoke_members(output, ["aggregator-0"])
+    provision(
+        create_run(aggregators=(AggregatorConfig(name="aggregator-0", host="a.example", port=2),)), output
+    )
+    replace_key(output, "aggregator-0", None)
+    extensions = get_certificate(output, "aggregator-0").extensions
+    assert list(extensions.get_extension_for_class(x509.SubjectAlternativeName).value) == [
+        x509.DNSName("a.example")
+    ]
+
+
+def test_rekey_of_the_operator_keeps_the_current_run(output):
+    revoke_members(output, ["operator"])
+    provision(create_run(budget=BudgetSettings(limit_bytes=10**7)), output)
+    replace_key(output, "operator", None)
+    assert {load_node(path).run.budget.limit_bytes for path in output.glob("bundles/*")} == {10**7}
+
+
+@pytest.mark.parametrize("is_revoked", [True, False])
+def test_new_run_gets_a_category_key_that_a_departed_bank_lacks(output, is_revoked):
+    former_key = load_member(output, "bank-b").load_category_key()
+    if is_revoked:
+        revoke_members(output, ["bank-b"])
+    banks = ("bank-a", "bank-c")
+    assert provision(create_run(banks=banks), output).category_key_holders == ("bank-b",)
+    assert load_member(output, "bank-c").load_category_key() == former_key
+    result = provision(create_run(banks=banks, training=TrainingSettings(seed=1)), output)
+    assert (result.has_replaced_category_key, result.category_key_holders) == (True, ())
+    key = load_member(output, "bank-a").load_category_key()
+    assert key == load_member(output, "bank-c").load_category_key() != former_key
+    assert load_member(output, "bank-b").load_category_key() is None
+    provision(create_run(banks=banks, training=TrainingSettings(seed=2)), output)
+    assert load_member(output, "bank-a").load_category_key() == key
+
+
+def test_warm_start_keeps_the_category_key_unless_it_is_replaced_on_request(output):
+    former_key = load_member(output, "bank-a").load_category_key()
+    revoke_members(output, ["bank-b"])
+    run = create_run(training=TrainingSettings(seed=1, warm_start="model.safetensors"))
+    assert provision(run, output).category_key_holders == ("bank-b",)
+    assert load_member(output, "bank-a").load_category_key() == former_key
+    provision(run, output, replaces_category_key=True)
+    assert load_member(output, "bank-a").load_category_key() not in (former_key, None)
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("source", ["output/bundles/bank-b", "other/bundles/bank-a"])
+def test_node_does_not_start_with_a_certificate_of_another_bundle(output, tmp_path, source):
+    provision(create_run(), tmp_path / "other")
+    bundle = get_bundle_directory(output, "bank-a")
+    for file_name in ("certificate.pem", "key.pem"):
+        shutil.copy(tmp_path / source / file_name, bundle)
+    assert "Copy the bundle again" in run_command("client", bundle, exit_code=2)
+
+
+def test_unit_may_bind_a_privileged_etcd_port():
+    coordinator = CoordinatorConfig(name="coordinator-0", host=HOST, port=8443, etcd_peer_port=380)
+    assert "CAP_NET_BIND_SERVICE" in format_unit(Role.COORDINATOR, create_run(coordinators=(coordinator,)))
