@@ -1,14 +1,16 @@
 """File operations that survive power loss."""
 
+import errno
 import fcntl
 import os
+import stat
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from fallowmere.errors import FallowmereError
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.hashing import Buffer
 
 
@@ -21,12 +23,31 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def resolve_output_path(path: Path) -> Path:
+    """Return the regular or new file to which `path` leads, so that a rename replaces no link or device."""
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return path.resolve()
+    if stat.S_ISDIR(status.st_mode):
+        raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), str(path))
+    if not stat.S_ISREG(status.st_mode):
+        raise InputError(f"cannot write {path}: it is a pipe or a device, not a regular file")
+    # A link such as /dev/stdout leads to the file that the shell has opened, perhaps for appending.
+    for descriptor in (1, 2) if path.is_symlink() else ():
+        with suppress(OSError):
+            if os.path.samestat(status, os.fstat(descriptor)):
+                raise InputError(f"cannot write {path}: it is the standard output or the standard error")
+    return path.resolve()
+
+
 @contextmanager
 def open_atomically(path: Path) -> Iterator[BinaryIO]:
     """Yield a file with mode 0600 that durably replaces `path` if the block ends without an error.
 
-    After a crash, `path` has either its old or its new content.
+    After a crash, `path` has either its old or its new content. If it is a link, its target is replaced.
     """
+    path = resolve_output_path(path)
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
     temporary_path = Path(temporary_name)
     try:

@@ -7,12 +7,17 @@ import click
 from fallowmere.cli._options import EXISTING_FILE, EXISTING_PATH, json_option
 from fallowmere.cli._tables import escape_text, format_json, format_table
 from fallowmere.data.checks import Finding, TableReport, check_banks, check_table
-from fallowmere.data.layout import TEST, TRAIN, VALIDATION, find_table, list_banks
+from fallowmere.data.layout import (
+    SKIPPED_DIRECTORY,
+    TABLE_NAMES,
+    TRAIN,
+    VALIDATION,
+    find_table,
+    scan_data_directory,
+)
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, Schema, load_schema
 from fallowmere.errors import InputError
-
-_KINDS = (TRAIN, VALIDATION, TEST)
 
 
 @click.command("check-data")
@@ -24,7 +29,7 @@ _KINDS = (TRAIN, VALIDATION, TEST)
     help=f"Default: {SCHEMA_FILE_NAME} in PATH or up to two levels above it.",
 )
 @click.option(
-    "--table", "kind", type=click.Choice(_KINDS), help="Check PATH as this table, whatever its name."
+    "--table", "kind", type=click.Choice(TABLE_NAMES), help="Check PATH as this table, whatever its name."
 )
 @click.option(
     "--model",
@@ -75,19 +80,25 @@ def _check_path(path: Path, kind: str | None, schema: Schema, scaling: Scaling |
         return [check_table(path, kind, schema, scaling)]
     if any(find_table(path, name) for name in (TRAIN, VALIDATION)):
         return check_banks([path], schema, scaling)
-    if (kind := path.name.partition(".")[0]) in _KINDS and not (path / SCHEMA_FILE_NAME).exists():
+    if (kind := path.name.lower().partition(".")[0]) in TABLE_NAMES and not (
+        path / SCHEMA_FILE_NAME
+    ).exists():
         return [check_table(path, kind, schema, scaling)]
     if path.is_file():
         raise InputError(
-            f"the name of {path} does not say which table it is; pass --table {'|'.join(_KINDS)}"
+            f"the name of {path} does not say which table it is; pass --table {'|'.join(TABLE_NAMES)}"
         )
-    return check_banks([path / bank_id for bank_id in list_banks(path)], schema, scaling)
+    bank_ids, skipped_paths = scan_data_directory(path)
+    return check_banks([path / bank_id for bank_id in bank_ids], schema, scaling) + [
+        TableReport(str(skipped), findings=[Finding("warning", str(skipped), SKIPPED_DIRECTORY)])
+        for skipped in skipped_paths
+    ]
 
 
 def _format_reports(reports: list[TableReport]) -> str:
     """List the tables, and for a single bank their columns too."""
     sections = []
-    if len(reports) <= len(_KINDS):
+    if len(reports) <= len(TABLE_NAMES):
         for report in reports:
             header = (Path(report.path).name, "nulls", "minimum", "maximum", "distinct", "unseen")
             rows = [

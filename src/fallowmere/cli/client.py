@@ -7,6 +7,7 @@ import click
 
 from fallowmere.cli._nodes import bundle_argument, run_node, state_directory_option
 from fallowmere.cli._options import EXISTING_DIRECTORY, OUTPUT_FILE
+from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.process import run_client
 from fallowmere.config import NodeConfig
 from fallowmere.transport.identity import Role
@@ -34,5 +35,7 @@ def command(bundle_directory: Path, **overrides: Any) -> None:
 
 
 async def _run_and_report(node: NodeConfig) -> None:
+    if node.predictions_path is not None:
+        check_predictions_path(node, node.predictions_path)
     await run_client(node)
     click.echo(f"The run is finished. The final model is in {node.state_directory}; see `fallowmere export`.")

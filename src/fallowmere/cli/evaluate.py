@@ -7,12 +7,14 @@ import click
 
 from fallowmere.cli._options import EXISTING_DIRECTORY, EXISTING_PATH, OUTPUT_FILE, json_option
 from fallowmere.cli._tables import escape_text, format_json, format_table
+from fallowmere.data.output_paths import check_output_path
 from fallowmere.data.reader import SCORE_COLUMN
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.comparison import Comparison, Difference, compare_scores
 from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
-from fallowmere.serving.export import load_export, read_export_version
+from fallowmere.serving.export import list_export_files, load_export, read_export_version
+from fallowmere.serving.paired_bootstrap import Scores
 
 
 @click.command("evaluate")
@@ -70,6 +72,9 @@ def command(
         raise click.UsageError("a MODEL or a --scores file is named twice")
     if not false_positive_rate > 0:
         raise click.UsageError("--false-positive-rate must be a number")
+    if held_out_path:
+        model_files = (file for path in model_paths for file in list_export_files(path))
+        check_output_path(held_out_path, [*model_files, *score_paths])
     models = {path: load_export(path) for path in model_paths}
     schemas = [model.header.schema for model in models.values()]
     if bank_directory:
@@ -79,7 +84,7 @@ def command(
         assert table_path is not None
         rows = EvaluationRows(table_path)
     labels = rows.read_labels(schemas[0].label)
-    scores = {str(path): rows.compute_scores(model) for path, model in models.items()}
+    scores: dict[str, Scores] = {str(path): rows.compute_scores(model) for path, model in models.items()}
     scores |= {str(path): rows.read_scores(path, score_column, len(labels)) for path in score_paths}
     if held_out_path:
         row_count = rows.write_rows(held_out_path)

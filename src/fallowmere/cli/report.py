@@ -6,6 +6,7 @@ import click
 
 from fallowmere.cli._nodes import target_argument
 from fallowmere.cli._options import OUTPUT_FILE
+from fallowmere.data.output_paths import check_replaced_file
 from fallowmere.monitoring.page import REPORT_FILE_NAME, write_report
 
 
@@ -23,5 +24,6 @@ def command(target: Path, output_path: Path | None) -> None:
     TARGET is the operator's bundle, or a RUN_DIR.
     """
     output_path = output_path or target / REPORT_FILE_NAME
+    check_replaced_file(output_path, [target], (b"<!doctype html",))
     write_report(target, output_path)
     click.echo(f"Wrote {output_path}")

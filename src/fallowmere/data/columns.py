@@ -29,6 +29,12 @@ class ColumnError(InputError):
 
 def convert_numbers(batch: Batch, name: str) -> NDArray[np.float32]:
     """Return the column `name` as float32 with NaN for null. Times become seconds since 1970."""
+    with np.errstate(over="ignore"):
+        return convert_precise_numbers(batch, name).astype(np.float32)
+
+
+def convert_precise_numbers(batch: Batch, name: str) -> NDArray[np.float64]:
+    """Return the values of `convert_numbers` before they are rounded to float32."""
     column = get_scalar_column(batch, name)
     if pa.types.is_date(column.type):
         column = column.cast(pa.timestamp("s"))
@@ -42,9 +48,7 @@ def convert_numbers(batch: Batch, name: str) -> NDArray[np.float32]:
             raise ColumnError(batch, name, error.index, error.expected) from None
         except pa.ArrowInvalid:
             raise ColumnError(batch, name, 0, "a column of numbers or of UTF-8 text") from None
-    numbers: NDArray[np.float32] = (
-        column.cast(pa.float64(), safe=False).cast(pa.float32()).to_numpy(zero_copy_only=False)
-    )
+    numbers: NDArray[np.float64] = column.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
     return numbers
 
 

@@ -85,7 +85,7 @@ def _read_delta_actions(log_directory: Path) -> Iterator[dict[str, Any]]:
         # Imported here so that listing any other table does not load Arrow.
         import pyarrow.parquet as pq
 
-        for action in pq.ParquetFile(path).read().to_pylist():
+        for action in pq.ParquetFile(path.absolute()).read().to_pylist():
             if action.get("sidecar"):
                 raise InputError(f"the checkpoint {path} has sidecar files; {_ADVICE}")
             yield action | {"remove": None}

@@ -48,7 +48,8 @@ class ParquetFile:
     def __init__(self, path: Path) -> None:
         self._open_file = partial(
             pq.ParquetFile,
-            path,
+            # Arrow may take a relative path with a colon for a URI.
+            path.absolute(),
             # The defaults would load a whole row group, which can be the whole file.
             pre_buffer=False,
             buffer_size=1 << 18,

@@ -8,9 +8,8 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from fallowmere.bilevel.problem import Vector
 from fallowmere.plurals import format_count
-from fallowmere.serving.paired_bootstrap import Labels, compute_metrics, resample_differences
+from fallowmere.serving.paired_bootstrap import Labels, Scores, compute_metrics, resample_differences
 from fallowmere.training.quality import has_both_classes
 
 CONFIDENCE = 0.95
@@ -94,7 +93,7 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     conclusion: str
 
 
-def compare_scores(labels: Labels, scores: Mapping[str, Vector], false_positive_rate: float) -> Comparison:
+def compare_scores(labels: Labels, scores: Mapping[str, Scores], false_positive_rate: float) -> Comparison:
     """Compare the named `scores`, each with one finite value for each of `labels`."""
     models = sorted(
         (_describe_model(name, labels, values, false_positive_rate) for name, values in scores.items()),
@@ -120,7 +119,7 @@ def compare_scores(labels: Labels, scores: Mapping[str, Vector], false_positive_
     )
 
 
-def _describe_model(name: str, labels: Labels, scores: Vector, false_positive_rate: float) -> ModelResult:
+def _describe_model(name: str, labels: Labels, scores: Scores, false_positive_rate: float) -> ModelResult:
     precision, recall = None, None
     if has_both_classes(labels):
         precision, recall = compute_metrics(labels, scores, false_positive_rate).tolist()
@@ -130,7 +129,7 @@ def _describe_model(name: str, labels: Labels, scores: Vector, false_positive_ra
     )
 
 
-def _compute_calibration(labels: Labels, scores: Vector) -> Calibration:
+def _compute_calibration(labels: Labels, scores: Scores) -> Calibration:
     indices = np.digitize(scores, CALIBRATION_BIN_EDGES[1:-1])
     bins = []
     for index, edges in enumerate(pairwise(CALIBRATION_BIN_EDGES)):
@@ -146,7 +145,7 @@ def _compute_calibration(labels: Labels, scores: Vector) -> Calibration:
 
 def _compare_pair(
     labels: Labels,
-    scores: Mapping[str, Vector],
+    scores: Mapping[str, Scores],
     first: ModelResult,
     second: ModelResult,
     false_positive_rate: float,

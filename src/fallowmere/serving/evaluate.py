@@ -8,15 +8,16 @@ import numpy as np
 import pyarrow as pa
 
 from fallowmere.bilevel.problem import Vector
-from fallowmere.data.columns import ColumnError, convert_labels, convert_numbers
+from fallowmere.data.columns import ColumnError, convert_labels, convert_precise_numbers
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.layout import VALIDATION, list_files, require_table
+from fallowmere.data.output_paths import check_outside_tables
 from fallowmere.data.reader import write_batches
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, TableFile, read_batches
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
-from fallowmere.serving.paired_bootstrap import Labels
+from fallowmere.serving.paired_bootstrap import Labels, Scores
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
 
@@ -38,11 +39,11 @@ class EvaluationRows:
         parts = map(Scorer(model).score_batch, self._read_batches(model.header.schema.feature_columns))
         return np.concatenate([np.empty(0, np.float32), *parts])
 
-    def read_scores(self, scores_path: Path, column_name: str, row_count: int) -> Vector:
+    def read_scores(self, scores_path: Path, column_name: str, row_count: int) -> Scores:
         """Return a bank's own scores. The file has one for each of the `row_count` rows, or of the table."""
-        parts = [np.empty(0, np.float32)]
+        parts = [np.empty(0, np.float64)]
         for batch in read_batches(scores_path, [column_name]):
-            parts.append(convert_numbers(batch, column_name))
+            parts.append(convert_precise_numbers(batch, column_name))
             if not (is_finite := np.isfinite(parts[-1])).all():
                 raise ColumnError(batch, column_name, int(is_finite.argmin()), "a finite score")
         scores = np.concatenate(parts)
@@ -59,6 +60,7 @@ class EvaluationRows:
         """Write the rows with all their columns, and return their number."""
         if output_path.resolve().is_relative_to(self.path.parent.resolve()):
             raise InputError(f"{output_path} must be outside the bank's directory {self.path.parent}")
+        check_outside_tables(output_path, self.path.parent)
         first_file = TableFile(self.path, list_files(self.path)[0], ())
         names = list(dict.fromkeys([*filter(None, first_file.reader.column_names), *first_file.partition]))
         tables = [pa.Table.from_batches([batch.columns]) for batch in self._read_batches(names)]

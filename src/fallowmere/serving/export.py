@@ -8,9 +8,10 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save
 
 from fallowmere.bilevel.problem import EXPORTED_BLOCKS, SCORED_BLOCKS, WEIGHTING
+from fallowmere.data.output_paths import check_outside_tables
 from fallowmere.data.scaling import Scaling
 from fallowmere.errors import InputError
-from fallowmere.files import write_atomically
+from fallowmere.files import resolve_output_path, write_atomically
 from fallowmere.models.fraud import FraudModel
 from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.onnx_graph import build_onnx_model
@@ -28,6 +29,10 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
 
     Only the built-in models have an ONNX form, and only if their categories are not encrypted.
     """
+    for path in (output_directory / SAFETENSORS_FILE_NAME, output_directory / ONNX_FILE_NAME):
+        resolve_output_path(path)
+        if bank is not None:
+            check_outside_tables(path, bank.data_directory)
     header = model.header
     parameters = model.parameters if bank is None else bank.personalize_model(model)
     blocks = model.parameters | parameters
@@ -50,7 +55,7 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
         graph = build_onnx_model(architecture.network, parameters, header.schema, model.scaling, metadata)
         files[ONNX_FILE_NAME] = graph.SerializeToString()
     output_directory.mkdir(parents=True, exist_ok=True)
-    (output_directory / ONNX_FILE_NAME).unlink(missing_ok=True)
+    resolve_output_path(output_directory / ONNX_FILE_NAME).unlink(missing_ok=True)
     for name, content in files.items():
         write_atomically(output_directory / name, content)
     return [output_directory / name for name in files]
@@ -84,6 +89,11 @@ def load_export(path: Path) -> SharedModel:
         )
     except (OSError, KeyError, SafetensorError, msgspec.DecodeError) as error:
         raise InputError(f"cannot read {path} as an exported {SAFETENSORS_FILE_NAME}: {error}") from error
+
+
+def list_export_files(path: Path) -> list[Path]:
+    """Return the files of the export that `load_export` reads from `path`."""
+    return [path / name for name in (SAFETENSORS_FILE_NAME, ONNX_FILE_NAME)] if path.is_dir() else [path]
 
 
 def is_calibrated(path: Path) -> bool:

@@ -3,7 +3,6 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import Vector
 from fallowmere.training.quality import compute_bank_quality
 
 REPLICATE_COUNT = 2000
@@ -12,18 +11,19 @@ MAX_FRAUD_THRESHOLD_COUNT = 200
 OPERATING_POINT_THRESHOLD_COUNT = 50
 
 Labels = NDArray[np.bool_]
+Scores = NDArray[np.floating]
 Metrics = NDArray[np.float64]
 """Average precision, and recall at the chosen false-positive rate."""
 
 
-def compute_metrics(labels: Labels, scores: Vector, false_positive_rate: float) -> Metrics:
+def compute_metrics(labels: Labels, scores: Scores, false_positive_rate: float) -> Metrics:
     """Return the metrics of `scores` for `labels`, which contain both classes. Tied rows have no order."""
     quality = compute_bank_quality(labels, scores, false_positive_rate)
     return np.array([quality.average_precision, quality.recall])
 
 
 def resample_differences(
-    labels: Labels, first: Vector, second: Vector, false_positive_rate: float, rng: np.random.Generator
+    labels: Labels, first: Scores, second: Scores, false_positive_rate: float, rng: np.random.Generator
 ) -> NDArray[np.float64]:
     """Return the metrics of `first` minus those of `second`, in one row for each bootstrap replicate.
 
@@ -51,7 +51,7 @@ def resample_differences(
     return differences + (exact - compute_difference(row_counts))
 
 
-def _choose_thresholds(labels: Labels, scores: Vector, false_positive_rate: float) -> Vector:
+def _choose_thresholds(labels: Labels, scores: Scores, false_positive_rate: float) -> Scores:
     """Return the scores of evenly spaced frauds, and of legitimate rows around `false_positive_rate`."""
     frauds, legitimate = np.sort(scores[labels]), np.sort(scores[~labels])[::-1]
     fraud_indices = np.linspace(0, len(frauds) - 1, MAX_FRAUD_THRESHOLD_COUNT).round().astype(int)
@@ -61,7 +61,7 @@ def _choose_thresholds(labels: Labels, scores: Vector, false_positive_rate: floa
     return np.unique(np.concatenate([frauds[fraud_indices], legitimate[legitimate_indices]]))
 
 
-def _rank_rows(scores: Vector, thresholds: Vector) -> NDArray[np.int64]:
+def _rank_rows(scores: Scores, thresholds: Scores) -> NDArray[np.int64]:
     """Return the number of the ascending `thresholds` above each score."""
     return len(thresholds) - np.searchsorted(thresholds, scores, side="right")
 

@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from fallowmere.data.columns import ColumnError, get_scalar_column
 from fallowmere.data.disagreements import find_disagreements
+from fallowmere.data.output_paths import check_output_path
 from fallowmere.data.reader import SCORE_COLUMN, SCORE_FIELD, write_batches
 from fallowmere.data.reservoir import Reservoir
 from fallowmere.data.tables import Batch, read_batches
@@ -28,8 +29,7 @@ def predict_table(
     model: SharedModel, table_path: Path, output_path: Path, key_names: Sequence[str] = ()
 ) -> PredictionReport:
     """Write the columns `key_names` and the score of each row of a table, in order and in bounded memory."""
-    if output_path.resolve().is_relative_to(table_path.resolve()):
-        raise InputError(f"the output {output_path} would overwrite or become part of the input {table_path}")
+    check_output_path(output_path, [table_path])
     if SCORE_COLUMN in key_names or len(set(key_names)) < len(key_names):
         raise InputError(
             f"the key columns {list(key_names)} must differ from each other and from {SCORE_COLUMN!r}"

@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import Vector
 from fallowmere.data.layout import TEST, find_table, list_banks
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.errors import InputError
@@ -38,7 +37,9 @@ class Quality(msgspec.Struct, frozen=True):
 
 
 def compute_bank_quality(
-    labels: NDArray[np.bool_], scores: Vector, false_positive_rate: float = MAX_FALSE_POSITIVE_RATE
+    labels: NDArray[np.bool_],
+    scores: NDArray[np.floating],
+    false_positive_rate: float = MAX_FALSE_POSITIVE_RATE,
 ) -> BankQuality:
     """Return the quality of `scores` for `labels`, which contain both classes.
 
@@ -100,7 +101,9 @@ def evaluate_predictions(data_directory: Path, predictions_directory: Path) -> Q
             continue
         batches = read_batches(test_path, [schema.label])
         labels = np.concatenate([convert_labels(batch, schema.label) for batch in batches]) > 0
-        scores = pq.read_table(scores_path)[SCORE_COLUMN].to_numpy()
+        # Arrow would take a path with a colon for a URI.
+        with scores_path.open("rb") as file:
+            scores = pq.ParquetFile(file).read()[SCORE_COLUMN].to_numpy()
         if len(scores) != len(labels):
             raise InputError(f"{scores_path} has {len(scores)} rows, but {test_path} has {len(labels)}")
         if has_both_classes(labels):

@@ -66,7 +66,7 @@ class _TableWriter:
 
     def write_table(self, table: pa.Table) -> None:
         if self._writer is None:
-            self._writer = pq.ParquetWriter(self._path, table.schema, compression="zstd")
+            self._writer = pq.ParquetWriter(self._path.absolute(), table.schema, compression="zstd")
         self._writer.write_table(table)
 
     def close(self) -> None:
