@@ -20,6 +20,7 @@ from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_
 POLICY = resolve_policy(RoundSettings(), BudgetSettings(limit_bytes=100_000), job="job", bank_count=3)
 PROGRESS = Progress(
     job="job",
+    run_id="",
     highest_round=7,
     private_state=b"head",
     pending=Pending(8, "base", "digest", b"payload", b"next"),
@@ -65,7 +66,7 @@ def test_flipped_bit_is_detected(tmp_path):
 
 
 def test_progress_of_a_newer_release_is_refused(tmp_path):
-    write_progress(tmp_path, Progress(format_version=3, job="job"))
+    write_progress(tmp_path, Progress(format_version=4, job="job"))
     with pytest.raises(InputError, match="newer release"):
         read_progress(tmp_path)
 

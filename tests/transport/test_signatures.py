@@ -19,6 +19,7 @@ JOB = "job"
 class Record(msgspec.Struct):
     """The fields of a commit record that are signed."""
 
+    run_id: str = "run"
     round: int = 7
     state: str = "state"
     view: str = "view"

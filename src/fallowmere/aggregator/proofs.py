@@ -23,6 +23,7 @@ class ProofCache:
         self._verifier = RoundVerifier(node.credentials, job)
         self._session = coordinator_session
         self._proofs: dict[int, bytes] = {}
+        self._run_id: str | None = None
 
     def publish_proof(self, proof: bytes) -> None:
         """Keep `proof`, which the leader sent, unless it is invalid."""
@@ -59,6 +60,9 @@ class ProofCache:
         return None
 
     def _store_proof(self, proof: bytes) -> None:
-        self._proofs[self._verifier.verify_proof(proof).round] = proof
+        statement = self._verifier.verify_proof(proof)
+        if statement.run_id != self._run_id:
+            self._proofs, self._run_id = {}, statement.run_id
+        self._proofs[statement.round] = proof
         if len(self._proofs) > CACHED_PROOF_COUNT:
             del self._proofs[min(self._proofs)]

@@ -142,7 +142,7 @@ class _Connection:
         if not isinstance(first_request, messages.Join):
             raise RefusalError(Reason.MALFORMED, f"{type(first_request).__name__} was sent before Join")
         session = self._open_session(first_request)
-        if not session.is_caught_up:
+        if not session.is_caught_up or await self._is_ahead_of_leader(first_request.highest_round):
             await self._catch_up(session)
         request: messages.Request | None = None
         while True:
@@ -178,6 +178,15 @@ class _Connection:
         self._server.joined_connections[bank] = self
         self._session = BankSession(core, bank, join)
         return self._session
+
+    async def _is_ahead_of_leader(self, highest_round: int) -> bool:
+        """Return whether the leader lacks the bank's `highest_round`, as in a restored or another run."""
+        backoff = Backoff(initial_seconds=0.1, max_seconds=2.0)
+        while (head := self._state.core.head) is None or head.round < highest_round:
+            with suppress(RefusalError):
+                return (await self._state.fetch_bank_state(self._peer.name)).head_round < highest_round
+            await backoff.wait()
+        return False
 
     async def _catch_up(self, session: BankSession) -> None:
         backoff = Backoff(initial_seconds=0.1, max_seconds=2.0)

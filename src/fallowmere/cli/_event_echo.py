@@ -37,6 +37,7 @@ ECHOED_EVENTS = frozenset(
         "round_committed",
         "spool_failed",
         "spool_recovered",
+        "stored_run_differs",
         "takeover_failed",
         "term_ended",
         "term_started",

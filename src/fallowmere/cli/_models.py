@@ -89,7 +89,7 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
         raise InputError(f"{description}; only banks and coordinators store models")
     if node.data_directory is None:
         raise InputError(f"{description}, and names no data: pass --data")
-    model = load_latest_model(node).decrypt_vocabulary(node.load_category_key())
+    model = load_latest_model(node, location.round_number).decrypt_vocabulary(node.load_category_key())
     if location.round_number not in (None, model.header.round):
         raise InputError(
             f"a bank has only the latest round, {model.header.round}, not round {location.round_number}"

@@ -1,38 +1,87 @@
 """Gives a bank the latest committed model, whether or not the run has ended or its client is running."""
 
 import asyncio
+import logging
+from contextlib import suppress
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel, get_signed_blob
 from fallowmere.client.meter import open_export_meter
+from fallowmere.client.own_run import (
+    check_final_model,
+    describe_foreign_state,
+    find_model_differences,
+    read_own_progress,
+)
 from fallowmere.client.router import open_router
-from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, read_progress
-from fallowmere.config import NodeConfig
+from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
+from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.bank_messages import Finished, ModelRequest, Prefetch
+from fallowmere.protocol.participant import Progress
 from fallowmere.protocol.refusals import ProtocolViolationError
-from fallowmere.training.blobs import SharedModel, read_model_blob
+from fallowmere.training.blobs import SharedModel, read_model_blob, read_model_header
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import ViewCache
 from fallowmere.transport.signatures import RoundVerifier
 
 FETCH_TIMEOUT_SECONDS = 30.0
+# For a bank that has a final model to fall back on.
+RECHECK_TIMEOUT_SECONDS = 10.0
+
+_logger = logging.getLogger(__name__)
 
 
-def load_latest_model(node: NodeConfig) -> SharedModel:
-    """Return the final model that the bank `node` has stored, or else download the latest one."""
+def load_latest_model(node: NodeConfig, round_number: int | None = None) -> SharedModel:
+    """Download the latest model. If that fails, return the final model that the bank `node` has stored.
+
+    If the stored model has `round_number`, it is returned whatever run the servers and the bundle have now.
+    """
     path = node.state_directory / MODEL_FILE_NAME
-    if path.exists():
-        model, progress = read_model_blob(path.read_bytes()), read_progress(node.state_directory)
-        # A run that had ended may have been given more rounds since.
-        if progress is None or progress.highest_round <= model.header.round:
-            return model
-    return read_model_blob(asyncio.run(_fetch_model(node)))
+    blob = path.read_bytes() if path.exists() else None
+    stored_round = None if blob is None else read_model_header(blob).round
+    if blob and stored_round == round_number:
+        return read_model_blob(blob)
+    progress = read_own_progress(node) or Progress(job="")
+    if blob is None or progress.highest_round not in (0, stored_round):
+        return read_model_blob(asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS)))
+    if differences := find_model_differences(node, blob):
+        raise InputError(
+            f"{path} is the model of another run: {differences}. To use it, pass --round {stored_round}"
+        )
+    # A run that had ended may have been given more rounds since.
+    try:
+        asyncio.run(_check_reachable(node))
+        blob = bytes(asyncio.run(_fetch_model(node, progress, RECHECK_TIMEOUT_SECONDS)))
+    except InputError:
+        raise
+    except (FallowmereError, OSError) as error:
+        _logger.warning(
+            "using the stored final model of round %d. If the run was extended, there are later rounds: %s",
+            stored_round,
+            error,
+        )
+    return read_model_blob(blob)
 
 
-async def _fetch_model(node: NodeConfig) -> Buffer:
+async def _check_reachable(node: NodeConfig) -> None:
+    """Raise `FallowmereError` at once if the servers are stopped, as they usually are after a run."""
+
+    async def accepts_connection(aggregator: ServerConfig) -> bool:
+        with suppress(OSError):
+            async with asyncio.timeout(RECHECK_TIMEOUT_SECONDS):
+                _, writer = await asyncio.open_connection(aggregator.host, aggregator.port)
+            writer.close()
+            return True
+        return False
+
+    if not node.proxy and not any(await asyncio.gather(*map(accepts_connection, node.run.aggregators))):
+        raise FallowmereError("no aggregator accepts a connection")
+
+
+async def _fetch_model(node: NodeConfig, progress: Progress, timeout_seconds: float) -> Buffer:
     policy = node.run.get_policy()
-    deadline = asyncio.get_running_loop().time() + FETCH_TIMEOUT_SECONDS
+    deadline = asyncio.get_running_loop().time() + timeout_seconds
     with open_export_meter(node.state_directory, policy) as meter:
         async with open_router(node, policy.job, meter) as router:
             while True:
@@ -41,23 +90,32 @@ async def _fetch_model(node: NodeConfig) -> Buffer:
                         channel = await router.wait_for_channel()
                 except TimeoutError:
                     raise FallowmereError(
-                        f"bank {node.name!r} has no final model, and no aggregator served the latest one "
-                        f"within {FETCH_TIMEOUT_SECONDS:g} seconds"
+                        f"no aggregator served the latest model to bank {node.name!r} "
+                        f"within {timeout_seconds:g} seconds"
                     ) from None
                 try:
-                    return await _request_model(node, policy.job, channel)
+                    return await _request_model(node, progress, policy.job, channel)
                 except CHANNEL_ERRORS as error:
                     channel.fail(error)
 
 
-async def _request_model(node: NodeConfig, job: str, channel: Channel) -> Buffer:
+async def _request_model(node: NodeConfig, progress: Progress, job: str, channel: Channel) -> Buffer:
     await channel.send_request(ModelRequest())
     notice, blobs = await channel.receive_notice()
     if not isinstance(notice, Finished | Prefetch):
         raise ProtocolViolationError(f"ModelRequest was answered with {type(notice).__name__}")
     statement = RoundVerifier(node.credentials, job).verify_proof(notice.proof)
+    if progress.run_id not in (None, statement.run_id):
+        raise InputError(describe_foreign_state(node))
+    if statement.round < progress.highest_round:
+        raise FallowmereError(
+            f"the coordinators are at round {statement.round}, but bank {node.name!r} has seen "
+            f"round {progress.highest_round}; they have lost rounds"
+        )
     if isinstance(notice, Finished):
-        return get_signed_blob(blobs, statement.model)
+        blob = get_signed_blob(blobs, statement.model)
+        check_final_model(node, progress, blob)
+        return blob
     views = ViewCache()
     views.update(get_signed_blob(blobs, statement.view), blobs)
     view = views.get_view()

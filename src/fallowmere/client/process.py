@@ -12,9 +12,10 @@ from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.meter import open_client_meter
 from fallowmere.client.own_model import load_own_parameters
+from fallowmere.client.own_run import check_final_model, read_own_progress
 from fallowmere.client.router import open_router
 from fallowmere.client.stable_table import read_stable_table
-from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile, read_progress
+from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile
 from fallowmere.client.worker import Worker
 from fallowmere.concurrency import open_task_group
 from fallowmere.config import NodeConfig
@@ -45,15 +46,16 @@ async def run_client(node: NodeConfig) -> None:
         open_event_log(directory)
         progress = _load_progress(node)
         indexer = stack.enter_context(BankIndexer(node.data_directory, run.schema, cache_directory))
-        trainer = ClientTrainer(
+        create_trainer = partial(
+            ClientTrainer,
             run.training,
             run.schema,
             node.name,
             node.data_directory,
             cache_directory,
             category_key=node.load_category_key(),
-            get_index=indexer.get_index,
         )
+        trainer = create_trainer(get_index=indexer.get_index)
         tune_client_memory()
         # Bad data stops the client before it connects.
         await asyncio.to_thread(indexer.get_index)
@@ -66,23 +68,24 @@ async def run_client(node: NodeConfig) -> None:
             checks = group.create_task(worker.column_check.check_periodically())
             model_blob = await worker.run_rounds(router)
             checks.cancel()
-        await _finish_run(worker, indexer, node.data_directory, model_blob)
+        # The head is stored for good, so the estimates of a provisional index must not calibrate it.
+        final_trainer = create_trainer(get_index=indexer.get_complete_index)
+        await _finish_run(worker, final_trainer, indexer, node.data_directory, model_blob)
 
 
 def _load_progress(node: NodeConfig) -> Progress:
     jobs = JobDigests(node.run.training, node.run.schema)
-    progress = read_progress(node.state_directory) or Progress(job=jobs.current)
-    if progress.job not in (jobs.current, jobs.version_one):
-        raise InputError(
-            f"{node.state_directory} belongs to a run with other training settings or another schema"
-        )
+    progress = read_own_progress(node) or Progress(job=jobs.current)
     log_event("progress_loaded", highest_round=progress.highest_round)
     return replace(progress, job=jobs.current)
 
 
-async def _finish_run(worker: Worker, indexer: BankIndexer, data_directory: Path, model_blob: Buffer) -> None:
-    directory, trainer = worker.node.state_directory, worker.trainer
+async def _finish_run(
+    worker: Worker, trainer: ClientTrainer, indexer: BankIndexer, data_directory: Path, model_blob: Buffer
+) -> None:
+    directory = worker.node.state_directory
     worker.progress_file.flush()
+    check_final_model(worker.node, worker.progress, model_blob)
     write_atomically(directory / MODEL_FILE_NAME, model_blob)
     round_number = worker.progress.highest_round
     await evaluate_failpoint(ClientPhase.PREDICT, round_number)
@@ -99,7 +102,7 @@ async def _finish_run(worker: Worker, indexer: BankIndexer, data_directory: Path
         # Other clients on this machine may still be fitting their heads. This affects only this thread.
         os.nice(SCORING_NICENESS)
         worker.column_check.check_columns()
-        write_held_out_quality(directory, indexer.get_index(), model, parameters)
+        write_held_out_quality(directory, indexer.get_complete_index(), model, parameters)
         read_stable_table(
             data_directory, TEST, partial(trainer.write_predictions, model, parameters, output_path)
         )

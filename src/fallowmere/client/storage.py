@@ -52,13 +52,17 @@ def _read_progress_file(path: Path) -> Progress:
     if progress.format_version > PROGRESS_FORMAT_VERSION:
         raise InputError(f"{path} has format version {progress.format_version}, which needs a newer release")
     if progress.format_version == 1:
-        return _migrate_version_1(progress, digest, path.with_name(VERSION_1_DELTA_FILE_NAME))
+        progress = _migrate_version_1(progress, digest, path.with_name(VERSION_1_DELTA_FILE_NAME))
+    if progress.format_version < PROGRESS_FORMAT_VERSION:
+        # The runs of earlier versions have an empty id. Their round 0 does not tell one from another.
+        run_id = "" if progress.highest_round else None
+        progress = replace(progress, format_version=PROGRESS_FORMAT_VERSION, run_id=run_id)
     return progress
 
 
 def _migrate_version_1(progress: Progress, digest: str, delta_path: Path) -> Progress:
     pending = replace(progress.pending, payload=b"") if progress.pending else None
-    progress = replace(progress, format_version=PROGRESS_FORMAT_VERSION, pending=pending)
+    progress = replace(progress, pending=pending)
     delta = _read_record(delta_path, _Version1Delta)[1] if delta_path.exists() else None
     if delta is None or delta.snapshot_digest != digest:
         return progress

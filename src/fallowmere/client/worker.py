@@ -1,6 +1,7 @@
 """A bank's part in the rounds: catch up, then follow the views, train and upload."""
 
 import asyncio
+import logging
 import time
 from dataclasses import dataclass
 
@@ -9,11 +10,13 @@ import msgspec
 from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel, get_signed_blob
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.meter import Meter
+from fallowmere.client.own_run import describe_foreign_state
 from fallowmere.client.router import Router
 from fallowmere.client.storage import ProgressFile, retain_payload
 from fallowmere.codec.container import ContainerError
 from fallowmere.codec.payload import is_abstention
 from fallowmere.config import NodeConfig
+from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
@@ -33,6 +36,8 @@ from fallowmere.transport.signatures import RoundStatement, RoundVerifier
 VIEW_RELEASE_SECONDS = 5.0
 # These only mean that the round moved on while the bank was working.
 _ROUTINE_REFUSALS = frozenset({Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT})
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -57,6 +62,7 @@ class Worker:
         self._view_digest = ""
         self._work_shares = WorkShareEstimator()
         self._is_caught_up = False
+        self._has_confirmed_run = False
 
     async def run_rounds(self, router: Router) -> Buffer:
         """Return the blob of the final model."""
@@ -78,7 +84,7 @@ class Worker:
                 continue
             if not self._is_caught_up:
                 raise ProtocolViolationError(f"{type(notice).__name__} was sent before CatchUp")
-            statement = self._verifier.verify_proof(notice.proof)
+            statement = self._verify_proof(notice.proof)
             if self.progress.pending and self.progress.pending.round == statement.round:
                 self._accept_outcome(channel, statement)
             match notice:
@@ -96,6 +102,17 @@ class Worker:
                     self.progress_file.write_progress(self.progress)
                     return get_signed_blob(blobs, statement.model)
 
+    def _verify_proof(self, proof: bytes) -> RoundStatement:
+        """Return the statement of `proof`, which must be of the same run as every earlier one."""
+        statement = self._verifier.verify_proof(proof)
+        if self.progress.run_id not in (None, statement.run_id):
+            # Once the run is confirmed, an aggregator that replays an earlier run must not end the client.
+            error_type = ProtocolViolationError if self._has_confirmed_run else InputError
+            raise error_type(describe_foreign_state(self.node))
+        self.progress = msgspec.structs.replace(self.progress, run_id=statement.run_id)
+        self._has_confirmed_run = True
+        return statement
+
     async def _receive_notice(self, channel: Channel) -> tuple[messages.Notice, Blobs]:
         release = asyncio.get_running_loop().call_later(VIEW_RELEASE_SECONDS, self._release_memory)
         try:
@@ -108,13 +125,26 @@ class Worker:
         trim_heap()
 
     def _catch_up(self, channel: Channel, catch_up: messages.CatchUp) -> None:
-        if catch_up.pending_proof is not None:
-            self._accept_outcome(channel, self._verifier.verify_proof(catch_up.pending_proof))
+        statement = None if catch_up.pending_proof is None else self._verify_proof(catch_up.pending_proof)
+        if catch_up.round < self.progress.highest_round:
+            self._report_lost_rounds(catch_up.round)
+        elif statement:
+            self._accept_outcome(channel, statement)
         self.progress = participant.accept_catch_up(self.progress, catch_up.round)
         self.meter.catch_up(catch_up.charges)
         self._is_caught_up = True
         usage_bytes = sum(byte_count for _, byte_count in catch_up.charges)
         log_event("caught_up", aggregator=channel.aggregator, round=catch_up.round, usage_bytes=usage_bytes)
+
+    def _report_lost_rounds(self, leader_round: int) -> None:
+        log_event("leader_behind", round=leader_round, highest_round=self.progress.highest_round)
+        _logger.warning(
+            "the coordinators are at round %d, but this bank has seen round %d: they were restored from an "
+            "older backup, or lost rounds in a forced recovery. This bank does not go back, and gets no work "
+            "before that round. The operator finds the steps in docs/recovery.md.",
+            leader_round,
+            self.progress.highest_round,
+        )
 
     def _accept_outcome(self, channel: Channel, statement: RoundStatement) -> None:
         digest = self.progress.pending.digest if self.progress.pending else ""

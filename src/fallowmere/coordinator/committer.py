@@ -54,7 +54,10 @@ class Committer:
         trainer: ServerTrainer,
         replica: Replica,
         leadership: Leadership,
+        new_run_id: str = "",
     ) -> None:
+        """`new_run_id` identifies the run if this epoch commits its round 0."""
+        self._new_run_id = new_run_id
         self._policy = policy
         self._trainer = trainer
         self._replica = replica
@@ -114,6 +117,8 @@ class Committer:
         is_final = self._policy.is_final_round(round_number, result.metrics)
         record = CommitRecord(
             job=self._policy.job,
+            run_id=parent.run_id if parent else self._new_run_id,
+            settings=result.settings,
             round=round_number,
             attempt=attempt,
             epoch=self._leadership.epoch,

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import secrets
 from contextlib import suppress
 from functools import partial
 
@@ -12,6 +13,7 @@ from fallowmere.config import NodeConfig
 from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.epoch import EpochRunner, create_leader
 from fallowmere.coordinator.status import CoordinatorStatus
+from fallowmere.coordinator.stored_run import StoredRunCheck
 from fallowmere.coordinator.sums import collect_total
 from fallowmere.events import log_event
 from fallowmere.protocol.leader import Leader
@@ -35,6 +37,7 @@ class Election:
     ) -> None:
         self.node = node
         self.runner: EpochRunner | None = None
+        self.stored_run = StoredRunCheck(node, replica)
         self._policy = policy
         self._replica = replica
         self._fetch_total = partial(collect_total, session, node.run.aggregator_urls)
@@ -47,6 +50,10 @@ class Election:
         while True:
             leadership = await self._replica.wait_for_leadership()
             try:
+                await self.stored_run.check_head(await leadership.read_head())
+                if self.stored_run.conflict:
+                    leadership.resign("the stored run is not the configured one")
+                    continue
                 self.runner = await self._create_runner(leadership)
                 self._epoch_starts.notify()
                 async with open_task_group() as group:
@@ -71,10 +78,11 @@ class Election:
         """Return this coordinator's health."""
         head = self._replica.head
         leader = self.runner.leader.get_status(get_loop_time(), self.node.run.banks) if self.runner else None
-        return CoordinatorStatus(self._replica.get_status(), leader, head.metrics if head else {})
+        metrics = head.metrics if head else {}
+        return CoordinatorStatus(self._replica.get_status(), leader, metrics, self.stored_run.conflict)
 
     async def _create_runner(self, leadership: Leadership) -> EpochRunner:
-        committer = Committer(self._policy, self._trainer, self._replica, leadership)
+        committer = Committer(self._policy, self._trainer, self._replica, leadership, secrets.token_hex(16))
         revocations = self.node.revocations
         leader = await create_leader(
             self._policy, self.node.run.parents, leadership, committer, revocations.serials, random.Random()

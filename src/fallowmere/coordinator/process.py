@@ -69,4 +69,5 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         async with open_task_group() as group:
             group.create_task(replica.run())
             group.create_task(election.run())
+            group.create_task(election.stored_run.check_when_serving())
             group.create_task(telemetry.watch_event_loop())

@@ -13,11 +13,16 @@ from fallowmere.transport.telemetry import create_gauge
 
 
 class CoordinatorStatus(Struct, frozen=True):
-    """A replica's health, the open round if it leads, and the training metrics of its latest round."""
+    """A replica's health, the open round if it leads, and the training metrics of its latest round.
+
+    Attributes:
+        run_conflict: Why the stored run is not the configured one, if it is not.
+    """
 
     replica: ReplicaStatus
     leader: LeaderStatus | None
     training_metrics: dict[str, float]
+    run_conflict: str | None = None
 
 
 def list_coordinator_metrics(status: CoordinatorStatus) -> Iterator[Metric]:

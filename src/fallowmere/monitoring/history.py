@@ -28,12 +28,15 @@ class History(msgspec.Struct):
     Attributes:
         merged_counts: How many rounds have merged a contribution of each bank.
         last_merged_rounds: The latest of those rounds.
+        origin, settings: The digest and the settings of the record of round 0.
         head_digest, head_epoch, has_model: Of the latest record.
     """
 
     rounds: list[RoundPoint] = []
     merged_counts: dict[str, int] = {}
     last_merged_rounds: dict[str, int] = {}
+    origin: str | None = None
+    settings: dict[str, str] = {}
     head_digest: str | None = None
     head_epoch: int | None = None
     has_model: bool = False
@@ -73,3 +76,5 @@ class History(msgspec.Struct):
             self.last_merged_rounds[contribution.bank] = record.round
         self.head_digest, self.head_epoch = compute_record_digest(record), record.epoch
         self.has_model = record.model is not None
+        if record.round == 0:
+            self.origin, self.settings = self.head_digest, record.settings

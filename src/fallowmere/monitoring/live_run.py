@@ -1,6 +1,7 @@
 """Observes a run through its servers, and remembers their answers for when they stop."""
 
 import asyncio
+import dataclasses
 import math
 import time
 from contextlib import suppress
@@ -11,8 +12,9 @@ import msgspec
 from fallowmere.files import write_atomically
 from fallowmere.monitoring.history import History
 from fallowmere.monitoring.observation import Observation
-from fallowmere.monitoring.servers import REQUEST_ERRORS, Monitor, ServerHealth
+from fallowmere.monitoring.servers import REQUEST_ERRORS, Monitor, ServerHealth, ServerReport
 from fallowmere.protocol.records import compute_record_digest
+from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
 
@@ -22,7 +24,10 @@ CONCURRENT_RECORD_REQUESTS = 16
 
 
 class _Cache(msgspec.Struct):
-    format_version: Literal[1] = 1
+    """What was observed while the operator's bundle had `settings`."""
+
+    format_version: Literal[2] = 2
+    settings: dict[str, str] = {}
     history: History = msgspec.field(default_factory=History)
     answer_times: dict[str, float] = {}
     refusals: dict[str, RefusalsByPeer] = {}
@@ -34,9 +39,12 @@ class LiveRun:
     def __init__(self, monitor: Monitor) -> None:
         self._monitor = monitor
         self._cache_path = monitor.operator.state_directory / CACHE_FILE_NAME
-        self._cache = _Cache()
+        run = monitor.operator.run
+        self._cache = _Cache(settings=describe_settings(run.training, run.schema))
         with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-            self._cache = msgspec.json.decode(self._cache_path.read_bytes(), type=_Cache)
+            stored = msgspec.json.decode(self._cache_path.read_bytes(), type=_Cache)
+            if stored.settings == self._cache.settings:
+                self._cache = stored
         self._saved_at = -math.inf
         self._was_finished = False
 
@@ -46,6 +54,7 @@ class LiveRun:
         now, servers = time.time(), [report.health for report in reports]
         leaders = [(report.health.name, report.leader) for report in reports if report.leader]
         leader_name, leader = max(leaders, key=lambda item: item[1].epoch) if leaders else (None, None)
+        self._discard_contradicted_history(reports)
         await self._update_history(servers, leader_name, leader.round - 1 if leader else None)
         cache = self._cache
         cache.answer_times |= {server.name: now for server in servers if server.is_reachable}
@@ -63,12 +72,36 @@ class LiveRun:
             refusals=cache.refusals,
             bytes_by_bank=leader.usage_by_bank if leader else {},
         )
+        if (observation.has_finished or not leader) and (conflict := self._find_run_conflict(reports)):
+            observation = dataclasses.replace(
+                observation, history=History(), leader_name=None, leader=None, run_conflict=conflict
+            )
         is_due = time.monotonic() - self._saved_at >= SAVE_INTERVAL_SECONDS
         has_answer = any(server.is_reachable for server in servers)
         if has_answer and (is_due or observation.has_finished != self._was_finished):
             self._saved_at, self._was_finished = time.monotonic(), observation.has_finished
             await asyncio.to_thread(self._save_cache)
         return observation
+
+    def _discard_contradicted_history(self, reports: list[ServerReport]) -> None:
+        """Forget the history if coordinators answer, and each has no round or those of another run."""
+        are_foreign = [
+            report.health.round < 1 or report.origin not in (None, self._cache.history.origin)
+            for report in reports
+            if report.health.role is Role.COORDINATOR and report.health.round is not None
+        ]
+        if are_foreign and all(are_foreign):
+            self._cache.history = History()
+
+    def _find_run_conflict(self, reports: list[ServerReport]) -> str | None:
+        history = self._cache.history
+        conflicts = [report.run_conflict for report in reports if report.run_conflict]
+        if history.settings and (differences := describe_differences(history.settings, self._cache.settings)):
+            conflicts.append(
+                f"the run that was last seen, at round {history.committed_rounds}, has other settings than "
+                f"the operator's run.toml: {differences}. The next run has not started"
+            )
+        return conflicts[0] if conflicts else None
 
     def _save_cache(self) -> None:
         # The bundle may be read-only.

@@ -34,6 +34,7 @@ class Observation:
         time: The Unix time of the observation.
         is_stored: It was read from the directory of a local run whose servers do not run.
         is_launching: That run's launcher is about to start them.
+        run_conflict: Why the servers' run, which does not advance, is not `run`.
         answer_times: When each server last answered this operator.
         refusals: The latest known counts of each aggregator.
         bytes_by_bank: Each bank's usage in the current window; if `is_stored`, in its fullest window.
@@ -47,6 +48,7 @@ class Observation:
     leader: LeaderStatus | None = None
     is_stored: bool = False
     is_launching: bool = False
+    run_conflict: str | None = None
     answer_times: dict[str, float] = field(default_factory=dict)
     refusals: dict[str, RefusalsByPeer] = field(default_factory=dict)
     bytes_by_bank: dict[str, int] = field(default_factory=dict)

@@ -40,6 +40,9 @@ class Progress(NamedTuple):
 
 def assess_progress(observation: Observation) -> Progress:
     """Return what the run is doing."""
+    if conflict := observation.run_conflict:
+        explanation = f"{conflict[0].upper()}{conflict[1:]}."
+        return Progress(RunState.NO_LEADER, "Not training: the coordinators store another run", explanation)
     if observation.has_finished:
         return _describe_end(observation)
     if observation.is_launching:

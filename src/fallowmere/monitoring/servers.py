@@ -61,11 +61,18 @@ class ServerHealth(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class ServerReport:
-    """One server's answer. Only the leader has `leader`, and only an aggregator has `refusals`."""
+    """One server's answer. Only the leader has `leader`, and only an aggregator has `refusals`.
+
+    Attributes:
+        origin: The digest of a coordinator's record of round 0.
+        run_conflict: Why the run that a coordinator stores is not the one that it is configured for.
+    """
 
     health: ServerHealth
     leader: LeaderStatus | None = None
     refusals: RefusalsByPeer | None = None
+    origin: str | None = None
+    run_conflict: str | None = None
 
 
 def describe_failure(server: ServerConfig, error: Exception) -> str:
@@ -125,8 +132,10 @@ class Monitor:
             note = ": ".join(filter(None, (_PHASE_NOTES[phase], replica.wait_reason)))
         if replica.missing_blob_count:
             note += f"; fetching {format_count(replica.missing_blob_count, 'blob')}"
+        if conflict := status.details.run_conflict:
+            is_serving, note = False, "it stores another run than that of its run.toml, and does not lead"
         health = ServerHealth(server.name, Role.COORDINATOR, is_serving, replica.report.head_round, note)
-        return ServerReport(health, leader)
+        return ServerReport(health, leader, origin=replica.report.origin, run_conflict=conflict)
 
     async def _check_aggregator(self, server: ServerConfig) -> ServerReport:
         status = await self._fetch_server_status(Role.AGGREGATOR, server, ServerStatus[AggregatorStatus])

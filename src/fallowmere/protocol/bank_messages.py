@@ -107,6 +107,7 @@ class CatchUp(_Message, frozen=True):
         round: The latest committed round.
         charges: The bank's usage in the ledger, as pairs of age in seconds and bytes.
         pending_proof: The proof of the round of the bank's pending payload, if that round is committed.
+            For a bank that has seen a round after `round`, the proof of `round`, which names the run.
     """
 
     round: int

@@ -106,6 +106,8 @@ class BankSession:
         if held is not None and pending != PendingUpload(state.head_round + 1, held.digest):
             return None
         self.is_caught_up = True
+        if state.head_round < self._highest_round:
+            return SendCatchUp(state, state.head_round)
         self._highest_round = max(self._highest_round, state.head_round)
         if pending is None or pending.round > state.head_round:
             return SendCatchUp(state, None)

@@ -11,7 +11,7 @@ from fallowmere.protocol.bank_messages import Join, Offer, PendingUpload
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.protocol.settings import Policy
 
-PROGRESS_FORMAT_VERSION = 2
+PROGRESS_FORMAT_VERSION = 3
 
 
 class Pending(Struct, frozen=True):
@@ -34,6 +34,7 @@ class Progress(Struct, frozen=True, kw_only=True):
     """What a client keeps across restarts, apart from its meter.
 
     Attributes:
+        run_id: That of the first proof that the bank has accepted, or None before that.
         highest_round: The highest committed round seen.
         private_state: The algorithm's state at this bank, as of its latest merged contribution.
         pending: The only payload that this bank sends for the round after `highest_round`, until it is stale.
@@ -41,6 +42,7 @@ class Progress(Struct, frozen=True, kw_only=True):
 
     format_version: int = PROGRESS_FORMAT_VERSION
     job: str
+    run_id: str | None = None
     highest_round: int = 0
     private_state: bytes | None = None
     pending: Pending | None = None

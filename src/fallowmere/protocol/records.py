@@ -8,7 +8,7 @@ from fallowmere.codec.view_parts import ViewPart
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 
-COMMIT_FORMAT_VERSION = 2
+COMMIT_FORMAT_VERSION = 3
 MAX_PERMANENT_SNAPSHOT_BYTES = 4 << 20
 
 
@@ -29,11 +29,14 @@ class Contribution(Struct, frozen=True, order=True, array_like=True):
 class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One committed round. Round 0 is the initial state and has no parent and no contributions.
 
-    The fields that version 1 lacks have defaults, and defaults are not encoded. A record of version 1
+    The fields that earlier versions lack have defaults, and defaults are not encoded. An earlier record
     therefore encodes to the bytes from which it was decoded, and keeps its digest.
 
     Attributes:
         job: The digest of the training settings and the schema.
+        run_id: Drawn at random for round 0, and the same in all rounds. Empty in a run that began before
+            version 3.
+        settings: In round 0, the training settings and the schema by key.
         attempt: How many attempts at this round were aborted.
         epoch: The epoch of the leader that committed it.
         parent: The digest of the previous round's record.
@@ -55,6 +58,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The result of a factory is always encoded.
     format_version: int = msgspec.field(default_factory=lambda: COMMIT_FORMAT_VERSION)
     job: str
+    run_id: str = ""
+    settings: dict[str, str] = {}
     round: int
     attempt: int
     epoch: int

@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from itertools import product
+from typing import get_args
 
 import msgspec
 import numpy as np
@@ -26,8 +28,9 @@ from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.keys import CategoryKey
+from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.training.job import Learner, create_learner, restore_model
-from fallowmere.training.settings import TrainingSettings, compute_job_digest, upgrade_settings
+from fallowmere.training.settings import HeadMode, TrainingSettings, compute_job_digest, upgrade_settings
 
 _VERSION_ONE_PAYLOAD_FORMAT = 6
 _VERSION_ONE_SETTINGS = (
@@ -77,6 +80,7 @@ class JobDigests:
     """The digest of a run's settings and schema, and the one that format version 1 stored for them."""
 
     def __init__(self, settings: TrainingSettings, schema: Schema) -> None:
+        self._settings, self._schema = settings, schema
         self.current = compute_job_digest(settings, schema)
         fields = {name: getattr(settings, name) for name in _VERSION_ONE_SETTINGS.split()}
         fields |= {
@@ -90,11 +94,26 @@ class JobDigests:
 
     def check_digest(self, kind: str, job: str) -> None:
         """Raise `InputError` if a blob of that `kind` was written under other settings or another schema."""
-        if job not in (self.current, self.version_one):
+        if differences := self.describe_differences(job):
             raise InputError(
                 f"the {kind} belongs to job {job[:12]}, but the training settings and schema "
-                f"describe job {self.current[:12]}"
+                f"describe job {self.current[:12]}: {differences}"
             )
+
+    def describe_differences(self, job: str) -> str:
+        """Return how the settings behind the digest `job` differ from these, or ``""`` if they do not.
+
+        A digest shows that only for the keys whose defaults have changed since format version 1.
+        """
+        if job in (self.current, self.version_one):
+            return ""
+        configured = describe_settings(self._settings, self._schema)
+        for head, local_steps in product(get_args(HeadMode), (self._settings.local_steps, None, 20)):
+            settings = msgspec.structs.replace(self._settings, head=head, local_steps=local_steps)
+            candidate = JobDigests(settings, self._schema)
+            if job in (candidate.current, candidate.version_one):
+                return describe_differences(describe_settings(settings, self._schema), configured)
+        return "the schema or a key of [training] has changed"
 
 
 def is_finite(arrays: Arrays) -> bool:
@@ -133,6 +152,22 @@ def read_model_blob(blob: Buffer) -> SharedModel:
     parameters |= {name: decompress_table(table) for name, table in compressed.tables.items()}
     scaling = {name: decompress_array(array) for name, array in compressed.scaling.items()}
     return SharedModel(header, parameters, Scaling.from_arrays(scaling))
+
+
+def read_model_header(blob: Buffer) -> ModelHeader:
+    """Return the header of a model blob as it was stored."""
+    return unpack_container(blob, ModelHeader)[0]
+
+
+def describe_model_differences(blob: Buffer, settings: TrainingSettings, schema: Schema) -> str:
+    """Return how the run that trained the model `blob` differs from `settings` and `schema`, or ``""``."""
+    header = read_model_header(blob)
+    stored = header.settings
+    if has_version_one(blob) and (
+        JobDigests(stored, header.schema).version_one == JobDigests(settings, schema).version_one
+    ):
+        stored = msgspec.structs.replace(settings, warm_start=stored.warm_start)
+    return describe_differences(describe_settings(stored, header.schema), describe_settings(settings, schema))
 
 
 def pack_private_state(job: JobDigests, arrays: Arrays) -> bytes:

@@ -21,6 +21,11 @@ from fallowmere.privacy.census import choose_token_capacity
 from fallowmere.protocol.settings import CONVERGED_METRIC, FULL_BUDGET_BYTES
 from fallowmere.row_values import RowValues
 from fallowmere.training.blobs import JobDigests, ModelHeader, is_finite, pack_model
+from fallowmere.training.descriptions import (
+    WARM_START_DIGEST_KEY,
+    compute_warm_start_digest,
+    describe_settings,
+)
 from fallowmere.training.first_round import (
     complete_scaling,
     create_first_round_segments,
@@ -68,15 +73,17 @@ class ServerTrainer:
         with learner.limit_threads():
             parameters = learner.model.initialize(create_rng(self._settings.seed, "initialize"))
             scaling: Arrays = {}
+            settings = describe_settings(self._settings, self._schema)
             if path is not None:
                 parameters, scaling = load_warm_start(path, parameters, self._schema)
+                settings[WARM_START_DIGEST_KEY] = compute_warm_start_digest(path)
             scaling = start_first_round(scaling, self._job.current, choose_token_capacity(budget_bytes))
             state = ServerState()
             header = replace(
                 self._create_next_header(state), dimensions=learner.dimensions, budget_bytes=budget_bytes
             )
             delta = _create_snapshot(header, learner.algorithm.initialize(parameters), scaling)
-            return self._create_result(state, delta, {})
+            return dataclasses.replace(self._create_result(state, delta, {}), settings=settings)
 
     def load_state(
         self,

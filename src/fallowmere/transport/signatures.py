@@ -27,23 +27,35 @@ PROOFS_PATH = "/v1/proofs"
 # Separates these signatures from those that the same key makes in TLS handshakes.
 _CONTEXT = b"fallowmere round statement 1\0"
 _TAG_BYTES = 8
+_RUN_SEPARATOR = "/"
 
 
 class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
     """What a coordinator signs about a committed round. It names no bank.
 
     Attributes:
+        run: The job digest, followed by a slash and the run's id if it has one.
         contribution_tags: A short hash of the bank and the payload digest of each applied contribution.
         revoked_serials: The certificates that were revoked when the statement was signed.
     """
 
-    job: str
+    run: str
     round: int
     state: str
     view: str
     model: str | None
     contribution_tags: frozenset[bytes]
     revoked_serials: frozenset[int]
+
+    @property
+    def job(self) -> str:
+        """The digest of the training settings and the schema."""
+        return self.run.partition(_RUN_SEPARATOR)[0]
+
+    @property
+    def run_id(self) -> str:
+        """The `run_id` of the round's record."""
+        return self.run.partition(_RUN_SEPARATOR)[2]
 
     def includes(self, bank: str, digest: str) -> bool:
         """Return whether this round applied the payload `digest` of `bank`."""
@@ -122,7 +134,8 @@ def load_certificate(path: Path) -> x509.Certificate:
 def _create_statement(job: str, record: CommitRecord, revoked_serials: frozenset[int]) -> RoundStatement:
     applied = () if record.is_skipped else record.contributions
     tags = frozenset(_compute_tag(entry.bank, entry.digest) for entry in applied)
-    return RoundStatement(job, record.round, record.state, record.view, record.model, tags, revoked_serials)
+    run = _RUN_SEPARATOR.join(filter(None, (job, record.run_id)))
+    return RoundStatement(run, record.round, record.state, record.view, record.model, tags, revoked_serials)
 
 
 def _compute_tag(bank: str, digest: str) -> bytes:

@@ -1,0 +1,89 @@
+"""Checks that the run which the replicas store is the one that this coordinator is configured for."""
+
+import asyncio
+from contextlib import suppress
+
+from fallowmere.config import RUN_FILE_NAME, NodeConfig
+from fallowmere.errors import InputError
+from fallowmere.events import log_event
+from fallowmere.files import write_atomically
+from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.refusals import RefusalError
+from fallowmere.replication.commit_log import COMMIT_FILE_NAME
+from fallowmere.replication.replica import Replica
+from fallowmere.training.blobs import JobDigests, describe_model_differences
+from fallowmere.training.descriptions import (
+    WARM_START_DIGEST_KEY,
+    compute_warm_start_digest,
+    describe_differences,
+    describe_settings,
+)
+
+VERIFIED_RUN_FILE_NAME = "warm-start.verified"
+POLL_SECONDS = 0.2
+
+
+class StoredRunCheck:
+    """Must be created before `replica` runs.
+
+    A coordinator that started on another run's state exits. One that started empty, and fetched that run from
+    its peers, stays a follower: they need it to recover if the operator empties one of them next.
+
+    Attributes:
+        conflict: Why this coordinator must not lead, once that is known.
+    """
+
+    def __init__(self, node: NodeConfig, replica: Replica) -> None:
+        self.conflict: str | None = None
+        self._node = node
+        self._replica = replica
+        log_path = node.state_directory / COMMIT_FILE_NAME
+        self._had_records = log_path.exists() and log_path.stat().st_size > 0
+        self._is_checked = False
+
+    async def check_when_serving(self) -> None:
+        """Run `check_head` as soon as the replica has a committed round."""
+        while not self._is_checked:
+            with suppress(RefusalError):
+                await self.check_head(self._replica.head)
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def check_head(self, head: CommitRecord | None) -> None:
+        """Set `conflict`, or raise `InputError`, if the committed `head` belongs to another run."""
+        if head is None or self._is_checked:
+            return
+        if difference := await self._find_difference(head):
+            self.conflict = (
+                f"the stored run, at round {head.round}, has other settings than {RUN_FILE_NAME}: "
+                f"{difference}. To resume it, restore them. To start the next run, stop all servers, empty "
+                "their state directories, and only then start them"
+            )
+            log_event("stored_run_differs", cause=self.conflict)
+            if self._had_records:
+                raise InputError(f"{self._node.state_directory}: {self.conflict}")
+        self._is_checked = True
+
+    async def _find_difference(self, head: CommitRecord) -> str:
+        training, schema = self._node.run.training, self._node.run.schema
+        if stored := (await self._replica.get_record(0)).settings:
+            difference = describe_differences(stored, describe_settings(training, schema))
+            if difference or training.warm_start is None:
+                return difference
+            digest = stored[WARM_START_DIGEST_KEY]
+            return await asyncio.to_thread(self._compare_warm_start, training.warm_start, digest, head.run_id)
+        # Records before format version 3 have only a digest of the settings, without `warm_start`.
+        if head.model:
+            return describe_model_differences(await self._replica.get_blob(head.model), training, schema)
+        return JobDigests(training, schema).describe_differences(head.job)
+
+    def _compare_warm_start(self, path: str, expected_digest: str, run_id: str) -> str:
+        """Compare the file once for each state directory, because a later export may overwrite it."""
+        verified_path = self._node.state_directory / VERIFIED_RUN_FILE_NAME
+        if verified_path.exists() and verified_path.read_bytes() == run_id.encode():
+            return ""
+        # Only the creation of round 0 needs the file.
+        with suppress(OSError):
+            if compute_warm_start_digest(path) != expected_digest:
+                return f"the file {path!r} of training.warm_start has other content than when that run began"
+            write_atomically(verified_path, run_id.encode())
+        return ""
