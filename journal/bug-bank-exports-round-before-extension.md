@@ -12,4 +12,4 @@ would not do: an extension needs new bundles only at the coordinators. `--round`
 **Cost.** While the servers run, each export downloads the model again. It waits 10 s if they accept connections but have no leader,
 or if the bank has a proxy and they are stopped.
 
-**Test.** `test_bank_exports_the_latest_round_of_an_extended_run` in `tests/runs/test_next_run.py`.
+**Test.** `test_bank_exports_the_latest_round_of_an_extended_run` in `tests/lifecycle/test_next_run.py`.

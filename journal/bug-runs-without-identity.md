@@ -30,4 +30,4 @@ empty state directory, or make a starting client exit.
 **Cost.** Commit record 3, bank progress 3, monitoring cache 2 (an older cache is dropped). The frames keep their shapes: the id
 follows the job digest in the statement's first field. A bank's state from a trial that never passed round 0 is now refused too.
 
-**Tests.** `tests/runs/test_next_run.py`.
+**Tests.** `tests/lifecycle/test_next_run.py`.

@@ -1,0 +1,108 @@
+"""The state of one run is never taken for that of the next, and an extended run stays the same run."""
+
+from tests.support.consortium import Consortium
+
+
+async def finish_first_run(consortium, round_count=3):
+    await consortium.provision_run(round_count)
+    await consortium.finish_run(*consortium.banks)
+
+
+async def test_coordinators_that_are_emptied_in_turn_do_not_deliver_the_earlier_run(tmp_path, data_directory):
+    with Consortium(tmp_path, data_directory, coordinator_count=3) as consortium:
+        await finish_first_run(consortium)
+        first_records = consortium.list_commits()
+        await consortium.provision_run(3, warm_start=await consortium.export_warm_start())
+        for replica in consortium.coordinators:
+            await consortium.wait_until(consortium.are_replicas_serving)
+            await consortium.stop_members(replica.name)
+            consortium.delete_state(replica.name)
+            consortium.start_members(replica.name)
+        await consortium.wait_until(consortium.are_replicas_serving)
+        for replica in consortium.coordinators:
+            await consortium.wait_until(lambda: "warm_start" in consortium.read_output(replica.name))  # noqa: B023
+            assert not consortium.list_events(replica.name, "term_started")
+        exit_code, status = await consortium.fetch_status()
+        assert (exit_code, status["state"]) == (1, "no_leader")
+        assert "training.warm_start was unset" in status["explanation"]
+        assert consortium.list_commits() == first_records
+
+
+async def test_bank_that_starts_before_the_servers_refuses_the_earlier_model(consortium):
+    await finish_first_run(consortium)
+    await consortium.provision_run(3, warm_start=await consortium.export_warm_start())
+    bank = consortium.banks[0]
+    consortium.delete_state(bank)
+    consortium.start_members(bank)
+    assert await consortium.wait_for_exit(bank) == [2]
+    assert "finished another run" in consortium.read_output(bank)
+    assert not (consortium.get_state_directory(bank) / "model.bin").exists()
+    assert (await consortium.fetch_status())[1]["state"] == "no_leader"
+
+    await consortium.stop_members(*consortium.servers)
+    coordinator = consortium.servers[0]
+    consortium.start_members(coordinator)
+    assert await consortium.wait_for_exit(coordinator) == [2]
+    assert "training.warm_start was unset" in consortium.read_output(coordinator)
+
+
+async def test_state_of_an_earlier_run_with_equal_settings_is_refused(consortium):
+    await finish_first_run(consortium, 4)
+    old_bank, *banks = consortium.banks
+    run_ids = {consortium.list_commits()[0].run_id}
+    for round_count in (2, 6):
+        await consortium.stop_members(*consortium.servers)
+        consortium.delete_state(*consortium.servers, *banks)
+        await consortium.provision_run(round_count)
+        await consortium.finish_run(*banks)
+        run_ids |= {record.run_id for record in consortium.list_commits()}
+        consortium.start_members(old_bank)
+        assert await consortium.wait_for_exit(old_bank) == [2]
+        assert "belongs to another run" in consortium.read_output(old_bank).splitlines()[-1]
+        exit_code, output = await consortium.export_model(old_bank)
+        assert exit_code != 0
+        assert "belongs to another run" in output
+    assert len(run_ids) == 3
+    assert "Exported round 4" in (await consortium.export_model(old_bank, "--round", 4))[1]
+
+
+async def test_status_forgets_the_earlier_run(consortium):
+    await finish_first_run(consortium)
+    assert (await consortium.fetch_status())[1]["state"] == "finished"
+    await consortium.stop_members(*consortium.servers)
+    assert (await consortium.fetch_status())[1]["state"] == "finished"
+    await consortium.provision_run(3, seed=1)
+    exit_code, status = await consortium.fetch_status()
+    assert (exit_code, status["state"], status["committed_rounds"]) == (1, "unreachable", 0)
+
+
+async def test_overwritten_warm_start_stops_only_a_coordinator_that_never_saw_the_original(consortium):
+    await finish_first_run(consortium, 2)
+    await consortium.provision_run(2, warm_start=await consortium.export_warm_start())
+    await consortium.stop_members(*consortium.servers)
+    consortium.delete_state(*consortium.servers, *consortium.banks)
+    await consortium.finish_run(*consortium.banks)
+    coordinator = consortium.servers[0]
+    verified_path = consortium.get_state_directory(coordinator) / "warm-start.verified"
+    await consortium.wait_until(verified_path.exists)
+    await consortium.export_warm_start()
+    await consortium.stop_members(*consortium.servers)
+    await consortium.finish_run(consortium.banks[0])
+
+    await consortium.stop_members(*consortium.servers)
+    verified_path.unlink()
+    consortium.start_members(coordinator)
+    assert await consortium.wait_for_exit(coordinator) == [2]
+    assert "has other content" in consortium.read_output(coordinator)
+
+
+async def test_bank_exports_the_latest_round_of_an_extended_run(consortium, caplog):
+    await finish_first_run(consortium)
+    await consortium.stop_members(*consortium.servers)
+    absent_bank, *banks = consortium.banks
+    await consortium.provision_run(5)
+    assert "Exported round 3" in (await consortium.export_model(absent_bank))[1]
+    assert "If the run was extended" in caplog.text
+    await consortium.finish_run(*banks)
+    assert "Exported round 5" in (await consortium.export_model(absent_bank))[1]
+    assert len({record.run_id for record in consortium.list_commits()}) == 1
