@@ -82,7 +82,7 @@ def command(
         rows = select_held_out_rows(bank_directory, schemas)
     else:
         assert table_path is not None
-        rows = EvaluationRows(table_path)
+        rows = EvaluationRows(table_path, schemas[0])
     labels = rows.read_labels(schemas[0].label)
     scores: dict[str, Scores] = {str(path): rows.compute_scores(model) for path, model in models.items()}
     scores |= {str(path): rows.read_scores(path, score_column, len(labels)) for path in score_paths}

@@ -3,12 +3,20 @@
 import re
 import unicodedata
 from decimal import Decimal
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fallowmere.data.text_numbers import GROUP_SEPARATORS, DecimalMarks, TextValueError
+from fallowmere.data.column_scans import is_text_type
+from fallowmere.data.text_numbers import (
+    GROUP_SEPARATORS,
+    PADDED_GROUP,
+    SHORT_INTEGER,
+    DecimalMarks,
+    TextValueError,
+)
 
 _NULL_TEXTS = frozenset({"NULL", "null", "\\N", "NaN", "nan", "<NA>", "#N/A"})
 # Matches at least the values that `_normalize_text` changes. It spares most ids a Python call.
@@ -17,6 +25,20 @@ _FRACTION = re.compile(r"(-?)(\d*)\.(\d*?)0*", re.ASCII)
 # A hexadecimal id such as 12e45 has neither a point nor a signed exponent.
 _SCIENTIFIC = re.compile(r"-?\d(\.\d+[eE][-+]?|[eE][-+])0?\d\d?", re.ASCII)
 _SPREADSHEET_ROUNDING = re.compile(r"\d(\.\d{1,5})?E\+(1[1-9]|[2-9]\d)")
+# What `%g` writes for 7 or more digits. It is exact only if its writer keeps more digits elsewhere.
+_SIX_DIGIT_ROUNDING = re.compile(r"-?\d\.\d{5}[eE]\+(0[6-9]|[1-9]\d)")
+_SEVEN_DIGITS = r"^-?(\d{7,}(\.0*)?|\d[.,]\d{6,}[eE][-+]?\d+)$"
+_MAX_EXACT_FLOAT = 2**53
+_IPV4_ADDRESS = re.compile(r"(25[0-5]|2[0-4]\d|1?\d?\d)(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3}", re.ASCII)
+# Digits with thousands points that are no IPv4 address.
+_POINT_GROUPED_ID = (
+    r"^-?[1-9]\d{0,2}((\.\d{3}){1,2}|(\.\d{3}){4,}|(\.\d{3})*\.(0\d\d|25[6-9]|2[6-9]\d|[3-9]\d\d)(\.\d{3})*)$"
+)
+# By mark: digits in which it is no thousands separator.
+_UNGROUPED = {
+    mark: r"^-?((0\d*|\d{4,})[M][\dM]*|[\dM]*[M](\d\d?|\d{4,})([M][\dM]*)?)$".replace("M", mark)
+    for mark in ".,"
+}
 _COMMA_GROUPS = re.compile(r"-?[1-9]\d{0,2}(,\d{3})+(\.0+)?", re.ASCII)
 _POINT_GROUPS = re.compile(r"-?[1-9]\d{0,2}(\.\d{3})+(,0+)?", re.ASCII)
 _SPACE_GROUPS = re.compile(rf"-?[1-9]\d{{0,2}}([{GROUP_SEPARATORS}]\d{{3}})+([.,]0+)?", re.ASCII)
@@ -24,19 +46,41 @@ _DECIMAL_COMMA = re.compile(r"-?\d+,(?P<certain>0+|\d+[eE][-+]?\d+)?(?(certain)|
 _MIDNIGHT = re.compile(r"(\d{4}-\d\d-\d\d)[ T]00:00:00(\.0+)?(Z| UTC|\+00:?00)?")
 
 
-def format_categories(values: pa.Array, marks: DecimalMarks) -> list[str]:
-    """Return the canonical text of each of `values`, or raise `TextValueError`. Null is the empty text."""
+def format_categories(values: pa.Array, name: str, marks: DecimalMarks) -> list[str]:
+    """Return the canonical text of `values` of the column `name`, or raise `TextValueError`.
+
+    Null is the empty text.
+    """
+    # A stored number has no locale.
+    text_marks = marks if is_text_type(values.type) else None
     if pa.types.is_floating(values.type):
         _check_precision(values)
     if pa.types.is_decimal(values.type):
         values = pa.array([None if value is None else f"{value:f}" for value in values.to_pylist()])
-    elif values.type in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(values.type):
+    elif is_binary_type(values.type):
         values = pa.array([(value or b"").decode(errors="backslashreplace") for value in values.to_pylist()])
     values = values.cast(pa.string()).fill_null("")
     texts: list[str] = values.to_pylist()
     for index in pc.indices_nonzero(pc.match_substring_regex(values, _IRREGULAR_TEXT)).to_pylist():
-        texts[index] = _normalize_text(index, texts[index], marks)
+        texts[index] = _normalize_text(index, texts[index], name, text_marks)
     return texts
+
+
+def is_binary_type(column_type: pa.DataType) -> bool:
+    """Return whether a column of `column_type` holds bytes."""
+    return column_type in (pa.binary(), pa.large_binary()) or bool(pa.types.is_fixed_size_binary(column_type))
+
+
+def is_uuid_type(column_type: pa.DataType) -> bool:
+    """Return whether `column_type` is Parquet's UUID."""
+    return getattr(column_type, "extension_name", None) == "arrow.uuid"
+
+
+def format_uuid(value: bytes, is_uuid: bool) -> str | None:
+    """Return the text of `value` if its type says `is_uuid`, or if it is 16 bytes that are not text."""
+    text = value.rstrip(b"\0").decode(errors="surrogateescape")
+    is_text = "".join(text.split()).isprintable()
+    return str(UUID(bytes=value)) if is_uuid or (len(value) == 16 and not is_text) else None
 
 
 def _check_precision(values: pa.Array) -> None:
@@ -49,31 +93,63 @@ def _check_precision(values: pa.Array) -> None:
         )
 
 
-def _normalize_text(index: int, text: str, marks: DecimalMarks) -> str:
+def _normalize_text(index: int, text: str, name: str, marks: DecimalMarks | None) -> str:
     # Unlike Python, Arrow before version 25 does not compose accents.
     text = unicodedata.normalize("NFC", text.rstrip("\0").strip())
     if text in _NULL_TEXTS:
         return ""
     if match := _MIDNIGHT.fullmatch(text):
         return match[1]
-    text = _remove_locale(text, marks)
-    if _SPREADSHEET_ROUNDING.fullmatch(text):
-        raise TextValueError(index, "an id with all its digits, not one that a spreadsheet has rounded")
+    if marks is not None:
+        text = _remove_locale(index, text, name, marks)
+        if _SPREADSHEET_ROUNDING.fullmatch(text):
+            raise TextValueError(index, "an id with all its digits, not one that a spreadsheet has rounded")
+        if _SIX_DIGIT_ROUNDING.fullmatch(text) and not marks.has_value(name, _SEVEN_DIGITS):
+            raise TextValueError(index, "an id with all its digits, not one that is rounded to six")
     if _SCIENTIFIC.fullmatch(text):
+        if abs(Decimal(text)) > _MAX_EXACT_FLOAT:
+            raise TextValueError(
+                index, f"an id without an exponent, since float64 rounds ids above {_MAX_EXACT_FLOAT}"
+            )
         text = f"{Decimal(text):f}"
+    return trim_fraction(text)
+
+
+def trim_fraction(text: str) -> str:
+    """Return a decimal fraction without trailing zeros, and other text unchanged."""
     if text.strip("-.") and (match := _FRACTION.fullmatch(text)):
-        text = f"{match[1]}{match[2] or 0}.{match[3]}".removesuffix(".")
+        return f"{match[1]}{match[2] or 0}.{match[3]}".removesuffix(".")
     return text
 
 
-def _remove_locale(text: str, marks: DecimalMarks) -> str:
+def _remove_locale(index: int, text: str, name: str, marks: DecimalMarks) -> str:
     """Return a number with a decimal point and without thousands separators, and other text unchanged."""
     if _SPACE_GROUPS.fullmatch(text):
-        return re.sub(f"[{GROUP_SEPARATORS}]|[.,]0+", "", text)
-    if _COMMA_GROUPS.fullmatch(text) and marks.file_marks != {","}:
+        return re.sub(f"[{GROUP_SEPARATORS}]|[.,]0+$", "", text)
+    if _COMMA_GROUPS.fullmatch(text) and _has_thousands_separator(index, text, ",", name, marks):
         return text.replace(",", "")
-    if _POINT_GROUPS.fullmatch(text) and marks.file_marks == {","} and not marks.is_point_default:
+    if _POINT_GROUPS.fullmatch(text) and _has_thousands_separator(index, text, ".", name, marks):
         return text.replace(".", "").replace(",", ".")
-    if (match := _DECIMAL_COMMA.fullmatch(text)) and (match["certain"] or not marks.is_point_default):
+    if (match := _DECIMAL_COMMA.fullmatch(text)) and (match["certain"] or marks.separator == ";"):
         return text.replace(",", ".")
     return text
+
+
+def _has_thousands_separator(index: int, text: str, mark: str, name: str, marks: DecimalMarks) -> bool:
+    """Return whether `mark` groups the digits of `text`, which has that shape. Raise if it is ambiguous."""
+    mark_count = text.count(".") + text.count(",")
+    if mark_count > text.count(mark) or (mark == "," and mark_count > 1):
+        return True
+    file_mark = marks.find_file_mark()
+    if file_mark == mark:
+        # With tabs or pipes, only numeric columns without a fraction leave the point as the default.
+        is_default = marks.separator in ("\t", "|") and mark == "." and not marks.is_proved(".")
+        if not (is_default and marks.has_value(name, SHORT_INTEGER) and marks.has_value(name, PADDED_GROUP)):
+            return False
+        file_mark = None
+    if marks.has_value(name, _UNGROUPED[mark]):
+        return False
+    if file_mark is None and mark_count == 1:
+        raise TextValueError(index, "a category without a thousands separator, since it could be a fraction")
+    is_address = _IPV4_ADDRESS.fullmatch(text) and not marks.has_value(name, _POINT_GROUPED_ID)
+    return file_mark is not None and not is_address

@@ -148,7 +148,7 @@ class _TableChecker:
             if self._kind != TEST or has_labels(self._path, self._schema):
                 names.append(self._schema.label)
                 self._report.fraud_count = 0
-            for batch in read_batches(self._path, names):
+            for batch in read_batches(self._path, names, schema=self._schema):
                 self._check_batch(batch)
                 if self.is_valid:
                     self._reservoir.add_batch(batch)

@@ -1,7 +1,7 @@
 """Reads a part of a large training table that represents all of it (journal/first-sample.md)."""
 
 import math
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from pathlib import Path
@@ -9,9 +9,9 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from fallowmere.data.layout import list_files
+from fallowmere.data.layout import list_file_constants
 from fallowmere.data.schema import Schema
-from fallowmere.data.tables import Batch, ParquetFile, TableFile
+from fallowmere.data.tables import Batch, EmptyTableError, ParquetFile, TableFile
 
 # Parsing a row of CSV takes about this many times as long as decoding it from Parquet.
 _CSV_ROW_COST = 8
@@ -53,10 +53,13 @@ class ChunkedTable:
 
     def __init__(self, table_path: Path, schema: Schema, names: Sequence[str]) -> None:
         self._schema = schema
-        self._open_file = lru_cache(1)(partial(_open_file, table_path, schema, names))
+        constants = list_file_constants(table_path)
+        self._open_file = lru_cache(1)(partial(_open_file, constants, schema, names))
         self.fallible_names: set[str] = set()
         self.footer_metadata: dict[bytes, bytes] = {}
-        self.chunks = [chunk for path in list_files(table_path) for chunk in self._list_chunks(path)]
+        self.chunks = [chunk for path in constants for chunk in self._list_chunks(path)]
+        if not self.chunks and all(self._open_file(path).is_empty for path in constants):
+            raise EmptyTableError(table_path)
         if table_path.is_file() and isinstance(reader := self._open_file(table_path).reader, ParquetFile):
             self.footer_metadata = reader.metadata.metadata or {}
 
@@ -78,7 +81,8 @@ class ChunkedTable:
         partition = tuple(map(file.partition.get, strata_names))
         if not isinstance(reader, ParquetFile):
             self.fallible_names.update(schema.feature_columns)
-            yield Chunk(path, None, reader.estimated_row_count, partition)
+            if not reader.is_empty:
+                yield Chunk(path, None, reader.estimated_row_count, partition)
             return
         types = dict(zip(reader.column_names, reader.arrow_schema.types, strict=True))
         for name in schema.feature_columns:
@@ -95,8 +99,10 @@ class ChunkedTable:
                 yield Chunk(path, index, row_count, (partition, ranges))
 
 
-def _open_file(table_path: Path, schema: Schema, names: Sequence[str], path: Path) -> TableFile:
-    file = TableFile(table_path, path, names)
+def _open_file(
+    constants: Mapping[Path, Mapping[str, str | None]], schema: Schema, names: Sequence[str], path: Path
+) -> TableFile:
+    file = TableFile(path, constants[path], names, schema=schema)
     if isinstance(file.reader, ParquetFile):
         file.reader.keep_dictionaries(
             [file.stored_names.get(name, "") for name in (schema.source, schema.segment)]

@@ -22,7 +22,10 @@ class ColumnError(InputError):
 
     def __init__(self, batch: Batch, column: str, index: int, expected: str) -> None:
         self.path, self.column, self.row = batch.path, column, int(batch.row_numbers[index])
-        value = batch.columns[column][index].as_py()
+        try:
+            value = batch.columns[column][index].as_py()
+        except (OverflowError, ValueError, KeyError):  # Python has no such date or time zone.
+            value = batch.columns[column].type
         self.reason = f"expected {expected}, found {'null' if value is None else repr(value)[:80]}"
         super().__init__(f"{self.path}, column {column!r}, row {self.row}: {self.reason}")
 
@@ -74,7 +77,9 @@ def hash_categories(batch: Batch, name: str, seed: int) -> NDArray[np.uint32]:
         # An invalid entry may be unused. If not, the general path names its row.
         with suppress(TextValueError):
             return _hash_texts(
-                format_categories(column.dictionary, batch.decimal_marks), column.indices.to_numpy(), seed
+                format_categories(column.dictionary, name, batch.decimal_marks),
+                column.indices.to_numpy(),
+                seed,
             )
     return _hash_texts(*encode_categories(batch, name), seed)
 
@@ -101,9 +106,11 @@ def encode_categories(batch: Batch, name: str) -> tuple[list[str], NDArray[np.in
         values = encoded.dictionary
     indices = encoded.indices.to_numpy()
     try:
-        return format_categories(values, batch.decimal_marks), indices
+        return format_categories(values, name, batch.decimal_marks), indices
     except TextValueError as error:
         raise ColumnError(batch, name, int((indices == error.index).argmax()), error.expected) from None
+    except pa.ArrowException as error:
+        raise ColumnError(batch, name, 0, f"a value that can be written as text ({error})") from None
 
 
 def get_scalar_column(batch: Batch, name: str) -> pa.Array:

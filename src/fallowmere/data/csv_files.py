@@ -1,5 +1,6 @@
 """CSV as spreadsheets and database exports write it: any separator, a title above the header, empty rows."""
 
+import codecs
 import csv
 import io
 import lzma
@@ -8,6 +9,7 @@ import zipfile
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import IO
 
@@ -18,6 +20,8 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from fallowmere.data.schema import normalize_column_name
+from fallowmere.data.totals import TOTALS_MESSAGE, find_subtotal_row
+from fallowmere.data.xz_streams import XzReader
 from fallowmere.errors import InputError
 
 CSV_ERRORS = (csv.Error, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error)
@@ -25,11 +29,17 @@ BLOCK_BYTES = 1 << 20
 _SEPARATORS = ",;\t|"
 _SAMPLE_BYTES, _SAMPLE_LINE_COUNT = 1 << 18, 200
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+_read_cells = partial(csv.reader, skipinitialspace=True)
 _QUOTING_ADVICE = 'enclose a value that has a quote in quotes, and double that quote: "TV 55"""'
 
 
 class CsvFile:
-    """A CSV file whose header is the first line with the most of `expected_names`."""
+    """A CSV file whose header is the first line with the most of `expected_names`.
+
+    Attributes:
+        is_empty: Whether the file has no text at all. It then has the columns `expected_names`, and no row.
+        last_cells: All cells of the last row, once `read_columns` has reached the end of the file.
+    """
 
     def __init__(self, path: Path, expected_names: Sequence[str]) -> None:
         with _open_stream(path) as stream:
@@ -38,14 +48,21 @@ class CsvFile:
         whole_lines = raw_lines[:-1] if len(sample) == _SAMPLE_BYTES else raw_lines
         lines = [line.decode("utf-8-sig") for line in whole_lines[:_SAMPLE_LINE_COUNT]]
         self._path = path
+        self.last_cells: list[str] = []
+        self.is_empty = len(sample) < _SAMPLE_BYTES and not sample.removeprefix(codecs.BOM_UTF8).strip()
+        if self.is_empty:
+            self.column_names, self.separator, self.estimated_row_count = list(expected_names), ",", 0
+            return
         self._header_index, self.separator = _find_header(path, lines, expected_names)
-        rows = csv.reader(lines[self._header_index :], delimiter=self.separator)
+        rows = _read_cells(lines[self._header_index :], delimiter=self.separator)
         self.column_names = next(rows)
         self._header_size = sum(map(len, raw_lines[: self._header_index + rows.line_num]))
         self._cell_count = len(self.column_names)
         while not self.column_names[-1].strip():
             self.column_names.pop()
         # Either the header or the rows may end in separators.
+        text, _ = _split_rows(b"".join(whole_lines)[self._header_size :] + b"\n", self.separator)
+        rows = _read_cells(io.StringIO(text.decode(), newline=""), delimiter=self.separator)
         first_row = next((row for row in rows if "".join(row).strip()), [])
         if len(first_row) >= len(self.column_names) and not "".join(first_row[self._cell_count :]).strip():
             self._padding_indices = range(self._cell_count, len(first_row))
@@ -59,6 +76,9 @@ class CsvFile:
 
     def read_columns(self, names: Sequence[str]) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         """Yield batches of the columns `names` as text, with the number of each row."""
+        if self.is_empty:
+            return
+        last_row = None
         next_row, remainder, is_last = self._header_index + 2, b"", False
         with _open_stream(self._path) as stream:
             stream.read(self._header_size)
@@ -69,6 +89,7 @@ class CsvFile:
                 if text:
                     cells, row_numbers, next_row = self._parse_rows(text, next_row)
                     if len(cells):
+                        last_row = cells.slice(len(cells) - 1)
                         columns = {name: cells.column(self.column_names.index(name)) for name in names}
                         yield pa.record_batch(columns), row_numbers
                 if len(remainder) > (0 if is_last else BLOCK_BYTES):
@@ -76,6 +97,8 @@ class CsvFile:
                         f"{self._path}, row {next_row}: a quoted value does not end before a separator or a "
                         f"line break; {_QUOTING_ADVICE}"
                     )
+        if last_row is not None:
+            self.last_cells = [column[0].as_py() for column in last_row.columns[: len(self.column_names)]]
 
     def _parse_rows(self, text: bytes, first_row: int) -> tuple[pa.RecordBatch, NDArray[np.int64], int]:
         """Return the rows of `text` that are not blank, their numbers, and the number of the next row."""
@@ -114,6 +137,8 @@ class CsvFile:
             self._check_line_breaks(cells, row_numbers)
         if (is_blank := _find_blank_rows(cells, range(self._cell_count))).any():
             cells, row_numbers = cells.filter(~is_blank), row_numbers[~is_blank]
+        if (index := find_subtotal_row(cells)) is not None:
+            raise InputError(f"{self._path}, row {row_numbers[index]}: {TOTALS_MESSAGE}")
         return cells, row_numbers, next_row
 
     def _check_line_breaks(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
@@ -133,10 +158,12 @@ class CsvFile:
 def _open_stream(path: Path) -> Iterator[IO[bytes] | io.BufferedIOBase]:
     """Yield the decompressed content of `path`."""
     suffix = path.suffix.lower()
+    if suffix == ".xz":
+        with path.open("rb") as file, io.BufferedReader(XzReader(file)) as content:
+            yield content
+        return
     if suffix != ".zip":
-        with (
-            lzma.open(path) if suffix == ".xz" else pa.input_stream(path, _ARROW_CODECS.get(suffix)) as stream
-        ):
+        with pa.input_stream(path.absolute(), _ARROW_CODECS.get(suffix)) as stream:
             yield stream
         return
     with zipfile.ZipFile(path) as archive:
@@ -155,7 +182,7 @@ def _split_rows(text: bytes, separator: str) -> tuple[bytes, bytes]:
     """Return the longest prefix of `text` that consists of correctly quoted rows, and the remainder.
 
     Arrow accepts any quoting, and then merges rows. A row that is valid only with backslash escapes, which
-    Spark and MySQL write, is returned with doubled quotes.
+    Spark and MySQL write, is returned with doubled quotes. Spaces before an opening quote are removed.
     """
     end = max(text.rfind(b"\n"), text.rfind(b"\r", 0, -1)) + 1
     if b'"' not in text:
@@ -165,16 +192,17 @@ def _split_rows(text: bytes, separator: str) -> tuple[bytes, bytes]:
         return re.compile(pattern.replace(",", re.escape(separator)).encode(), re.DOTALL)
 
     escaped = r'"(?:[^"\\]++|\\.)*+"'
-    standard_cell, escaped_cell = (
-        rf'(?:{quoted} *+|(?!")[^,\r\n]*+)' for quoted in (r'(?:"[^"]*+")++', escaped)
-    )
+    standard = r'(?:"[^"]*+")++'
+    # After a space, a quote that does not close on its line is ordinary text.
+    unquoted = r'(?!"| ++"(?:[^"\\\r\n]|\\.|"")*+" *+[,\r\n])[^,\r\n]*+'
+    standard_cell, escaped_cell = (rf"(?: *+{quoted} *+|{unquoted})" for quoted in (standard, escaped))
     # `"a\",b"` is also two standard cells, of which the second ends in a stray quote.
     standard_cell = (
-        rf'(?!"[^"\\]*+\\",[^"\r\n]*+(?<!,)"[,\r\n]){standard_cell}' if b'\\"' in text else standard_cell
+        rf'(?! *+"[^"\\]*+\\",[^"\r\n]*+(?<!,)"[,\r\n]){standard_cell}' if b'\\"' in text else standard_cell
     )
     standard_rows = compile_pattern(rf"(?>{standard_cell}(?:,{standard_cell})*(?:\r\n?|\n))*")
     escaped_row = compile_pattern(rf"{escaped_cell}(?:,{escaped_cell})*(?:\r\n?|\n)")
-    escaped_value = compile_pattern(rf"(?<![^,]){escaped}")
+    escaped_value = compile_pattern(rf"(?<![^,]) *+{escaped}")
     parts, position = [], 0
     while rows := standard_rows.match(text, position, end):
         parts.append(rows[0])
@@ -183,7 +211,10 @@ def _split_rows(text: bytes, separator: str) -> tuple[bytes, bytes]:
             break
         parts.append(escaped_value.sub(_replace_escapes, row[0]))
         position = row.end()
-    return b"".join(parts), text[position:]
+    rows_text = b"".join(parts)
+    if b' "' in rows_text:
+        rows_text = compile_pattern(rf"(?<![^,\r\n]) *+({standard}) *+(?![^,\r\n])").sub(rb"\1", rows_text)
+    return rows_text, text[position:]
 
 
 def _replace_escapes(value: re.Match[bytes]) -> bytes:
@@ -196,7 +227,7 @@ def _find_header(path: Path, lines: Sequence[str], expected_names: Sequence[str]
     match_counts = {}
     for index, line in enumerate(lines):
         for separator in _SEPARATORS:
-            cells = next(csv.reader([line], delimiter=separator), [])
+            cells = next(_read_cells([line], delimiter=separator), [])
             match_counts[index, separator] = len(expected.intersection(map(normalize_column_name, cells)))
             if match_counts[index, separator] == len(expected):
                 return index, separator

@@ -21,7 +21,7 @@ def find_held_out_rows(validation_path: Path, schema: Schema) -> NDArray[np.bool
     Adding, removing, reordering or relabelling other rows does not move a row. Rows with equal features are
     numbered and decided separately, so that a frequent combination is split like any other rows.
     """
-    batches = read_batches(validation_path, schema.feature_columns)
+    batches = read_batches(validation_path, schema.feature_columns, schema=schema)
     keys = np.concatenate(
         [np.empty(0, np.uint64), *(_hash_features(encode_batch(batch, schema)) for batch in batches)]
     )

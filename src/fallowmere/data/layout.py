@@ -6,12 +6,14 @@ import stat
 from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
+from urllib.parse import unquote
 
 from fallowmere.data.table_formats import DELTA_LOG_NAME, check_plain_directory, list_delta_files
 from fallowmere.errors import InputError
 
 TABLE_NAMES = TRAIN, VALIDATION, TEST = "train", "validation", "test"
 COMPRESSION_SUFFIXES = (".gz", ".bz2", ".zst", ".lz4", ".xz", ".zip")
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 SKIPPED_DIRECTORY = "is not used as a bank, because it has no train or validation table"
 _TABLE_SUFFIXES = (
     ".parquet",
@@ -112,20 +114,35 @@ def scan_data_directory(data_directory: Path) -> tuple[list[str], list[Path]]:
 
 def list_files(table_path: Path) -> list[Path]:
     """Return each data file of a table once, in natural order: `part.2` precedes `part.10`."""
+    return list(list_file_constants(table_path))
+
+
+def list_file_constants(table_path: Path) -> dict[Path, dict[str, str | None]]:
+    """Return `list_files`, each with the value of each column that the file itself need not store.
+
+    A directory name such as `channel=online` gives one, and so does the log of a Delta Lake table.
+    """
     try:
         if table_path.is_file():
-            return [table_path]
+            return {table_path: {}}
         if table_path.exists() and not table_path.is_dir():
             raise InputError(f"{table_path} is a pipe or a device; a table must be a file or a directory")
         for parent in table_path.resolve().parents:
             check_plain_directory(parent, table_path)
-        paths = sorted(_walk_directory(table_path, {}), key=_get_natural_key)
+        constants = dict(_walk_directory(table_path, {}))
     except OSError as error:
         raise InputError(f"cannot read {error.filename or table_path}: {error.strerror}") from error
+    paths = sorted(constants, key=_get_natural_key)
     if not paths:
         raise InputError(f"{table_path} is neither a file nor a directory with data files")
     _check_distinct_files(paths)
-    return paths
+    return {path: _merge_constants(path.relative_to(table_path), constants[path]) for path in paths}
+
+
+def _merge_constants(relative_path: Path, logged: dict[str, str | None]) -> dict[str, str | None]:
+    pairs = (name.split("=", 1) for name in relative_path.parts[:-1] if "=" in name)
+    partition = {unquote(key): None if value == _NULL_PARTITION else unquote(value) for key, value in pairs}
+    return partition | {name: value for name, value in logged.items() if value or name not in partition}
 
 
 def _check_distinct_files(paths: list[Path]) -> None:
@@ -139,10 +156,12 @@ def _check_distinct_files(paths: list[Path]) -> None:
             raise InputError(f"{other} and {path} are two forms of one file; keep one")
 
 
-def _walk_directory(directory: Path, visited: dict[Path | tuple[int, int], Path]) -> Iterator[Path]:
+def _walk_directory(
+    directory: Path, visited: dict[Path | tuple[int, int], Path]
+) -> Iterator[tuple[Path, dict[str, str | None]]]:
     """Yield the files below `directory`. Unlike `rglob`, this follows links and raises every `OSError`."""
     if (directory / DELTA_LOG_NAME).exists():
-        yield from list_delta_files(directory)
+        yield from list_delta_files(directory).items()
         return
     check_plain_directory(directory, directory)
     for path in directory.iterdir():
@@ -158,7 +177,7 @@ def _walk_directory(directory: Path, visited: dict[Path | tuple[int, int], Path]
         if stat.S_ISDIR(status.st_mode):
             yield from _walk_directory(path, visited)
         elif stat.S_ISREG(status.st_mode):
-            yield path
+            yield path, {}
         else:
             raise InputError(f"{path} is a pipe or a device; a table must consist of regular files")
 

@@ -1,5 +1,6 @@
 """Streams a table as records or as model-ready rows, and writes scores."""
 
+import logging
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -10,16 +11,20 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_categories
+from fallowmere.data.csv_output import format_csv_column
 from fallowmere.data.rows import SOURCE_HASH_SEED, Records, Rows, create_record_dtype
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, read_batches
+from fallowmere.errors import InputError
 from fallowmere.files import open_atomically
 
 SCORE_COLUMN = "score"
 SCORE_FIELD = pa.field(SCORE_COLUMN, pa.float32())
 # Bounds the memory of a model's activations.
 SCORING_ROW_COUNT = 4096
+
+_logger = logging.getLogger(__name__)
 
 
 def encode_batch(batch: Batch, schema: Schema) -> Records:
@@ -39,7 +44,7 @@ def encode_batch(batch: Batch, schema: Schema) -> Records:
 def iterate_rows(path: Path, schema: Schema, scaling: Scaling, with_label: bool = False) -> Iterator[Rows]:
     """Yield all rows of the table at `path`, in order and in batches of bounded size."""
     names = (*schema.feature_columns, schema.label) if with_label else schema.feature_columns
-    for batch in read_batches(path, names):
+    for batch in read_batches(path, names, schema=schema):
         yield from split_records(encode_batch(batch, schema), schema, scaling)
 
 
@@ -51,7 +56,7 @@ def split_records(records: Records, schema: Schema, scaling: Scaling) -> Iterato
 
 def has_labels(path: Path, schema: Schema) -> bool:
     """Return whether the table at `path` has a label column that is not just a placeholder of nulls."""
-    batch = next(read_batches(path, schema.feature_columns, [schema.label]), None)
+    batch = next(read_batches(path, schema.feature_columns, [schema.label], schema), None)
     return (
         batch is not None
         and schema.label in batch.columns.column_names
@@ -64,12 +69,39 @@ def write_scores(path: Path, batches: Iterable[NDArray[np.floating]]) -> int:
     return write_batches(path, pa.schema([SCORE_FIELD]), ([scores.astype(np.float32)] for scores in batches))
 
 
-def write_batches(path: Path, file_schema: pa.Schema, batches: Iterable[list[pa.Array]]) -> int:
+def write_batches(path: Path, input_schema: pa.Schema, batches: Iterable[list[pa.Array]]) -> int:
     """Atomically write the columns of `batches`, as CSV if `path` ends in `.csv`; return the row count."""
-    writer_type = pyarrow.csv.CSVWriter if path.suffix.lower() == ".csv" else pq.ParquetWriter
-    row_count = 0
-    with open_atomically(path) as file, writer_type(file, file_schema) as writer:
-        for columns in batches:
-            writer.write_batch(pa.record_batch(columns, schema=file_schema))
-            row_count += len(columns[0])
+    is_csv, row_count, escape_count = path.suffix.lower() == ".csv", 0, 0
+
+    def format_columns(columns: Iterable[pa.Array]) -> list[pa.Array]:
+        nonlocal escape_count
+        results = list(map(format_csv_column, columns))
+        escape_count += sum(count for _, count in results)
+        return [column for column, _ in results]
+
+    file_schema = input_schema
+    try:
+        if is_csv:
+            names, *empty_columns = format_columns(
+                [pa.array(file_schema.names), *(pa.nulls(0, type) for type in file_schema.types)]
+            )
+            file_schema = pa.record_batch(empty_columns, names.to_pylist()).schema
+        writer_type = pyarrow.csv.CSVWriter if is_csv else pq.ParquetWriter
+        with open_atomically(path) as file, writer_type(file, file_schema) as writer:
+            for columns in batches:
+                arrays = pa.record_batch(columns, schema=input_schema).columns
+                writer.write_batch(
+                    pa.record_batch(format_columns(arrays) if is_csv else arrays, schema=file_schema)
+                )
+                row_count += len(columns[0])
+    except pa.ArrowException as error:
+        advice = "; write Parquet, which holds every column type" if is_csv else ""
+        raise InputError(f"cannot write {path}: {error}{advice}") from error
+    if escape_count:
+        _logger.warning(
+            "warning: %d values in %r would be formulas in a spreadsheet, and have a leading apostrophe; "
+            "remove it before a join, or write Parquet",
+            escape_count,
+            str(path),
+        )
     return row_count

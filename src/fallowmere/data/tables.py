@@ -1,11 +1,10 @@
 """Streams the columns of a Parquet file, a CSV file or a partitioned directory in bounded memory."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
-from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -13,14 +12,28 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fallowmere.data.csv_files import CSV_ERRORS, CsvFile
-from fallowmere.data.layout import list_files
-from fallowmere.data.schema import normalize_column_name
+from fallowmere.data.layout import list_file_constants
+from fallowmere.data.schema import Schema, normalize_column_name
 from fallowmere.data.text_numbers import DecimalMarks
+from fallowmere.data.totals import (
+    TOTALS_MESSAGE,
+    can_be_sum_row,
+    ends_with_maximum,
+    ends_with_sum,
+    has_totals_label,
+    is_footer,
+)
 from fallowmere.errors import InputError
 
 BATCH_ROW_COUNT = 131_072
 _MIN_BATCH_ROW_COUNT, _BATCH_CELL_COUNT = 4096, 1_000_000
-_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+
+
+class EmptyTableError(InputError):
+    """No file of a table has any content."""
+
+    def __init__(self, table_path: Path) -> None:
+        super().__init__(f"{table_path} is empty, so it has no header")
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,61 +102,133 @@ class ParquetFile:
 
 
 class TableFile:
-    """One file of a table. Directory names such as `channel=online` are columns too.
+    """One file of a table.
 
     Attributes:
+        partition: The columns that have one value in the whole file, as `list_file_constants` returns them.
+        available_names: All its columns, with those of `partition`.
         stored_names: The file's spelling of each requested column that it has.
     """
 
     def __init__(
-        self, table_path: Path, path: Path, column_names: Sequence[str], optional_names: Sequence[str] = ()
+        self,
+        path: Path,
+        partition: Mapping[str, str | None],
+        column_names: Sequence[str],
+        optional_names: Sequence[str] = (),
+        schema: Schema | None = None,
     ) -> None:
-        self.path = path
-        directories = path.relative_to(table_path).parts[:-1]
-        self.partition = {
-            unquote(key): value for key, value in (name.split("=", 1) for name in directories if "=" in name)
-        }
-        names = [*column_names, *optional_names]
+        """With `schema`, the header and the decimal marks are the same whichever columns are requested."""
+        self.path, self.partition = path, partition
+        names = list(
+            dict.fromkeys([*column_names, *optional_names, *(schema.feature_columns if schema else ())])
+        )
         with _translate_errors(path):
+            if path.suffix.lower() == ".parquet" and path.stat().st_size == 0:
+                raise InputError(f"{path} is empty, which no complete Parquet file is")
             self.reader = ParquetFile(path) if is_parquet(path) else CsvFile(path, names)
         in_file = self.reader.column_names
-        available = [*in_file, *(key for key in self.partition if key not in in_file)]
+        normalized_names = set(map(normalize_column_name, in_file)) if partition else set()
+        self.available_names = available = [
+            *in_file,
+            *(key for key in partition if normalize_column_name(key) not in normalized_names),
+        ]
         self.stored_names = {name: match for name in names if (match := _match_column(path, name, available))}
         if missing := [name for name in column_names if name not in self.stored_names]:
             raise InputError(f"{path} lacks the columns {missing}; it has {available}")
+        self._feature_names = schema.feature_columns if schema else names
+        self._numeric_names = [
+            name for name in (schema.numeric if schema else names) if name in self.stored_names
+        ]
+        self._read_columns = partial(_read_columns, path, self.reader, self.stored_names, partition)
+        self._decimal_marks = DecimalMarks(
+            self.reader.separator if isinstance(self.reader, CsvFile) else None,
+            partial(_drop_row_numbers, self._read_columns),
+            self._numeric_names,
+        )
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether the file lacks even a header, as the part that Spark writes for an empty partition does."""
+        return isinstance(self.reader, CsvFile) and self.reader.is_empty
 
     def read_batches(self, names: Sequence[str], row_group: int | None = None) -> Iterator[Batch]:
         """Yield the columns `names` of the whole file, or of one row group of a Parquet file."""
-        reader, stored_names = self.reader, {name: self.stored_names[name] for name in names}
-        in_file = [name for name in dict.fromkeys(stored_names.values()) if name in reader.column_names]
-        if isinstance(reader, CsvFile):
-            batches, decimal_marks = reader.read_columns(in_file), DecimalMarks(reader.separator != ";")
-        else:
-            batches, decimal_marks = reader.read_columns(in_file, row_group), DecimalMarks(True)
-        with _translate_errors(self.path):
-            for stored_columns, row_numbers in batches:
-                columns = pa.record_batch(
-                    {
-                        name: _replace_view(stored_columns[stored])
-                        if stored in in_file
-                        else _repeat_value(self.partition[stored], len(row_numbers))
-                        for name, stored in stored_names.items()
-                    }
+        batch = None
+        for columns, row_numbers in self._read_columns(names, row_group):
+            yield (batch := Batch(self.path, columns, row_numbers, self._decimal_marks))
+        if batch and isinstance(self.reader, CsvFile) and self._is_totals_row(self.reader.last_cells, batch):
+            raise InputError(f"{self.path}, row {batch.row_numbers[-1]}: {TOTALS_MESSAGE}")
+
+    def _is_totals_row(self, cells: Sequence[str], last_batch: Batch) -> bool:
+        marks, columns = self._decimal_marks, last_batch.columns
+        starts_with_feature = self.available_names[0] in map(self.stored_names.get, self._feature_names)
+        return (
+            has_totals_label(cells)
+            or (is_footer(cells) and not starts_with_feature)
+            or (
+                can_be_sum_row(cells)
+                and any(
+                    ends_with_maximum(columns[name].cast(pa.string()), name, marks)
+                    and ends_with_sum((part[name] for part, _ in self._read_columns([name])), name, marks)
+                    for name in self._numeric_names
+                    if name in columns.column_names
                 )
-                decimal_marks.observe_batch(columns)
-                yield Batch(self.path, columns, row_numbers, decimal_marks)
+            )
+        )
 
 
 def read_batches(
-    table_path: Path, column_names: Sequence[str], optional_names: Sequence[str] = ()
+    table_path: Path,
+    column_names: Sequence[str],
+    optional_names: Sequence[str] = (),
+    schema: Schema | None = None,
 ) -> Iterator[Batch]:
     """Yield the columns `column_names` of a table, and those of `optional_names` that it has.
 
-    Names match whatever their letter case and order.
+    Names match whatever their letter case and order. `schema` is as for `TableFile`.
     """
-    for path in list_files(table_path):
-        file = TableFile(table_path, path, column_names, optional_names)
-        yield from file.read_batches(list(file.stored_names))
+    has_header = False
+    for path, partition in list_file_constants(table_path).items():
+        file = TableFile(path, partition, column_names, optional_names, schema)
+        has_header |= not file.is_empty
+        names = dict.fromkeys([*column_names, *optional_names])
+        yield from file.read_batches([name for name in names if name in file.stored_names])
+    if not has_header:
+        raise EmptyTableError(table_path)
+
+
+def _read_columns(
+    path: Path,
+    reader: ParquetFile | CsvFile,
+    stored_names: Mapping[str, str],
+    partition: Mapping[str, str | None],
+    names: Sequence[str],
+    row_group: int | None = None,
+) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
+    in_file = list(
+        dict.fromkeys(stored_names[name] for name in names if stored_names[name] in reader.column_names)
+    )
+    batches = (
+        reader.read_columns(in_file)
+        if isinstance(reader, CsvFile)
+        else reader.read_columns(in_file, row_group)
+    )
+    with _translate_errors(path):
+        for stored_columns, row_numbers in batches:
+            columns = {
+                name: _replace_view(stored_columns[stored_names[name]])
+                if stored_names[name] in in_file
+                else pa.repeat(partition[stored_names[name]], len(row_numbers))
+                for name in names
+            }
+            yield pa.record_batch(columns), row_numbers
+
+
+def _drop_row_numbers(
+    read_columns: Callable[[Sequence[str]], Iterator[tuple[pa.RecordBatch, object]]], names: Sequence[str]
+) -> Iterator[pa.RecordBatch]:
+    return (columns for columns, _ in read_columns(names))
 
 
 def is_parquet(path: Path) -> bool:
@@ -178,8 +263,3 @@ def _replace_view(column: pa.Array) -> pa.Array:
     if pa.types.is_string_view(column.type):
         return column.cast(pa.string())
     return column.cast(pa.binary()) if pa.types.is_binary_view(column.type) else column
-
-
-def _repeat_value(partition_value: str, row_count: int) -> pa.Array:
-    value = None if partition_value == _NULL_PARTITION else unquote(partition_value)
-    return pa.repeat(pa.scalar(value, pa.string()), row_count)

@@ -1,13 +1,15 @@
 """Numbers and times that are stored as text. `1,234` is read only if its file shows what the comma means."""
 
 import re
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
-from functools import cached_property
 from zoneinfo import ZoneInfo
 
 import pyarrow as pa
 import pyarrow.compute as pc
+
+from fallowmere.data.column_scans import ColumnReader, ColumnScan
 
 _NULL_NUMBERS = ["", "na", "n/a", "#n/a", "<na>", "nan", "nat", "null", "none", "\\n"]
 _OTHER_MARK = {".": ",", ",": "."}
@@ -18,7 +20,34 @@ _TIME_OF_DAY = re.compile(r"(\d{1,9}):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?(?: ?([A
 _ZONED_TIME = re.compile(
     r"(.*?:[\d.,]+) ?(?:UTC|GMT|Z)? ?([-+][\d:]+)?(?: UTC)?(?: ?\[?([A-Z]\w+/[\w/-]+)\]?)?"
 )
+# `fromisoformat` takes any character for the T, and a fraction of an hour for one of a second.
+_ISO_TIME = re.compile(
+    r"\d{4}-\d\d-\d\d([T ]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)?(Z|[-+]\d\d(:?\d\d){0,2})?)?", re.ASCII
+)
+_TIME_EXAMPLE = "a time such as 2024-03-31 18:05:00 +01:00"
 _PROBE_ROW_COUNT = 256
+
+
+def _get_grouped_pattern(mark: str) -> str:
+    """Return the pattern of an integer with thousands separators, or with those of India."""
+    separator = f"[{_OTHER_MARK[mark]}{GROUP_SEPARATORS}]"
+    return rf"[1-9](\d{{0,2}}({separator}\d{{3}})*|\d?(,\d\d)+){separator}\d{{3}}"
+
+
+def _get_proof_pattern(mark: str) -> str:
+    """Return the pattern of a number that is valid only if `mark` is the decimal mark."""
+    fraction = rf"\d*[{mark}](\d\d?|\d{{4,}}|\d+[eE][-+]?\d+)"
+    long_integer = rf"(0\d*|\d{{4,}}|{_get_grouped_pattern(mark)})?[{mark}]\d+"
+    groups = rf"[1-9]\d{{0,2}}([{_OTHER_MARK[mark]}]\d{{3}}){{2,}}"
+    return rf"^[-+(\s{chr(0x2212)}]*({fraction}|{long_integer}|{groups})[-)\s]*$"
+
+
+_PROOFS = {mark: _get_proof_pattern(mark) for mark in _OTHER_MARK}
+# By decimal mark: a number that has the other mark as a thousands separator, and then a second mark.
+_GROUP_PROOFS = {mark: rf"[{other}]\d+[.,]" for mark, other in _OTHER_MARK.items()}
+# No format writes both 450 and 12.500 for fractions.
+SHORT_INTEGER, PADDED_GROUP = r"^[-+(]?[1-9]\d{0,2}[-)]?$", r"[.,]\d\d0[-)]?$"
+_NUMBER_PATTERNS = (*_PROOFS.values(), *_GROUP_PROOFS.values(), SHORT_INTEGER, PADDED_GROUP)
 
 
 class TextValueError(ValueError):
@@ -29,51 +58,61 @@ class TextValueError(ValueError):
 
 
 class DecimalMarks:
-    """What the batches of one file have shown about its decimal marks.
+    """What the whole of one file shows about its decimal marks. The file is searched only on demand.
 
     Attributes:
-        is_point_default: Whether `1.234` is a fraction if no value of the file decides it.
+        separator: That of a CSV file; None for Parquet.
+        column_marks: The decimal mark of each column for which a value has proved one.
+        is_time: Whether each column that has had a value holds times.
     """
 
-    def __init__(self, is_point_default: bool) -> None:
-        self.is_point_default = is_point_default
-        self._batches: list[pa.RecordBatch] = []
-        self._column_marks: dict[str, str] = {}
+    def __init__(
+        self, separator: str | None, read_columns: ColumnReader, numeric_names: Sequence[str]
+    ) -> None:
+        """Only the columns `numeric_names` are evidence for other columns."""
+        self.separator = separator
+        self.column_marks: dict[str, str] = {}
+        self.is_time: dict[str, bool] = {}
+        self._read_columns, self._numeric_names = read_columns, tuple(numeric_names)
+        self._scans: dict[tuple[tuple[str, ...], tuple[str, ...]], ColumnScan] = {}
 
-    def observe_batch(self, columns: pa.RecordBatch) -> None:
-        """Make `columns` the current batch. The evidence is the first and the current batch."""
-        self._batches[1:] = [columns]
+    def has_value(self, name: str, *patterns: str) -> bool:
+        """Return whether a value of the column `name`, in any row, matches one of `patterns`."""
+        if name in self._numeric_names and set(patterns) <= set(_NUMBER_PATTERNS):
+            return self._get_scan(self._numeric_names, _NUMBER_PATTERNS).has_match([name], *patterns)
+        return self._get_scan((name,), patterns).has_match([name], *patterns)
 
-    def list_samples(self, name: str) -> list[pa.Array]:
-        """Return the text of the column `name` in the first and the current batch."""
-        return [batch[name].cast(pa.string()) for batch in self._batches]
+    def is_proved(self, mark: str) -> bool:
+        """Return whether a value of any numeric column proves the decimal mark `mark`."""
+        scan = self._get_scan(self._numeric_names, _NUMBER_PATTERNS)
+        return scan.has_match(self._numeric_names, _PROOFS[mark])
 
-    def find_column_mark(self, name: str) -> str | None:
-        """Return the decimal mark that the values of the column `name` prove, if any."""
-        if name not in self._column_marks:
-            samples = self.list_samples(name)
-            mark = next(filter(None, map(_find_mark, (samples[0][:_PROBE_ROW_COUNT], *samples))), None)
-            if mark is None:
-                return None
-            self._column_marks[name] = mark
-        return self._column_marks[name]
+    def find_file_mark(self) -> str | None:
+        """Return the decimal mark of a column that proves none, or None if the file leaves it open."""
+        if self.separator != ";":
+            return "," if not self.is_proved(".") and self.is_proved(",") else "."
+        marks = list(filter(self.is_proved, _OTHER_MARK))
+        return marks[0] if len(marks) == 1 else None
 
-    @cached_property
-    def file_marks(self) -> set[str]:
-        """The decimal marks that the requested columns of the first batch prove."""
-        columns = (column for column in self._batches[0].columns if column.type == pa.string())
-        return set(filter(None, map(_find_mark, columns)))
+    def _get_scan(self, names: tuple[str, ...], patterns: tuple[str, ...]) -> ColumnScan:
+        if (names, patterns) not in self._scans:
+            self._scans[names, patterns] = ColumnScan(self._read_columns, names, patterns)
+        return self._scans[names, patterns]
 
 
 def parse_numbers(column: pa.Array, name: str, marks: DecimalMarks) -> pa.Array:
     """Return the numbers or times in the text column `name` as float64, or raise `TextValueError`."""
     with suppress(pa.ArrowInvalid):
         numbers = pc.if_else(pc.equal(column, ""), None, column).cast(pa.float64())
-        if not pc.match_substring(column, ".").true_count or marks.find_column_mark(name) == ".":
+        has_point = pc.match_substring(column, ".").true_count
+        if not marks.is_time.get(name) and (not has_point or _find_column_mark(column, name, marks) == "."):
+            if pc.is_finite(numbers).true_count:
+                marks.is_time[name] = False
             return numbers
     text = pc.utf8_trim_whitespace(column)
     text = pc.if_else(pc.is_in(pc.ascii_lower(text), pa.array(_NULL_NUMBERS)), None, text)
-    if _count_matches(text.drop_null()[:1], _TIME_START):
+    first = text.drop_null()[:1]
+    if len(first) and marks.is_time.setdefault(name, bool(_count_matches(first, _TIME_START))):
         return pa.array([_parse_time(*item) for item in enumerate(text.to_pylist())], pa.float64())
     text = _normalize_signs(text)
     mark = _choose_mark(text, name, marks)
@@ -92,12 +131,6 @@ def _count_matches(text: pa.Array, pattern: str) -> int:
     return int(pc.match_substring_regex(text, pattern).true_count)
 
 
-def _get_grouped_pattern(mark: str) -> str:
-    """Return the pattern of an integer with thousands separators, or with those of India."""
-    separator = f"[{_OTHER_MARK[mark]}{GROUP_SEPARATORS}]"
-    return rf"[1-9](\d{{0,2}}({separator}\d{{3}})*|\d?(,\d\d)+){separator}\d{{3}}"
-
-
 def _normalize_signs(text: pa.Array) -> pa.Array:
     """Return `text` in lower case, with `(5)`, `5-` and the Unicode minus sign written as `-5`."""
     text = pc.replace_substring(pc.ascii_lower(text), "\u2212", "-")
@@ -108,33 +141,34 @@ def _normalize_signs(text: pa.Array) -> pa.Array:
 
 def _find_mark(text: pa.Array) -> str | None:
     """Return the mark that most values of `text` prove, since the other mark would make them invalid."""
-    counts = {}
-    for mark, other in _OTHER_MARK.items():
-        fraction = rf"\d*[{mark}](\d\d?|\d{{4,}}|\d+[eE][-+]?\d+)"
-        long_integer = rf"(0\d*|\d{{4,}}|{_get_grouped_pattern(mark)})?[{mark}]\d+"
-        groups = rf"[1-9]\d{{0,2}}([{other}]\d{{3}}){{2,}}"
-        counts[mark] = _count_matches(
-            text, rf"^[-+(\s{chr(0x2212)}]*({fraction}|{long_integer}|{groups})[-)\s]*$"
-        )
+    counts = {mark: _count_matches(text, pattern) for mark, pattern in _PROOFS.items()}
     return max(counts, key=counts.__getitem__) if any(counts.values()) else None
+
+
+def _find_column_mark(text: pa.Array, name: str, marks: DecimalMarks) -> str | None:
+    """Return the decimal mark that `text`, or else any other value of the column `name`, proves."""
+    if name not in marks.column_marks:
+        mark = _find_mark(text[:_PROBE_ROW_COUNT]) or _find_mark(text)
+        if mark is None and marks.has_value(name, *_PROOFS.values()):
+            mark = "." if marks.has_value(name, _PROOFS["."]) else ","
+        if mark is None:
+            return None
+        marks.column_marks[name] = mark
+    return marks.column_marks[name]
 
 
 def _choose_mark(text: pa.Array, name: str, marks: DecimalMarks) -> str:
     """Return the decimal mark of the column `name`, or raise if a value of `text` stays ambiguous."""
-    mark = marks.find_column_mark(name)
+    mark = _find_column_mark(text, name, marks) if _count_matches(text, "[.,]") else None
     is_ambiguous = pc.match_substring_regex(text, _AMBIGUOUS_NUMBER)
     if not is_ambiguous.true_count:
         return mark or "."
-    sample = pc.utf8_trim_whitespace(pa.concat_arrays(marks.list_samples(name)))
     if mark is None:
-        candidates = marks.file_marks
-        if marks.is_point_default:
-            candidates = set() if candidates == {","} else {"."}
-        # No format writes both 450 and 12.500 for fractions.
-        is_grouped = _count_matches(sample, r"^-?[1-9]\d{0,2}$") and _count_matches(sample, r"[.,]\d\d0$")
-        if len(candidates) == 1 and not is_grouped:
-            [mark] = candidates
-    elif _count_matches(sample, rf"[{_OTHER_MARK[mark]}]\d+[.,]"):
+        if not (marks.has_value(name, SHORT_INTEGER) and marks.has_value(name, PADDED_GROUP)):
+            mark = marks.find_file_mark()
+        # Only a file with semicolons shows that `12,500` is a fraction.
+        mark = None if mark == "," and marks.separator != ";" else mark
+    elif not _count_matches(text, f"[{_OTHER_MARK[mark]}]") or marks.has_value(name, _GROUP_PROOFS[mark]):
         return mark
     if mark is not None:
         is_ambiguous = pc.and_not(is_ambiguous, pc.match_substring(text, mark))
@@ -151,11 +185,13 @@ def _parse_time(index: int, text: str | None) -> float | None:
     if text is None:
         return None
     if match := _TIME_OF_DAY.fullmatch(text):
+        if match[4] and int(match[1]) > (23 if match[4] in "Pp" else 12):
+            raise TextValueError(index, _TIME_EXAMPLE)
         hours = int(match[1]) % 12 + 12 * (match[4] in "Pp") if match[4] else int(match[1])
         return 3600 * hours + 60 * int(match[2]) + float(match[3] or 0)
     local, offset, zone = match.groups("") if (match := _ZONED_TIME.fullmatch(text)) else (text, "", "")
-    try:
-        time = datetime.fromisoformat(local.replace("/", "-").upper() + offset)
-        return time.replace(tzinfo=time.tzinfo or (ZoneInfo(zone) if zone else UTC)).timestamp()
-    except (ValueError, KeyError, OSError):
-        raise TextValueError(index, "a time such as 2024-03-31 18:05:00 +01:00") from None
+    with suppress(ValueError, KeyError, OSError):
+        if _ISO_TIME.fullmatch(iso_text := local.replace("/", "-").upper() + offset):
+            time = datetime.fromisoformat(iso_text)
+            return time.replace(tzinfo=time.tzinfo or (ZoneInfo(zone) if zone else UTC)).timestamp()
+    raise TextValueError(index, _TIME_EXAMPLE)

@@ -10,10 +10,10 @@ import pyarrow as pa
 from fallowmere.bilevel.problem import Vector
 from fallowmere.data.columns import ColumnError, convert_labels, convert_precise_numbers
 from fallowmere.data.held_out import find_held_out_rows
-from fallowmere.data.layout import VALIDATION, list_files, require_table
+from fallowmere.data.layout import VALIDATION, list_file_constants, require_table
 from fallowmere.data.output_paths import check_outside_tables
 from fallowmere.data.reader import write_batches
-from fallowmere.data.schema import Schema
+from fallowmere.data.schema import Schema, normalize_column_name
 from fallowmere.data.tables import Batch, TableFile, read_batches
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
@@ -27,6 +27,7 @@ class EvaluationRows:
     """The rows of the table `path` for which `mask` is true, or all of them."""
 
     path: Path
+    schema: Schema
     mask: Labels | None = None
 
     def read_labels(self, column_name: str) -> Labels:
@@ -36,7 +37,8 @@ class EvaluationRows:
 
     def compute_scores(self, model: SharedModel) -> Vector:
         """Return the scores that `fallowmere predict` gives to the rows."""
-        parts = map(Scorer(model).score_batch, self._read_batches(model.header.schema.feature_columns))
+        schema = model.header.schema
+        parts = map(Scorer(model).score_batch, self._read_batches(schema.feature_columns, schema=schema))
         return np.concatenate([np.empty(0, np.float32), *parts])
 
     def read_scores(self, scores_path: Path, column_name: str, row_count: int) -> Scores:
@@ -61,9 +63,12 @@ class EvaluationRows:
         if output_path.resolve().is_relative_to(self.path.parent.resolve()):
             raise InputError(f"{output_path} must be outside the bank's directory {self.path.parent}")
         check_outside_tables(output_path, self.path.parent)
-        first_file = TableFile(self.path, list_files(self.path)[0], ())
-        names = list(dict.fromkeys([*filter(None, first_file.reader.column_names), *first_file.partition]))
-        tables = [pa.Table.from_batches([batch.columns]) for batch in self._read_batches(names)]
+        names: dict[str, str] = {}
+        for path, partition in list_file_constants(self.path).items():
+            for name in filter(str.strip, TableFile(path, partition, (), schema=self.schema).available_names):
+                names.setdefault(normalize_column_name(name), name)
+        batches = self._read_batches((), list(names.values()))
+        tables = [pa.Table.from_batches([batch.columns]) for batch in batches]
         if not tables:
             raise InputError(f"no row of {self.path} is held out")
         try:
@@ -73,9 +78,11 @@ class EvaluationRows:
         except pa.ArrowException as error:
             raise InputError(f"cannot write the rows of {self.path} to {output_path}: {error}") from error
 
-    def _read_batches(self, column_names: Sequence[str]) -> Iterator[Batch]:
+    def _read_batches(
+        self, column_names: Sequence[str], optional_names: Sequence[str] = (), schema: Schema | None = None
+    ) -> Iterator[Batch]:
         offset = 0
-        for batch in read_batches(self.path, column_names):
+        for batch in read_batches(self.path, column_names, optional_names, schema or self.schema):
             start, offset = offset, offset + len(batch.columns)
             selected = (
                 batch if self.mask is None else batch.take_rows(np.flatnonzero(self.mask[start:offset]))
@@ -88,5 +95,5 @@ def select_held_out_rows(bank_directory: Path, schemas: Sequence[Schema]) -> Eva
     """Return the rows of a bank's validation table that training under each of `schemas` holds out."""
     path = require_table(bank_directory, VALIDATION)
     return EvaluationRows(
-        path, np.logical_and.reduce([find_held_out_rows(path, schema) for schema in schemas])
+        path, schemas[0], np.logical_and.reduce([find_held_out_rows(path, schema) for schema in schemas])
     )

@@ -19,7 +19,7 @@ def read_onnx_inputs(
 ) -> Iterator[dict[str, NDArray[Any]]]:
     """Yield the inputs for consecutive nonempty batches of a table, given the model's custom `metadata`."""
     schema = msgspec.json.decode(metadata["schema"], type=Schema)
-    for batch in read_batches(Path(table_path), schema.feature_columns):
+    for batch in read_batches(Path(table_path), schema.feature_columns, schema=schema):
         numeric = np.empty((len(batch.columns), len(schema.numeric)), np.float32)
         categorical = np.empty((len(batch.columns), len(schema.categorical)), object)
         for index, name in enumerate(schema.numeric):

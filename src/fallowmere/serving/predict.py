@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from fallowmere.data.categories import is_uuid_type
 from fallowmere.data.columns import ColumnError, get_scalar_column
 from fallowmere.data.disagreements import find_disagreements
 from fallowmere.data.output_paths import check_output_path
@@ -36,15 +37,15 @@ def predict_table(
         )
     schema, scorer = model.header.schema, Scorer(model)
     column_names = list(dict.fromkeys([*schema.feature_columns, *key_names]))
-    first_batch = next(read_batches(table_path, column_names), None) if key_names else None
+    first_batch = next(read_batches(table_path, column_names, schema=schema), None) if key_names else None
     key_fields = [
-        pa.field(name, pa.string() if first_batch is None else get_scalar_column(first_batch, name).type)
+        pa.field(name, pa.string() if first_batch is None else _get_key_column(first_batch, name).type)
         for name in key_names
     ]
     reservoir = Reservoir(schema)
 
     def iterate_columns() -> Iterator[list[pa.Array]]:
-        for batch in read_batches(table_path, column_names):
+        for batch in read_batches(table_path, column_names, schema=schema):
             scores = scorer.score_batch(batch)
             reservoir.add_batch(batch)
             yield [*(_convert_key(batch, field) for field in key_fields), scores]
@@ -54,11 +55,17 @@ def predict_table(
     return PredictionReport(row_count, find_disagreements(reservoir.records, schema, model.scaling))
 
 
+def _get_key_column(batch: Batch, name: str) -> pa.Array:
+    return batch.columns[name] if is_uuid_type(batch.columns[name].type) else get_scalar_column(batch, name)
+
+
 def _convert_key(batch: Batch, field: pa.Field) -> pa.Array:
     try:
-        column = get_scalar_column(batch, field.name)
+        column = _get_key_column(batch, field.name)
+        if column.type == field.type:
+            return column
         converted = column.cast(field.type)
-        if column.type == field.type or converted.cast(column.type).equals(column):
+        if converted.cast(column.type).equals(column):
             return converted
     except pa.ArrowException:
         pass
