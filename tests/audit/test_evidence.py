@@ -344,3 +344,130 @@ def test_peak_bytes_match_a_search_over_all_windows(seed):
         for end in range(100)
     )
     assert compute_peak_bytes(transfers, 10) == expected_peak
+
+
+# Evidence that is missing neither passes nor counts as a violation.
+
+
+def test_empty_replica_directories_are_inconclusive(run):
+    for replica in REPLICAS[:2]:
+        shutil.rmtree(run / replica)
+        (run / replica).mkdir()
+    assert_audit(run, 3, "no commit log: coordinator-1, coordinator-2")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected_status", "expected_text"),
+    [
+        ("coordinators/*/events.jsonl", 3, "no event log, for acknowledgements"),
+        ("aggregators/*/events.jsonl", 3, "no event log, for receipts"),
+        ("coordinators/*-1/events.jsonl", 0, "no event log, for aborted attempts: coordinator-1\n"),
+    ],
+)
+def test_missing_event_log_of_a_server_is_named(run, pattern, expected_status, expected_text):
+    for path in run.glob(pattern):
+        path.unlink()
+    assert_audit(run, expected_status, expected_text)
+
+
+@pytest.mark.parametrize("missing_count", [1, 2, 3])
+def test_lagging_replicas_alone_are_inconclusive(run, missing_count):
+    store_records(run, get_records(run)[:3])
+    for replica in REPLICAS[:missing_count]:
+        shutil.rmtree(run / replica)
+    assert_audit(run, 3, "no state directory: coordinator-1")
+
+
+def test_uncollected_blob_directories_are_inconclusive(run):
+    for replica in REPLICAS:
+        shutil.rmtree(run / replica / "blobs")
+    assert_audit(run, 3, "no blobs: coordinator-1")
+
+
+@pytest.mark.parametrize(("is_collected", "expected_status"), [(False, 0), (True, 1)])
+def test_latest_blobs_may_be_in_the_uncollected_staged_file(run, is_collected, expected_status):
+    for replica in REPLICAS:
+        (run / replica / "blobs" / get_records(run)[-1].state).unlink(missing_ok=True)
+        (run / replica / STAGED_FILE_NAME).unlink()
+        if is_collected:
+            (run / replica / STAGED_FILE_NAME).touch()
+    assert_audit(run, expected_status, "0 intact copies" if is_collected else f"no {STAGED_FILE_NAME}")
+
+
+def test_takeover_does_not_date_a_commit_whose_event_was_lost(run):
+    for replica in REPLICAS:
+        events = [event for event in load_events(run / replica) if event.get("round") != 3]
+        store_events(run / replica / "events.jsonl", events)
+    assert_audit(run, 0, "no leader's log has the time of the commit: round 3\n")
+
+
+# Each round is judged by the settings of its own time.
+
+
+def change_first_settings(run, **changes):
+    """Change the settings of the processes that committed rounds 0 to 3."""
+    resumed_at = get_records(run)[3].time
+    for replica in REPLICAS:
+        events = load_events(run / replica)
+        for event in events:
+            if event["event"] == "settings_loaded" and event["time"] < resumed_at:
+                event |= changes
+        store_events(run / replica / "events.jsonl", events)
+
+
+@pytest.mark.parametrize(("round_number", "expected_status"), [(1, 0), (2, 1), (5, 1)])
+def test_blob_that_an_earlier_retention_pruned(run, round_number, expected_status):
+    change_first_settings(run, retention={"recent_rounds": 2})
+    for replica in REPLICAS:
+        (run / replica / "blobs" / get_records(run)[round_number].view).unlink()
+    assert_audit(run, expected_status)
+
+
+@pytest.mark.parametrize(("round_number", "expected_status"), [(1, 0), (6, 1)])
+def test_contribution_under_an_earlier_staleness_limit(run, round_number, expected_status):
+    change_first_settings(run, staleness_limit=3)
+    change_record(run, round_number, attempt=3)
+    assert_audit(run, expected_status)
+
+
+@pytest.mark.parametrize(("round_number", "expected_status"), [(1, 0), (6, 1)])
+def test_request_under_an_earlier_budget(run, round_number, expected_status):
+    change_first_settings(run, budget_bytes=10**9)
+    events = load_events(run / BANK)
+    index = find_index(events, "work_received", round=round_number)
+    events[index + find_index(events[index:], "bytes_sent")]["byte_count"] = 50_000_000
+    store_events(run / BANK / "events.jsonl", events)
+    assert_audit(run, expected_status)
+
+
+def test_budget_that_no_coordinator_enforced_is_inconclusive(run):
+    for replica in REPLICAS:
+        events = load_events(run / replica)
+        events = [event | {"budget_bytes": 10**9} if "budget_bytes" in event else event for event in events]
+        store_events(run / replica / "events.jsonl", events)
+    assert_audit(run, 3, "higher budget than run.toml")
+
+
+def test_payload_that_was_computed_under_an_older_grant(run):
+    contributions = tuple(replace(entry, attempt=1) for entry in get_records(run)[5].contributions)
+    change_record(run, 5, attempt=3, contributions=contributions)
+    for directory in run.glob("clients/*"):
+        change_event(directory, "payload_computed", {"round": 5}, attempt=1)
+    assert_audit(run, 0)
+
+
+@pytest.mark.parametrize(("is_revoked", "expected_status"), [(True, 0), (False, 1)])
+def test_second_payload_after_the_first_was_revoked(run, is_revoked, expected_status):
+    directory = next(
+        path for path in run.glob("aggregators/*") if "upload_accepted" in (path / "events.jsonl").read_text()
+    )
+    events = load_events(directory)
+    index = find_index(events, "upload_accepted")
+    revocation = events[index] | {"event": "revocations_learned", "serials": [7 if is_revoked else 8]}
+    events[index : index + 1] = [
+        events[index] | {"digest": "first", "serial": 7},
+        revocation,
+        events[index] | {"serial": 9},
+    ]
+    store_events(directory / "events.jsonl", events)
+    assert_audit(run, expected_status)

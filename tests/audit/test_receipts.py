@@ -7,11 +7,12 @@ from fallowmere.audit.leaders import collect_leader_evidence
 from fallowmere.audit.reads import ReadChecker
 from fallowmere.audit.receipts import ReceiptChecker
 from fallowmere.audit.report import Findings, Promise
-from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
+from fallowmere.audit.settings_history import Budget, RoundLimits, SettingsHistory
+from fallowmere.protocol.settings import RetentionSettings, RoundSettings
 from tests.support.records import create_record
 
-POLICY = resolve_policy(
-    RoundSettings(), BudgetSettings(limit_bytes=100_000, window_seconds=10), job="job", bank_count=3
+POLICY = SettingsHistory(
+    [], RoundLimits(Budget(100_000, 10), RoundSettings().staleness_limit, RetentionSettings())
 )
 
 

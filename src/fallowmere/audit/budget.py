@@ -2,14 +2,23 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from fallowmere.audit.event_logs import BytesSent, MeterRecovered, NodeLog, ProcessLog
+from fallowmere.audit.event_logs import (
+    BytesSent,
+    CaughtUp,
+    MeterRecovered,
+    NodeLog,
+    ProcessLog,
+    WorkReceived,
+    get_committed_round,
+)
 from fallowmere.audit.report import Findings
-from fallowmere.protocol.settings import Policy
+from fallowmere.audit.settings_history import Budget, SettingsHistory
 
 
 class Transfer(NamedTuple):
@@ -35,18 +44,24 @@ def compute_peak_bytes(transfers: Sequence[Transfer], window_seconds: float) -> 
     return peak
 
 
-def check_requests(bank: str, log: NodeLog, policy: Policy, findings: Findings) -> int:
+def check_requests(bank: str, log: NodeLog, settings: SettingsHistory, findings: Findings) -> int:
     """Check the requests in the `log` of `bank` across its restarts, and return its peak bytes."""
-    transfers = list(_iterate_transfers(log))
-    findings.checked["requests"] += len(transfers)
     if any(isinstance(event, MeterRecovered) for process in log.processes for event in process.events):
         findings.add_gap("a request that a crash cut short is not in the log", bank)
-    peak = compute_peak_bytes(transfers, policy.window_seconds)
-    check_peak(f"{bank} logged", peak, policy, findings)
-    return peak
+    highest_peak = 0
+    for budget, entries in groupby(_iterate_transfers(log), lambda entry: settings.get_budget(entry[0])):
+        transfers = [transfer for _, transfer in entries]
+        if budget is None:
+            findings.add_gap("requests around a change of the budget", bank)
+            continue
+        findings.checked["requests"] += len(transfers)
+        peak = compute_peak_bytes(transfers, budget.window_seconds)
+        check_peak(f"{bank} logged", peak, budget, findings)
+        highest_peak = max(highest_peak, peak)
+    return highest_peak
 
 
-def check_proxy_counts(path: Path, policy: Policy, findings: Findings) -> None:
+def check_proxy_counts(path: Path, budget: Budget, findings: Findings) -> None:
     """Check the lines `[bank, time, byte_count]` in `path`, which a proxy counted without the banks' help."""
     decoder = msgspec.json.Decoder(tuple[str, float, int])
     transfers: defaultdict[str, list[Transfer]] = defaultdict(list)
@@ -60,21 +75,24 @@ def check_proxy_counts(path: Path, policy: Policy, findings: Findings) -> None:
             transfers[bank].append(Transfer(time, time, byte_count))
             findings.checked["proxy counts"] += 1
     for bank, bank_transfers in transfers.items():
-        peak = compute_peak_bytes(sorted(bank_transfers), policy.window_seconds)
-        check_peak(f"the proxy counted from {bank}", peak, policy, findings)
+        peak = compute_peak_bytes(sorted(bank_transfers), budget.window_seconds)
+        check_peak(f"the proxy counted from {bank}", peak, budget, findings)
 
 
-def check_peak(source: str, peak: int, policy: Policy, findings: Findings) -> None:
+def check_peak(source: str, peak: int, budget: Budget, findings: Findings) -> None:
     """Check the `peak` bytes in one window, which `source` describes."""
-    if peak > policy.budget_bytes:
+    if peak > budget.limit_bytes:
         findings.add_violation(
-            f"{source} {peak} bytes within {policy.window_seconds:g} s; the budget is {policy.budget_bytes}"
+            f"{source} {peak} bytes within {budget.window_seconds:g} s; the budget is {budget.limit_bytes}"
         )
 
 
-def _iterate_transfers(log: NodeLog) -> Iterator[Transfer]:
-    """Yield the requests on one timeline, which follows the monotonic clock between reboots."""
-    offset = 0.0
+def _iterate_transfers(log: NodeLog) -> Iterator[tuple[int, Transfer]]:
+    """Yield the requests, each after the round that the bank knew to be open.
+
+    They are on one timeline, which follows the monotonic clock between reboots.
+    """
+    offset, open_round = 0.0, 1
     previous: ProcessLog | None = None
     for process in log.processes:
         if previous is not None and process.clock_id != previous.clock_id:
@@ -83,7 +101,12 @@ def _iterate_transfers(log: NodeLog) -> Iterator[Transfer]:
         previous = process
         for event in process.events:
             if isinstance(event, BytesSent):
-                yield Transfer(event.started_at + offset, event.ended_at + offset, event.byte_count)
+                yield (
+                    open_round,
+                    Transfer(event.started_at + offset, event.ended_at + offset, event.byte_count),
+                )
+            elif isinstance(event, CaughtUp | WorkReceived):
+                open_round = get_committed_round(event) + 1
 
 
 def _estimate_downtime(previous: ProcessLog, process: ProcessLog) -> float:

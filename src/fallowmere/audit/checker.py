@@ -1,8 +1,8 @@
 """Runs all checks over a run directory.
 
     run.toml
-    coordinators/<name>/    commits.jsonl, blobs/, events.jsonl*
-    aggregators/<name>/     events.jsonl*, optional
+    coordinators/<name>/    commits.jsonl, blobs/, staged.bin, events.jsonl*
+    aggregators/<name>/     events.jsonl*
     clients/<bank>/         events.jsonl*, payloads/
     faults/traffic.jsonl    optional
 
@@ -10,16 +10,19 @@ The state directories may come from separate machines. No check compares the wal
 """
 
 from collections.abc import Mapping, Sequence
+from itertools import product
 from pathlib import Path
 
 from fallowmere.audit import budget, durability, rounds
-from fallowmere.audit.chain import read_chain
+from fallowmere.audit.chain import Chain, read_chain
 from fallowmere.audit.contributions import ContributionChecker
 from fallowmere.audit.event_logs import NodeLog, read_node_log
+from fallowmere.audit.files import BLOB_DIRECTORY_NAME
 from fallowmere.audit.leaders import LeaderEvidence, collect_leader_evidence
 from fallowmere.audit.reads import ReadChecker
 from fallowmere.audit.receipts import ReceiptChecker
 from fallowmere.audit.report import AuditReport, Findings, Promise, Verdict
+from fallowmere.audit.settings_history import Budget, RoundLimits, SettingsHistory
 from fallowmere.config import RUN_FILE_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
@@ -60,7 +63,12 @@ class _Audit:
     def create_report(self) -> AuditReport:
         findings = self._findings
         log_sizes = _measure_logs(self._replicas)
-        leaders = collect_leader_evidence(map(read_node_log, self._replicas.values()))
+        logs = {name: read_node_log(directory) for name, directory in self._replicas.items()}
+        leaders = collect_leader_evidence(logs.values())
+        configured_budget = Budget(self._policy.budget_bytes, self._policy.window_seconds)
+        settings = SettingsHistory(
+            logs.values(), RoundLimits(configured_budget, self._policy.staleness_limit, self._run.retention)
+        )
         chain = read_chain(self._replicas, findings[Promise.DURABILITY])
         jobs = JobDigests(self._run.training, self._run.schema)
         if any(
@@ -70,15 +78,16 @@ class _Audit:
             raise InputError(
                 f"the commit log has other training settings or another schema than {RUN_FILE_NAME}"
             )
-        self._check_replica_count()
+        self._check_replica_count(chain, logs)
+        self._check_configured_limits(settings)
         durability.check_commits(chain, leaders, findings[Promise.DURABILITY])
-        durability.check_blobs(chain, self._replicas, self._run.retention, findings[Promise.DURABILITY])
-        rounds.check_contribution_lists(chain.records, self._policy, findings[Promise.AT_MOST_ONCE])
+        durability.check_blobs(chain, self._replicas, settings, findings[Promise.DURABILITY])
+        rounds.check_contribution_lists(chain.records, settings, findings[Promise.AT_MOST_ONCE])
         rounds.check_quorum(chain.records, leaders, self._run, findings[Promise.QUORUM])
-        self._check_banks(chain.records, leaders)
+        self._check_banks(chain, leaders, settings)
         self._replay_rounds(chain.records, leaders)
         if (traffic_path := self._layout.faults_directory / "traffic.jsonl").exists():
-            budget.check_proxy_counts(traffic_path, self._policy, findings[Promise.BUDGET])
+            budget.check_proxy_counts(traffic_path, configured_budget, findings[Promise.BUDGET])
         if log_sizes != _measure_logs(self._replicas):
             raise InputError(f"the run in {self._layout.path} is in progress: stop it, then audit it")
         promises = tuple(entry.create_report() for entry in findings.values())
@@ -88,21 +97,54 @@ class _Audit:
             promises=promises,
         )
 
-    def _check_replica_count(self) -> None:
-        missing = [name for name, directory in self._replicas.items() if not directory.is_dir()]
-        for name in missing:
-            is_essential = 2 * len(missing) > len(self._replicas)
-            self._findings[Promise.DURABILITY].add_gap("no state directory", name, is_essential=is_essential)
+    def _check_replica_count(self, chain: Chain, logs: Mapping[str, NodeLog]) -> None:
+        """Name the replicas that lack some kind of evidence, which is essential for a majority."""
+        directories = self._replicas.items()
+        without_directory = [name for name, path in directories if not path.is_dir()]
+        without_blobs = [name for name, path in directories if not any(path.glob(f"{BLOB_DIRECTORY_NAME}/*"))]
+        without_records = [name for name, length in chain.lengths.items() if not length]
+        without_log = [name for name, log in logs.items() if not log.processes]
+        for promise, description, names in (
+            (Promise.DURABILITY, "no state directory", without_directory),
+            (Promise.DURABILITY, "no commit log", without_records),
+            (Promise.DURABILITY, "no blobs", without_blobs),
+            (Promise.DURABILITY, "no event log, for acknowledgements", without_log),
+            (Promise.QUORUM, "no event log, for aborted attempts", without_log),
+        ):
+            for name in names:
+                self._findings[promise].add_gap(description, name, is_essential=2 * len(names) > len(logs))
 
-    def _check_banks(self, records: Sequence[CommitRecord], leaders: LeaderEvidence) -> None:
+    def _check_configured_limits(self, settings: SettingsHistory) -> None:
+        """A promise was not checked as `run.toml` states it if every coordinator ran with a laxer limit."""
+        configured, budget = settings.configured, settings.configured.budget
+        if all(limits.staleness_limit > configured.staleness_limit for limits in settings.candidates):
+            description = f"the coordinators had a higher staleness limit than {RUN_FILE_NAME}"
+            self._findings[Promise.AT_MOST_ONCE].add_gap(description, is_essential=True)
+        if all(
+            limits.budget.limit_bytes > budget.limit_bytes
+            or limits.budget.window_seconds < budget.window_seconds
+            for limits in settings.candidates
+        ):
+            description = f"the coordinators had a higher budget than {RUN_FILE_NAME}"
+            self._findings[Promise.BUDGET].add_gap(description, is_essential=True)
+
+    def _read_aggregator_logs(self) -> list[NodeLog]:
+        directory = self._layout.get_role_directory(Role.AGGREGATOR)
+        names = {*self._run.aggregator_urls, *(path.name for path in directory.glob("*/"))}
+        logs = {name: read_node_log(directory / name) for name in sorted(names)}
+        missing = [name for name, log in logs.items() if not log.processes]
+        for promise, name in product((Promise.AT_MOST_ONCE, Promise.BUDGET), missing):
+            self._findings[promise].add_gap(
+                "no event log, for receipts", name, is_essential=len(missing) == len(logs)
+            )
+        return list(logs.values())
+
+    def _check_banks(self, chain: Chain, leaders: LeaderEvidence, settings: SettingsHistory) -> None:
         """Read one bank's log at a time, so that memory does not grow with the number of banks."""
         findings, clients_directory = self._findings, self._layout.get_role_directory(Role.CLIENT)
-        reads = ReadChecker(records, leaders, findings[Promise.COMMITTED_READS])
-        contributions = ContributionChecker(
-            records, leaders, self._policy.staleness_limit, findings[Promise.AT_MOST_ONCE]
-        )
-        aggregators_directory = self._layout.get_role_directory(Role.AGGREGATOR)
-        receipts = ReceiptChecker(map(read_node_log, aggregators_directory.glob("*/")), self._policy)
+        reads = ReadChecker(chain.records, leaders, findings[Promise.COMMITTED_READS], chain.is_complete)
+        contributions = ContributionChecker(chain.records, leaders, settings, findings[Promise.AT_MOST_ONCE])
+        receipts = ReceiptChecker(self._read_aggregator_logs(), settings)
         receipts.check_payloads(findings[Promise.AT_MOST_ONCE])
         receipts.check_budget(findings[Promise.BUDGET])
         contributors = set(contributions.merged)
@@ -116,7 +158,7 @@ class _Audit:
                 reads.check_bank(bank, log, receipts)
                 contributions.check_bank(bank, log)
                 peak_bytes = max(
-                    peak_bytes, budget.check_requests(bank, log, self._policy, findings[Promise.BUDGET])
+                    peak_bytes, budget.check_requests(bank, log, settings, findings[Promise.BUDGET])
                 )
         findings[Promise.BUDGET].checked["bytes in the fullest window"] = peak_bytes
 

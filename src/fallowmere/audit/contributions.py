@@ -10,10 +10,11 @@ from fallowmere.audit.event_logs import (
     ProcessLog,
     UploadStarted,
     WorkReceived,
+    get_committed_round,
 )
 from fallowmere.audit.leaders import LeaderEvidence
-from fallowmere.audit.reads import get_committed_round
 from fallowmere.audit.report import Findings
+from fallowmere.audit.settings_history import SettingsHistory
 from fallowmere.protocol.records import CommitRecord
 
 
@@ -28,12 +29,12 @@ class ContributionChecker:
         self,
         records: Sequence[CommitRecord],
         leaders: LeaderEvidence,
-        staleness_limit: int,
+        settings: SettingsHistory,
         findings: Findings,
     ) -> None:
         self._records = records
         self._grant_attempts = leaders.grant_attempts
-        self._staleness_limit = staleness_limit
+        self._settings = settings
         self._findings = findings
         self.merged: defaultdict[str, dict[int, str]] = defaultdict(dict)
         for record in records:
@@ -78,22 +79,33 @@ class ContributionChecker:
                     )
 
     def _check_ages(self, bank: str, log: NodeLog) -> None:
-        """Date each merged payload by the bank's first event for it, not by what the commit record claims."""
-        ages: defaultdict[int, int] = defaultdict(int)
+        """Date each merged payload by the bank's events, not by what the commit record claims.
+
+        A grant may be older than the work that is done under it, so it dates only a payload whose
+        computation the log does not date.
+        """
+        computed_attempts: dict[int, int] = {}
+        granted_attempts: dict[int, int] = {}
         for event in (event for process in log.processes for event in process.events):
-            if isinstance(event, PayloadComputed):
-                attempt = event.attempt
-            elif isinstance(event, UploadStarted):
-                attempt = self._grant_attempts.get(event.grant)
-            else:
+            if (
+                not isinstance(event, PayloadComputed | UploadStarted)
+                or self.merged[bank].get(event.round) != event.digest
+            ):
                 continue
-            if attempt is not None and self.merged[bank].get(event.round) == event.digest:
-                ages[event.round] = max(ages[event.round], self._records[event.round].attempt - attempt)
-        for round_number, age in ages.items():
-            if age > self._staleness_limit:
+            if isinstance(event, PayloadComputed):
+                if event.attempt is not None:
+                    computed_attempts[event.round] = event.attempt
+            elif (attempt := self._grant_attempts.get((event.round, event.grant))) is not None:
+                granted_attempts.setdefault(event.round, attempt)
+        for round_number, attempt in (granted_attempts | computed_attempts).items():
+            age, limit = (
+                self._records[round_number].attempt - attempt,
+                self._settings.get_staleness_limit(round_number),
+            )
+            if age > limit:
                 self._findings.add_violation(
                     f"round {round_number} merged a payload of {bank} that was computed {age} attempts "
-                    f"earlier; the staleness limit is {self._staleness_limit}"
+                    f"earlier; the staleness limit is {limit}"
                 )
 
 

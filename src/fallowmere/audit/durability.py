@@ -4,10 +4,10 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from fallowmere.audit.chain import Chain
-from fallowmere.audit.files import BLOB_DIRECTORY_NAME, read_verified
+from fallowmere.audit.files import BLOB_DIRECTORY_NAME, STAGED_FILE_NAME, read_verified
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
-from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.audit.settings_history import SettingsHistory
 
 
 def check_commits(chain: Chain, leaders: LeaderEvidence, findings: Findings) -> None:
@@ -25,29 +25,42 @@ def check_commits(chain: Chain, leaders: LeaderEvidence, findings: Findings) -> 
                 f"round {round_number} was committed when only {list(replicas)} "
                 f"of {replica_count} replicas had stored it"
             )
+    for round_number in sorted(
+        set(range(1, len(chain.records))) - {number for number, _ in acknowledgements}
+    ):
+        findings.add_gap("no leader's log names the replicas that acknowledged", f"round {round_number}")
     findings.checked["merged rounds"] += len(chain.records[1:])
     for commit in leaders.commits:
         if commit.round >= len(chain.records):
-            findings.add_violation(f"round {commit.round} was committed, but no replica has its record")
+            findings.add_absence(
+                f"round {commit.round} was committed, but no replica has its record",
+                is_evidence_complete=chain.is_complete,
+            )
         elif chain.records[commit.round].state != commit.state:
             findings.add_violation(f"round {commit.round} was committed with another state, {commit.state}")
 
 
 def check_blobs(
-    chain: Chain, replica_directories: Mapping[str, Path], retention: RetentionSettings, findings: Findings
+    chain: Chain, replica_directories: Mapping[str, Path], settings: SettingsHistory, findings: Findings
 ) -> None:
-    """Hash every copy of the blobs that `retention` keeps, and of the states that are kept for good.
+    """Hash every copy of the blobs that were retained, and of the states that are kept for good.
 
     A minority of copies may be missing after a fault, until it is repaired. That is a violation only if no
     copy is left, or if a majority has logged the latest round without having its blobs.
     """
     head_round = len(chain.records) - 1
-    rounds_by_blob = {}
+    rounds_by_blob, retained_rounds = {}, set(settings.list_retained_rounds(head_round))
     for record in chain.records:
-        if retention.is_retained(record.round, head_round):
+        if record.round in retained_rounds:
             rounds_by_blob.update(dict.fromkeys(record.blobs, record.round))
         elif record.is_state_permanent or not chain.records[record.round + 1].is_snapshot:
             rounds_by_blob[record.state] = record.round
+    has_all_directories = all(
+        (directory / BLOB_DIRECTORY_NAME).is_dir() for directory in replica_directories.values()
+    )
+    has_staged_files = any(
+        (directory / STAGED_FILE_NAME).exists() for directory in replica_directories.values()
+    )
     for digest, round_number in rounds_by_blob.items():
         lacking = [
             name
@@ -58,6 +71,18 @@ def check_blobs(
         findings.checked["blob copies"] += copy_count
         current_count = sum(chain.lengths[name] > head_round for name in lacking)
         if not copy_count or (round_number == head_round and 2 * current_count > len(replica_directories)):
-            findings.add_violation(f"blob {digest} of round {round_number} has {copy_count} intact copies")
+            has_file = any(
+                (replica_directories[name] / BLOB_DIRECTORY_NAME / digest).exists() for name in lacking
+            )
+            if round_number == head_round and has_all_directories and not (has_staged_files or has_file):
+                findings.add_gap(
+                    f"no {STAGED_FILE_NAME}, which holds the latest blobs until they have files",
+                    f"round {round_number}",
+                )
+            else:
+                findings.add_absence(
+                    f"blob {digest} of round {round_number} has {copy_count} intact copies",
+                    is_evidence_complete=has_all_directories,
+                )
         elif copy_count < len(lacking):
             findings.add_gap("blobs are intact on a minority only", f"round {round_number}")

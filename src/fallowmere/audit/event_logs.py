@@ -8,6 +8,7 @@ import msgspec
 
 from fallowmere.errors import InputError
 from fallowmere.events import EVENT_FORMAT_VERSION, list_event_files
+from fallowmere.protocol.settings import RetentionSettings
 
 
 class _Event(msgspec.Struct, tag_field="event", kw_only=True, gc=False):
@@ -20,6 +21,21 @@ class ProcessStarted(_Event, tag="process_started"):
 
     format_version: int
     clock_id: str
+
+
+class SettingsLoaded(_Event, tag="settings_loaded"):
+    """A coordinator started with these limits."""
+
+    budget_bytes: int
+    window_seconds: float
+    staleness_limit: int
+    retention: RetentionSettings
+
+
+class RevocationsLearned(_Event, tag="revocations_learned"):
+    """From now on, a process refuses the certificates `serials`."""
+
+    serials: frozenset[int]
 
 
 class ProgressLoaded(_Event, tag="progress_loaded"):
@@ -69,6 +85,7 @@ class UploadAccepted(_Event, tag="upload_accepted"):
     digest: str
     attempt: int = 0
     size: int = 0
+    serial: int | None = None
 
 
 class BlobReceived(_Event, tag="blob_received"):
@@ -113,9 +130,10 @@ class TermStarted(_Event, tag="term_started"):
 
 
 class GrantsIssued(_Event, tag="grants_issued"):
-    """The grants with the sequence number `sequence` belong to `attempt` of their round."""
+    """The grants with the sequence number `sequence` belong to `attempt` of `round`."""
 
     sequence: int
+    round: int
     attempt: int
 
 
@@ -143,6 +161,8 @@ class RoundCommitted(_Event, tag="round_committed"):
 
 Event = (
     ProcessStarted
+    | SettingsLoaded
+    | RevocationsLearned
     | ProgressLoaded
     | WorkReceived
     | OutcomeReceived
@@ -160,6 +180,12 @@ Event = (
     | RoundMerged
     | RoundCommitted
 )
+Notice = CaughtUp | OutcomeReceived | ViewPrefetched | WorkReceived
+
+
+def get_committed_round(notice: Notice) -> int:
+    """Return the round that `notice` presents as committed. An assignment names the round after it."""
+    return notice.round - 1 if isinstance(notice, WorkReceived) and notice.base else notice.round
 
 
 class _NamedEvent(msgspec.Struct):

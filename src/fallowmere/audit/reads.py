@@ -4,31 +4,32 @@ from collections.abc import Sequence
 
 from fallowmere.audit.event_logs import (
     BlobReceived,
-    CaughtUp,
     Event,
     NodeLog,
+    Notice,
     OutcomeReceived,
     ViewPrefetched,
     WorkReceived,
+    get_committed_round,
 )
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.receipts import ReceiptChecker
 from fallowmere.audit.report import Findings
 from fallowmere.protocol.records import CommitRecord
 
-_Notice = CaughtUp | OutcomeReceived | ViewPrefetched | WorkReceived
-
-
-def get_committed_round(notice: _Notice) -> int:
-    """Return the round that `notice` presents as committed. An assignment names the round after it."""
-    return notice.round - 1 if isinstance(notice, WorkReceived) and notice.base else notice.round
-
 
 class ReadChecker:
-    """Compares what each bank received with the committed history."""
+    """Compares what each bank received with the committed history, which `is_complete` as in `Chain`."""
 
-    def __init__(self, records: Sequence[CommitRecord], leaders: LeaderEvidence, findings: Findings) -> None:
+    def __init__(
+        self,
+        records: Sequence[CommitRecord],
+        leaders: LeaderEvidence,
+        findings: Findings,
+        is_complete: bool = True,
+    ) -> None:
         self._records = records
+        self._is_complete = is_complete
         self._leaders = leaders
         self._findings = findings
         self._client_blobs = {digest for record in records for digest in record.client_blobs}
@@ -44,7 +45,7 @@ class ReadChecker:
                 )
             highest_round = max(highest_round, receipts.get_round_before(bank, process))
             for event in process.events:
-                if not isinstance(event, _Notice):
+                if not isinstance(event, Notice):
                     self._check_download(bank, event)
                     continue
                 round_number = get_committed_round(event)
@@ -57,22 +58,30 @@ class ReadChecker:
                     )
                 highest_round = max(highest_round, round_number)
 
-    def _check_notice(self, bank: str, notice: _Notice, round_number: int, shares_clock: bool) -> None:
+    def _check_notice(self, bank: str, notice: Notice, round_number: int, shares_clock: bool) -> None:
         self._findings.checked["notices"] += 1
         if not 0 <= round_number < len(self._records):
-            self._findings.add_violation(f"{bank} received round {round_number}, which no replica has")
+            self._findings.add_absence(
+                f"{bank} received round {round_number}, which no replica has",
+                is_evidence_complete=self._is_complete,
+            )
         elif isinstance(notice, WorkReceived | ViewPrefetched) and not _matches(
             notice, self._records[round_number]
         ):
             self._findings.add_violation(f"{bank} received another round {round_number} than was committed")
-        elif shares_clock and notice.monotonic < self._leaders.publication_times.get(round_number, 0.0):
+        elif shares_clock and round_number not in self._leaders.publication_times:
+            self._findings.add_gap("no leader's log has the time of the commit", f"round {round_number}")
+        elif shares_clock and notice.monotonic < self._leaders.publication_times[round_number]:
             self._findings.add_violation(f"{bank} received round {round_number} before it was committed")
 
     def _check_download(self, bank: str, event: Event) -> None:
         if isinstance(event, BlobReceived):
             self._findings.checked["downloads"] += 1
             if event.digest not in self._client_blobs:
-                self._findings.add_violation(f"{bank} received blob {event.digest} of no committed round")
+                self._findings.add_absence(
+                    f"{bank} received blob {event.digest} of no committed round",
+                    is_evidence_complete=self._is_complete,
+                )
 
 
 def _matches(work: WorkReceived | ViewPrefetched, record: CommitRecord) -> bool:

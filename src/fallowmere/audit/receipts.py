@@ -2,17 +2,19 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import combinations
+from itertools import combinations, groupby
 from typing import NamedTuple
 
 from fallowmere.audit.budget import check_peak
-from fallowmere.audit.event_logs import NodeLog, ProcessLog, UploadAccepted
+from fallowmere.audit.event_logs import NodeLog, ProcessLog, RevocationsLearned, UploadAccepted
 from fallowmere.audit.report import Findings
-from fallowmere.protocol.settings import Policy
+from fallowmere.audit.settings_history import Budget, SettingsHistory
 
 
 class _Receipt(NamedTuple):
-    """`may_be_lost`: its process accepted no upload for a later round, and was then restarted."""
+    """`may_be_lost`: before its process accepted an upload for a later round, that process was restarted or
+    the upload's certificate was revoked.
+    """
 
     upload: UploadAccepted
     clock_id: str | None
@@ -22,14 +24,18 @@ class _Receipt(NamedTuple):
 class ReceiptChecker:
     """Checks the uploads in the `aggregator_logs`."""
 
-    def __init__(self, aggregator_logs: Iterable[NodeLog], policy: Policy) -> None:
-        self._policy = policy
+    def __init__(self, aggregator_logs: Iterable[NodeLog], settings: SettingsHistory) -> None:
+        self._settings = settings
         self._receipts: defaultdict[str, list[_Receipt]] = defaultdict(list)
         for log in aggregator_logs:
             for process in log.processes:
                 uploads = [event for event in process.events if isinstance(event, UploadAccepted)]
+                revoked_serials = _collect_revoked_serials(process)
                 for upload in uploads:
                     may_be_lost = process is not log.processes[-1] and upload.round == uploads[-1].round
+                    if serials := revoked_serials.get(upload.round):
+                        # Earlier releases do not log the certificate.
+                        may_be_lost |= upload.serial is None or upload.serial in serials
                     self._receipts[upload.bank].append(_Receipt(upload, process.clock_id, may_be_lost))
 
     def check_payloads(self, findings: Findings) -> None:
@@ -55,8 +61,11 @@ class ReceiptChecker:
         for bank, receipts in self._receipts.items():
             for clock_id in {receipt.clock_id for receipt in receipts if receipt.clock_id}:
                 uploads = [receipt.upload for receipt in receipts if receipt.clock_id == clock_id]
-                peak = self._compute_proven_peak(uploads)
-                check_peak(f"the aggregators accepted from {bank}", peak, self._policy, findings)
+                uploads_by_round = {upload.round: upload for upload in uploads}
+                for budget, rounds in groupby(sorted(uploads_by_round), self._settings.get_budget):
+                    if budget is not None:
+                        peak = _compute_proven_peak([uploads_by_round[number] for number in rounds], budget)
+                        check_peak(f"the aggregators accepted from {bank}", peak, budget, findings)
 
     def get_round_before(self, bank: str, process: ProcessLog) -> int:
         """Return the highest round that `bank` had provably seen when its `process` began."""
@@ -72,17 +81,32 @@ class ReceiptChecker:
         )
 
     def _are_in_conflict(self, first: UploadAccepted, second: UploadAccepted) -> bool:
-        is_replacement = abs(first.attempt - second.attempt) > self._policy.staleness_limit
+        is_replacement = abs(first.attempt - second.attempt) > self._settings.get_lowest_staleness_limit(
+            first.round
+        )
         return first.digest != second.digest and not is_replacement
 
-    def _compute_proven_peak(self, uploads: list[UploadAccepted]) -> int:
-        uploads_by_round = {upload.round: upload for upload in uploads}
-        ordered = [uploads_by_round[round_number] for round_number in sorted(uploads_by_round)]
-        peak = total = start = 0
-        for upload in ordered:
-            total += upload.size
-            while ordered[start].monotonic + self._policy.window_seconds <= upload.monotonic:
-                total -= ordered[start].size
-                start += 1
-            peak = max(peak, total - ordered[start].size)
-        return peak
+
+def _compute_proven_peak(ordered: list[UploadAccepted], budget: Budget) -> int:
+    peak = total = start = 0
+    for upload in ordered:
+        total += upload.size
+        while ordered[start].monotonic + budget.window_seconds <= upload.monotonic:
+            total -= ordered[start].size
+            start += 1
+        peak = max(peak, total - ordered[start].size)
+    return peak
+
+
+def _collect_revoked_serials(process: ProcessLog) -> dict[int, set[int]]:
+    """Return the revocations that `process` learned of, by the rounds that may have been open."""
+    serials_by_round: defaultdict[int, set[int]] = defaultdict(set)
+    previous_round, pending_serials = 0, set[int]()
+    for event in process.events:
+        if isinstance(event, RevocationsLearned):
+            serials_by_round[previous_round] |= event.serials
+            pending_serials |= event.serials
+        elif isinstance(event, UploadAccepted):
+            serials_by_round[event.round] |= pending_serials
+            previous_round, pending_serials = event.round, set()
+    return serials_by_round

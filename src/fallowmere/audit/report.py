@@ -76,6 +76,15 @@ class Findings:
         if len(self._violations) < MAX_LISTED_VIOLATIONS:
             self._violations.append(counterexample)
 
+    def add_absence(self, counterexample: str, *, is_evidence_complete: bool) -> None:
+        """Record that no replica has something. That is a violation only if all replicas were examined."""
+        if is_evidence_complete:
+            self.add_violation(counterexample)
+        else:
+            self.add_gap(
+                "a replica's files are missing, and by those of the others", counterexample, is_essential=True
+            )
+
     def add_gap(self, description: str, subject: str | None = None, *, is_essential: bool = False) -> None:
         """Record what could not be checked for `subject`. An essential gap rules out `Verdict.HELD`."""
         subjects = self._gaps[description]

@@ -7,25 +7,29 @@ from msgspec.structs import replace
 
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
+from fallowmere.audit.settings_history import SettingsHistory
 from fallowmere.config import RunConfig
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.settings import Policy, resolve_cohort
+from fallowmere.protocol.settings import resolve_cohort
 
 # The default cohort size of the release that wrote records of version 1.
 _VERSION_1_COHORT_SIZE = 30
 
 
-def check_contribution_lists(records: Sequence[CommitRecord], policy: Policy, findings: Findings) -> None:
+def check_contribution_lists(
+    records: Sequence[CommitRecord], settings: SettingsHistory, findings: Findings
+) -> None:
     """Check that no round names a bank twice, or a contribution older than the staleness limit."""
     for record in records:
         for bank, count in Counter(entry.bank for entry in record.contributions).items():
             if count > 1:
                 findings.add_violation(f"round {record.round} merged {count} contributions of {bank}")
+        staleness_limit = settings.get_staleness_limit(record.round)
         for entry in record.contributions:
-            if not 0 <= record.attempt - entry.attempt <= policy.staleness_limit:
+            if not 0 <= record.attempt - entry.attempt <= staleness_limit:
                 findings.add_violation(
                     f"attempt {record.attempt} of round {record.round} merged a contribution of {entry.bank} "
-                    f"from attempt {entry.attempt}; the staleness limit is {policy.staleness_limit}"
+                    f"from attempt {entry.attempt}; the staleness limit is {staleness_limit}"
                 )
 
 

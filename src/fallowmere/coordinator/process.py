@@ -17,7 +17,7 @@ from fallowmere.coordinator.handlers import (
 )
 from fallowmere.coordinator.proofs import add_proof_route
 from fallowmere.coordinator.status import list_coordinator_metrics
-from fallowmere.events import open_event_log
+from fallowmere.events import log_event, open_event_log
 from fallowmere.files import lock_directory
 from fallowmere.memory import tune_server_memory
 from fallowmere.replication.environment import create_replica
@@ -43,6 +43,13 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(node.state_directory))
         open_event_log(node.state_directory)
+        log_event(
+            "settings_loaded",
+            budget_bytes=policy.budget_bytes,
+            window_seconds=policy.window_seconds,
+            staleness_limit=policy.staleness_limit,
+            retention=node.run.retention,
+        )
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = create_replica(node, compact_chain, force_recovery)
         election = Election(node, policy, replica, session)

@@ -1,0 +1,81 @@
+"""The limits under which each round ran. An operator may change them between two starts of a run."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from fallowmere.audit.event_logs import NodeLog, RoundCommitted, SettingsLoaded
+from fallowmere.protocol.settings import RetentionSettings
+
+
+class Budget(NamedTuple):
+    """The most bytes that a bank may send in any window of `window_seconds`."""
+
+    limit_bytes: int
+    window_seconds: float
+
+
+class RoundLimits(NamedTuple):
+    """The settings that the promises refer to and that commit records lack."""
+
+    budget: Budget
+    staleness_limit: int
+    retention: RetentionSettings
+
+
+class SettingsHistory:
+    """Gives each round the limits of the process that committed it, or else all that any process had.
+
+    Attributes:
+        configured: The limits in the audited `run.toml`. They stand in for those that a log lacks.
+        candidates: The limits of all processes.
+    """
+
+    def __init__(self, coordinator_logs: Iterable[NodeLog], configured: RoundLimits) -> None:
+        self.configured = configured
+        self.candidates: set[RoundLimits] = set()
+        self._limits_by_round: dict[int, RoundLimits] = {}
+        for process in (process for log in coordinator_logs for process in log.processes):
+            limits = None
+            for event in process.events:
+                if isinstance(event, SettingsLoaded):
+                    budget = Budget(event.budget_bytes, event.window_seconds)
+                    limits = RoundLimits(budget, event.staleness_limit, event.retention)
+                elif isinstance(event, RoundCommitted) and limits:
+                    self._limits_by_round[event.round] = limits
+            self.candidates.add(limits or configured)
+        self.candidates = self.candidates or {configured}
+
+    def get_staleness_limit(self, round_number: int) -> int:
+        """Return the highest staleness limit that may have applied to `round_number`."""
+        return max(limits.staleness_limit for limits in self._list_limits(round_number))
+
+    def get_lowest_staleness_limit(self, round_number: int) -> int:
+        """Return the lowest staleness limit that may have applied while `round_number` was open."""
+        return min(limits.staleness_limit for limits in self._list_open_limits(round_number))
+
+    def get_budget(self, round_number: int) -> Budget | None:
+        """Return the budget while `round_number` was open, or None if it may have changed in that time."""
+        budgets = {limits.budget for limits in self._list_open_limits(round_number)}
+        return budgets.pop() if len(budgets) == 1 else None
+
+    def list_retained_rounds(self, head_round: int) -> list[int]:
+        """Return the rounds whose blobs were retained at all times until `head_round` was committed."""
+        last_rounds = {
+            limits.retention: round_number
+            for round_number in range(head_round + 1)
+            for limits in self._list_limits(round_number)
+        }
+        # A finished run may have been started again, with a shorter retention.
+        last_rounds[self.configured.retention] = head_round
+        return [
+            round_number
+            for round_number in range(head_round + 1)
+            if all(retention.is_retained(round_number, last) for retention, last in last_rounds.items())
+        ]
+
+    def _list_open_limits(self, round_number: int) -> set[RoundLimits]:
+        return self._list_limits(round_number - 1) | self._list_limits(round_number)
+
+    def _list_limits(self, round_number: int) -> set[RoundLimits]:
+        limits = self._limits_by_round.get(round_number)
+        return {limits} if limits else self.candidates
