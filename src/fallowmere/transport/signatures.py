@@ -6,7 +6,6 @@ revocations (journal/revocation.md).
 
 from datetime import UTC, datetime
 from functools import lru_cache
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -20,7 +19,8 @@ from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import ProtocolViolationError
-from fallowmere.transport.identity import CredentialLoader, Credentials, Role
+from fallowmere.transport.identity import CredentialLoader, Credentials, Role, load_certificate
+from fallowmere.transport.revocations import Revocations
 
 PROOFS_PATH = "/v1/proofs"
 
@@ -106,29 +106,32 @@ class RoundVerifier:
 
     def verify_proof(self, proof: bytes) -> RoundStatement:
         """Return the statement in `proof` and adopt its revocations, or raise `ProtocolViolationError`."""
-        try:
-            statement, certificate = _verify_signatures(proof, self._authority)
-        except (InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion, ValueError, TypeError) as error:
-            raise ProtocolViolationError(
-                f"the round has no valid coordinator signature: {error!r}"
-            ) from error
-        signer = f"round {statement.round} is signed with certificate {certificate.serial_number:x}"
-        if certificate.serial_number in self._revocations:
-            raise ProtocolViolationError(f"{signer}, which is revoked")
-        if datetime.now(UTC) > certificate.not_valid_after_utc:
-            raise ProtocolViolationError(f"{signer}, which expired at {certificate.not_valid_after_utc}")
+        statement, signer = _verify_signer(proof, self._authority, self._revocations)
         if statement.job != self._job:
             raise ProtocolViolationError(f"{signer} for job {statement.job}, expected {self._job}")
         self._revocations.add(statement.revoked_serials)
         return statement
 
 
-def load_certificate(path: Path) -> x509.Certificate:
-    """Return the certificate in the PEM file `path`."""
+def verify_signer(proof: bytes, credentials: Credentials) -> RoundStatement:
+    """Return the statement in `proof`, of any run, or raise `ProtocolViolationError`."""
+    return _verify_signer(proof, load_certificate(credentials.ca_path), credentials.revocations)[0]
+
+
+def _verify_signer(
+    proof: bytes, authority: x509.Certificate, revocations: Revocations
+) -> tuple[RoundStatement, str]:
+    """Return the statement in `proof` and a description of its signer, which must be valid at present."""
     try:
-        return x509.load_pem_x509_certificate(path.read_bytes())
-    except (OSError, ValueError) as error:
-        raise InputError(f"cannot load certificate {path}: {error}") from error
+        statement, certificate = _verify_signatures(proof, authority)
+    except (InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion, ValueError, TypeError) as error:
+        raise ProtocolViolationError(f"the round has no valid coordinator signature: {error!r}") from error
+    signer = f"round {statement.round} is signed with certificate {certificate.serial_number:x}"
+    if certificate.serial_number in revocations:
+        raise ProtocolViolationError(f"{signer}, which is revoked")
+    if datetime.now(UTC) > certificate.not_valid_after_utc:
+        raise ProtocolViolationError(f"{signer}, which expired at {certificate.not_valid_after_utc}")
+    return statement, signer
 
 
 def _create_statement(job: str, record: CommitRecord, revoked_serials: frozenset[int]) -> RoundStatement:
