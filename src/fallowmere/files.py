@@ -67,6 +67,16 @@ def write_atomically(path: Path, *parts: Buffer) -> None:
         file.writelines(parts)
 
 
+def is_directory_locked(directory: Path) -> bool:
+    """Return whether a process of this machine holds `lock_directory`. Trying the lock could make it fail."""
+    try:
+        inode = (directory / "lock").stat().st_ino
+    except FileNotFoundError:
+        return False
+    locks = Path("/proc/locks").read_text().splitlines()
+    return any("FLOCK" in line and f":{inode} " in line for line in locks)
+
+
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create `directory`, hold it exclusively, and delete temporary files that a crash left in it."""

@@ -149,7 +149,7 @@ def test_refusals_are_summed_over_aggregators():
 )
 def test_verdict_on_a_finished_model(round_count, last_gain_round, precision, recall, expected_verdict):
     history = create_history(
-        round_count, get_metrics=lambda number: {"validation_loss": -min(number, last_gain_round)}
+        round_count, get_metrics=lambda number: {"validation_loss": -min(number, last_gain_round) or 0.01}
     )
     quality = assess_run(None, round_count, history=history, result=create_result(precision, recall)).quality
     assert quality.verdict == expected_verdict

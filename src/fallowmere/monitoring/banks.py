@@ -1,5 +1,6 @@
 """Each bank's state, budget share and refusals."""
 
+import math
 from enum import StrEnum
 
 import msgspec
@@ -13,11 +14,14 @@ from fallowmere.protocol.status import Participation
 # intervals at which a bank is selected on average.
 MIN_ABSENCE_SECONDS = 20.0
 MIN_ABSENCE_INTERVALS = 4
+# A refused client tries again within half this time.
+MAX_REFUSAL_AGE_SECONDS = 60.0
 
 
 class BankState(StrEnum):
     """What a bank is doing, the most urgent first."""
 
+    REFUSED = "refused"
     MISSING = "missing"
     OUT_OF_BUDGET = "out_of_budget"
     LATE = "late"
@@ -61,7 +65,7 @@ class BankRow(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_absent(self) -> bool:
         """Whether the run lacks this bank."""
-        return self.state in (BankState.MISSING, BankState.NEVER_CONTRIBUTED)
+        return self.state in (BankState.REFUSED, BankState.MISSING, BankState.NEVER_CONTRIBUTED)
 
 
 def list_banks(observation: Observation, run_state: RunState) -> list[BankRow]:
@@ -103,16 +107,20 @@ def _get_bank_state(
         return BankState.NEVER_CONTRIBUTED if last_round is None else BankState.FINISHED
     if observation.leader is None:
         return BankState.STOPPED if run_state is RunState.STOPPED else BankState.UNKNOWN
-    if (status := observation.leader.banks.get(name)) is None:
+    status = observation.leader.banks.get(name)
+    state = _STATES[status.state] if status else BankState.MISSING
+    if state is BankState.LATE and run_state is RunState.STALLED:
         return BankState.MISSING
-    state = _STATES[status.state]
-    if run_state is RunState.STALLED and state in (BankState.BUSY, BankState.LATE):
-        return BankState.MISSING
-    if state is BankState.BUSY:
-        absence_seconds = observation.seconds_since_commit
-        if rounds:
-            absence_seconds += rounds[-1].time - rounds[last_round or 0].time
-        has_connected = last_round is not None or status.usage_bytes > 0
-        if absence_seconds > max_absence_seconds or not has_connected:
-            return BankState.MISSING
-    return state
+    if state not in (BankState.BUSY, BankState.MISSING):
+        return state
+    absence_seconds = observation.seconds_since_commit
+    if rounds:
+        absence_seconds += rounds[-1].time - rounds[last_round or 0].time
+    if observation.refusal_ages.get(name, math.inf) < min(absence_seconds, MAX_REFUSAL_AGE_SECONDS):
+        return BankState.REFUSED
+    if not observation.leader.live_aggregators or observation.unused_bank_counts:
+        # The leader learns of a bank only through an aggregator that it uses.
+        return BankState.UNKNOWN
+    has_connected = last_round is not None or (status is not None and status.usage_bytes > 0)
+    is_overdue = min(absence_seconds, observation.uptime_seconds) > max_absence_seconds
+    return BankState.MISSING if run_state is RunState.STALLED or is_overdue or not has_connected else state

@@ -9,7 +9,8 @@ from pathlib import Path
 from aiohttp import hdrs, web
 
 from fallowmere.concurrency import open_task_group
-from fallowmere.errors import FallowmereError
+from fallowmere.errors import FallowmereError, InputError
+from fallowmere.files import is_directory_locked
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.observer import Observer
 from fallowmere.monitoring.page import render_page
@@ -20,6 +21,8 @@ HOST = "127.0.0.1"
 REFRESH_SECONDS = 2.0
 # Plots take most of the time to render a page.
 PLOT_INTERVAL_SECONDS = 6.0
+# `simulate` may be started at the same time, and needs this long to create its directory.
+START_TIMEOUT_SECONDS, START_POLL_SECONDS = 30.0, 0.2
 _LOOPBACK_NAMES = frozenset({HOST, "localhost"})
 
 
@@ -64,12 +67,29 @@ class _Dashboard:
         return render_page(observation, self._plots, REFRESH_SECONDS)
 
 
+async def _wait_for_run(observer: Observer, target: Path) -> Observation:
+    """Return the first observation of `target`, which `simulate` may not have filled yet."""
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while True:
+        is_starting = is_directory_locked(target) or (time.monotonic() < deadline and _is_empty(target))
+        try:
+            return await observer.fetch_observation()
+        except InputError:
+            if not (is_starting or is_directory_locked(target)):
+                raise
+        await asyncio.sleep(START_POLL_SECONDS)
+
+
+def _is_empty(directory: Path) -> bool:
+    return all(path.name == "lock" for path in directory.glob("*"))
+
+
 @asynccontextmanager
 async def serve_dashboard(target: Path, port: int) -> AsyncIterator[str]:
     """Serve the dashboard of `target` on `port` (0 for any free one), and yield its URL."""
     async with AsyncExitStack() as stack:
         observer = await stack.enter_async_context(aclosing(Observer(target)))
-        dashboard = _Dashboard(observer, await observer.fetch_observation())
+        dashboard = _Dashboard(observer, await _wait_for_run(observer, target))
         app = web.Application()
         app.router.add_get("/", dashboard.handle_request)
         runner = web.AppRunner(app, access_log=None)

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import math
 import time
+from collections import Counter
 from contextlib import suppress
 from typing import Literal
 
@@ -54,13 +55,22 @@ class LiveRun:
         now, servers = time.time(), [report.health for report in reports]
         leaders = [(report.health.name, report.leader) for report in reports if report.leader]
         leader_name, leader = max(leaders, key=lambda item: item[1].epoch) if leaders else (None, None)
+        origin = self._cache.history.origin
         self._discard_contradicted_history(reports)
         await self._update_history(servers, leader_name, leader.round - 1 if leader else None)
         cache = self._cache
         cache.answer_times |= {server.name: now for server in servers if server.is_reachable}
-        cache.refusals |= {
-            report.health.name: report.refusals for report in reports if report.refusals is not None
-        }
+        if origin != cache.history.origin:
+            cache.refusals = {}
+        refusal_ages: dict[str, float] = {}
+        for report in reports:
+            if report.refusals is not None:
+                # An aggregator that could not store its counts reports lower ones after a restart.
+                known = cache.refusals.setdefault(report.health.name, {})
+                for peer, counts in report.refusals.items():
+                    known[peer] = dict(Counter(known.get(peer)) | Counter(counts))
+            for peer, age in report.admission_refusals.items():
+                refusal_ages[peer] = min(age, refusal_ages.get(peer, age))
         observation = Observation(
             run=self._monitor.operator.run,
             time=now,
@@ -68,6 +78,9 @@ class LiveRun:
             servers=servers,
             leader_name=leader_name,
             leader=leader,
+            uptime_seconds=max(report.uptime_seconds for report in reports),
+            waiting_bank_counts={report.health.name: report.waiting_bank_count for report in reports},
+            refusal_ages=refusal_ages,
             answer_times=cache.answer_times,
             refusals=cache.refusals,
             bytes_by_bank=leader.usage_by_bank if leader else {},

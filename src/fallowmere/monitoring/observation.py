@@ -1,5 +1,6 @@
 """The facts about a run at one moment, before any interpretation."""
 
+import math
 from dataclasses import dataclass, field
 
 import msgspec
@@ -35,6 +36,9 @@ class Observation:
         is_stored: It was read from the directory of a local run whose servers do not run.
         is_launching: That run's launcher is about to start them.
         run_conflict: Why the servers' run, which does not advance, is not `run`.
+        uptime_seconds: The age of the oldest coordinator process that answered.
+        waiting_bank_counts: The banks that wait for work at each aggregator.
+        refusal_ages: The seconds since a server last refused each member's certificate, release or settings.
         answer_times: When each server last answered this operator.
         refusals: The latest known counts of each aggregator.
         bytes_by_bank: Each bank's usage in the current window; if `is_stored`, in its fullest window.
@@ -49,6 +53,9 @@ class Observation:
     is_stored: bool = False
     is_launching: bool = False
     run_conflict: str | None = None
+    uptime_seconds: float = math.inf
+    waiting_bank_counts: dict[str, int] = field(default_factory=dict)
+    refusal_ages: dict[str, float] = field(default_factory=dict)
     answer_times: dict[str, float] = field(default_factory=dict)
     refusals: dict[str, RefusalsByPeer] = field(default_factory=dict)
     bytes_by_bank: dict[str, int] = field(default_factory=dict)
@@ -85,6 +92,17 @@ class Observation:
         if not rounds or (leader and (leader.epoch == self.history.head_epoch or leader.round > len(rounds))):
             return timer_seconds
         return max(timer_seconds, self.time - rounds[-1].time)
+
+    @property
+    def open_seconds(self) -> float:
+        """`seconds_since_commit`, without the time in which none of the present coordinators ran."""
+        return min(self.seconds_since_commit, self.uptime_seconds)
+
+    @property
+    def unused_bank_counts(self) -> dict[str, int]:
+        """The connected banks at each aggregator that the leader does not use."""
+        used = self.leader.live_aggregators if self.leader else ()
+        return {name: count for name, count in self.waiting_bank_counts.items() if count and name not in used}
 
     @property
     def elapsed_seconds(self) -> float | None:

@@ -4,6 +4,7 @@ from contextlib import AsyncExitStack, aclosing
 from pathlib import Path
 
 from fallowmere.config import CERTIFICATE_FILE_NAME, NODE_FILE_NAME, OPERATOR_NAME, RUN_FILE_NAME
+from fallowmere.files import is_directory_locked
 from fallowmere.monitoring.live_run import LiveRun
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.servers import open_monitor
@@ -38,7 +39,10 @@ class Observer:
                 return observation
             # The servers of a local run exit one after another once it has finished.
             has_answer = any(server.is_reachable for server in observation.servers)
-            if has_answer and not self._stored_run.read_observation().has_finished:
+            stored = self._stored_run.read_observation()
+            # The servers of a run whose launcher still exists are paused or down, not stopped.
+            is_interrupted = is_directory_locked(self._layout.path) and not stored.is_launching
+            if (has_answer or is_interrupted) and not stored.has_finished:
                 return observation
         return self._stored_run.read_observation()
 

@@ -86,7 +86,7 @@ def _describe_outage(observation: Observation) -> Progress:
 
 
 def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Progress:
-    open_seconds = observation.seconds_since_commit
+    open_seconds = observation.open_seconds
     if leader.resume_seconds is not None:
         return Progress(
             RunState.WAITING_FOR_BUDGET,
@@ -97,7 +97,7 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
             f"{format_megabytes(leader.budget_bytes)} per "
             f"{format_duration(observation.run.budget.window_seconds)}.",
         )
-    shortage = _find_shortage(leader)
+    shortage = _find_shortage(leader, observation.unused_bank_counts)
     cause, explanation = shortage or _describe_work(leader)
     if leader.attempt:
         explanation += f" This round has had {format_count(leader.attempt, 'aborted attempt')}."
@@ -118,7 +118,7 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
     return Progress(RunState.TRAINING, f"Training: round {leader.round:,}", explanation)
 
 
-def _find_shortage(leader: LeaderStatus) -> tuple[str, str] | None:
+def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> tuple[str, str] | None:
     """Return what the open round lacks for a quorum, in a few words and as a sentence."""
     if leader.phase is not Phase.COLLECTING:
         return None
@@ -134,6 +134,14 @@ def _find_shortage(leader: LeaderStatus) -> tuple[str, str] | None:
     )
     if leader.over_budget_count:
         explanation += f" Out of upload budget: {format_count(leader.over_budget_count, 'bank')}."
+    if unused_bank_counts:
+        counts = ", ".join(
+            f"{format_count(count, 'bank')} at {name}" for name, count in unused_bank_counts.items()
+        )
+        return (
+            "an aggregator is not in use",
+            f"{explanation} The leader does not use the aggregator of {counts}.",
+        )
     return "too few banks", f"{explanation} It continues by itself once enough banks connect."
 
 

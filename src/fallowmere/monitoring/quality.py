@@ -13,11 +13,15 @@ from fallowmere.training.quality import MAX_FALSE_POSITIVE_RATE, BankQuality, su
 
 PRECISION_METRIC = "held_out_average_precision"
 RECALL_METRIC = "held_out_recall"
+BANK_COUNT_METRIC = "held_out_bank_count"
 VALIDATION_LOSS_METRIC = "validation_loss"
 # With few frauds, random scores reach up to about this multiple of their expected value.
 MIN_TRAINED_LIFT = 3.0
 # A model is undertrained if its latest rounds made more than this share of the fall in validation loss.
 RECENT_ROUND_COUNT, MAX_RECENT_GAIN_SHARE = 10, 0.1
+# Random scores catch 3 of 19 frauds with a probability under 0.1%. A model that catches a tenth of all
+# frauds seems to catch under 3% of 50 with a probability of 3%.
+MIN_FRAUD_COUNT, MIN_CAUGHT_COUNT, MIN_UNTRAINED_FRAUD_COUNT = 20, 3, 50
 
 
 class Basis(StrEnum):
@@ -38,12 +42,17 @@ class Verdict(StrEnum):
 
 
 class Measurement(msgspec.Struct, frozen=True):
-    """Means over banks. `recall` is at a false-positive rate of 1%."""
+    """Means over banks. `recall` is at a false-positive rate of 1%.
+
+    Attributes:
+        fraud_count: At least this many frauds were scored. None for a run of an earlier release.
+    """
 
     basis: Basis
     average_precision: float
     random_average_precision: float
     recall: float | None
+    fraud_count: int | None = None
 
     @property
     def lift(self) -> float:
@@ -70,13 +79,16 @@ _BASIS_DESCRIPTIONS = {
 def assess_quality(observation: Observation) -> ModelQuality:
     """Return the conclusion from the best available measurement."""
     measurement, sentences = _find_measurement(observation), []
+    lack_of_evidence = _find_lack_of_evidence(observation, measurement)
+    if lack_of_evidence:
+        measurement = None
     # An untrained model can beat random scores, because each bank fits a head to its random features.
     if evidence := _find_lack_of_training(observation):
         verdict, conclusion = Verdict.UNTRAINED, "The model is untrained: do not use it"
         sentences.append(evidence)
     elif measurement is None:
         verdict, conclusion = Verdict.UNMEASURED, "The model's quality is not measured"
-        sentences.append("No known round has scored a held-out fraud. A bank with few frauds holds out none.")
+        sentences.append(lack_of_evidence)
     elif _is_near_random(measurement.lift, measurement.recall):
         verdict, conclusion = Verdict.UNTRAINED, "The model is still untrained"
         if observation.has_finished:
@@ -93,7 +105,7 @@ def assess_quality(observation: Observation) -> ModelQuality:
             f"{_BASIS_DESCRIPTIONS[measurement.basis]} {measurement.average_precision:.3f}, "
             f"against {measurement.random_average_precision:.3f} for random scores."
         )
-    if observation.result and observation.result.banks:
+    if measurement and observation.result and observation.result.banks:
         sentences.append(_describe_spread(observation.result.banks))
     return ModelQuality(verdict, conclusion, " ".join(sentences), measurement)
 
@@ -105,11 +117,52 @@ def _find_measurement(observation: Observation) -> Measurement | None:
             statistics.fmean(bank.average_precision for bank in banks),
             statistics.fmean(bank.fraud_rate for bank in banks),
             statistics.fmean(bank.recall for bank in banks),
+            sum(bank.fraud_count or 0 for bank in banks) or None,
         )
     history = observation.history
     if (precision := history.find_metric(PRECISION_METRIC)) is None:
         return None
-    return Measurement(Basis.ROUNDS, precision, REFERENCE_FRAUD_RATE, history.find_metric(RECALL_METRIC))
+    # Each bank reports one of its frauds, and may report the same one in every round.
+    fraud_count = int(max(history.list_metric(BANK_COUNT_METRIC)[1][-RECENT_ROUND_COUNT:], default=0))
+    return Measurement(
+        Basis.ROUNDS, precision, REFERENCE_FRAUD_RATE, history.find_metric(RECALL_METRIC), fraud_count or None
+    )
+
+
+def _find_lack_of_evidence(observation: Observation, measurement: Measurement | None) -> str:
+    """Return why `measurement` supports no verdict, or an empty string if it does."""
+    if measurement is None:
+        return "No known round has scored a held-out fraud. A bank with few frauds holds out none."
+    history = observation.history
+    if measurement.basis is Basis.ROUNDS:
+        measured_round = history.list_metric(PRECISION_METRIC)[0][-1]
+        if measured_round < history.committed_rounds - RECENT_ROUND_COUNT:
+            return f"No bank has scored a held-out fraud since round {measured_round:,}."
+    if (fraud_count := measurement.fraud_count) is None:
+        # Without a count, only a test table or many banks are taken to have enough frauds.
+        bank_count = len(observation.result.banks if observation.result else history.merged_counts)
+        if measurement.basis is Basis.TEST or bank_count >= MIN_FRAUD_COUNT:
+            return ""
+        return "The run has not recorded how many frauds were scored, and there may be too few to judge."
+    if _is_near_random(measurement.lift, measurement.recall):
+        is_enough = fraud_count >= MIN_UNTRAINED_FRAUD_COUNT
+    else:
+        is_enough = (
+            fraud_count >= MIN_FRAUD_COUNT or (measurement.recall or 0) * fraud_count >= MIN_CAUGHT_COUNT
+        )
+    if is_enough:
+        return ""
+    if measurement.basis is Basis.ROUNDS:
+        banks = format_count(fraud_count, "bank")
+        return f"Recent rounds have a held-out fraud from only {banks}: too few to judge."
+    return f"The rows that were scored have only {format_count(fraud_count, 'fraud')}: too few to judge."
+
+
+def _list_validation_losses(observation: Observation) -> list[float]:
+    """Return the curve, which is relative to the initial parameters, or nothing if it was never measured."""
+    _, losses = observation.history.list_metric(VALIDATION_LOSS_METRIC)
+    # Earlier releases stored 0 for a round without a measurement.
+    return [0.0, *losses] if any(losses) else []
 
 
 def _is_near_random(lift: float, recall: float | None) -> bool:
@@ -126,8 +179,8 @@ def _find_lack_of_training(observation: Observation) -> str | None:
     points = observation.history.rounds[2:]
     if points and all(point.metrics.get("skipped") for point in points):
         return "Every round after the first was skipped."
-    _, losses = observation.history.list_metric(VALIDATION_LOSS_METRIC)
-    if len(losses) > 1 and min(losses) >= losses[0]:
+    losses = _list_validation_losses(observation)
+    if losses and min(losses) >= 0:
         return "Its validation loss never fell below that of the initial parameters."
     return None
 
@@ -138,7 +191,7 @@ def _has_ended_early(observation: Observation) -> bool:
         return False
     if observation.committed_rounds <= RECENT_ROUND_COUNT:
         return True
-    if not (losses := history.list_metric(VALIDATION_LOSS_METRIC)[1]):
+    if not (losses := _list_validation_losses(observation)):
         return False
     recent_gain, total_gain = losses[-RECENT_ROUND_COUNT - 1 :][0] - losses[-1], max(losses) - losses[-1]
     return recent_gain > MAX_RECENT_GAIN_SHARE * total_gain

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 import aiohttp
@@ -65,6 +65,9 @@ class ServerReport:
 
     Attributes:
         origin: The digest of a coordinator's record of round 0.
+        uptime_seconds: The age of a coordinator's process.
+        waiting_bank_count: The banks that wait for work at an aggregator.
+        admission_refusals: As in `ServerStatus`.
         run_conflict: Why the run that a coordinator stores is not the one that it is configured for.
     """
 
@@ -73,6 +76,9 @@ class ServerReport:
     refusals: RefusalsByPeer | None = None
     origin: str | None = None
     run_conflict: str | None = None
+    uptime_seconds: float = 0.0
+    waiting_bank_count: int = 0
+    admission_refusals: dict[str, float] = field(default_factory=dict)
 
 
 def describe_failure(server: ServerConfig, error: Exception) -> str:
@@ -135,7 +141,13 @@ class Monitor:
         if conflict := status.details.run_conflict:
             is_serving, note = False, "it stores another run than that of its run.toml, and does not lead"
         health = ServerHealth(server.name, Role.COORDINATOR, is_serving, replica.report.head_round, note)
-        return ServerReport(health, leader, origin=replica.report.origin, run_conflict=conflict)
+        return ServerReport(
+            health,
+            leader,
+            origin=replica.report.origin,
+            run_conflict=conflict,
+            uptime_seconds=status.uptime_seconds,
+        )
 
     async def _check_aggregator(self, server: ServerConfig) -> ServerReport:
         status = await self._fetch_server_status(Role.AGGREGATOR, server, ServerStatus[AggregatorStatus])
@@ -152,7 +164,12 @@ class Monitor:
         health = ServerHealth(
             server.name, Role.AGGREGATOR, is_linked and not details.suspension, details.head_round, note
         )
-        return ServerReport(health, refusals=status.refusals_by_peer)
+        return ServerReport(
+            health,
+            refusals=status.refusals_by_peer,
+            waiting_bank_count=details.polling_bank_count,
+            admission_refusals=status.admission_refusals,
+        )
 
 
 @asynccontextmanager

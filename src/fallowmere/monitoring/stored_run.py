@@ -10,6 +10,7 @@ import msgspec
 from fallowmere.config import RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.events import read_events
+from fallowmere.files import is_directory_locked
 from fallowmere.monitoring.history import History
 from fallowmere.monitoring.observation import Observation, RunResult
 from fallowmere.monitoring.servers import ServerHealth
@@ -19,9 +20,6 @@ from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from fallowmere.run_layout import RunLayout
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
-
-# A running launcher rewrites its manifest every 5 s.
-LAUNCHER_TIMEOUT_SECONDS = 12.0
 
 
 def get_modification_time(path: Path) -> float:
@@ -50,7 +48,7 @@ class StoredRun:
         # Each launch writes the configuration.
         rounds, launch_time = self._observation.history.rounds, times[0]
         has_committed = bool(rounds) and rounds[-1].time > launch_time
-        has_launcher = now - get_modification_time(layout.manifest_path) < LAUNCHER_TIMEOUT_SECONDS
+        has_launcher = is_directory_locked(layout.path)
         return replace(self._observation, time=now, is_launching=has_launcher and not has_committed)
 
 

@@ -15,12 +15,16 @@ MAX_FALSE_POSITIVE_RATE = 0.01
 
 
 class BankQuality(msgspec.Struct, frozen=True):
-    """The quality of one bank's scores. `recall` is at a false-positive rate of 1%."""
+    """The quality of one bank's scores. `recall` is at a false-positive rate of 1%.
+
+    `fraud_count` is None in the files of earlier releases.
+    """
 
     average_precision: float
     recall: float
     mean_score: float
     fraud_rate: float
+    fraud_count: int | None = None
 
 
 class Quality(msgspec.Struct, frozen=True):
@@ -59,6 +63,7 @@ def compute_bank_quality(
         recall=float(recall[is_allowed].max(initial=0)),
         mean_score=float(scores.mean(dtype=np.float64)),
         fraud_rate=float(labels.mean()),
+        fraud_count=int(labels.sum()),
     )
 
 
@@ -72,7 +77,7 @@ def summarize_quality(banks: Mapping[str, BankQuality]) -> Quality:
     if not banks:
         return Quality({})
     precision, recall, mean_score, fraud_rate = np.array(
-        [msgspec.structs.astuple(bank) for bank in banks.values()]
+        [(bank.average_precision, bank.recall, bank.mean_score, bank.fraud_rate) for bank in banks.values()]
     ).T
     return Quality(
         banks=dict(banks),

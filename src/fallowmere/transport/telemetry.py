@@ -18,7 +18,7 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from fallowmere.events import log_event
-from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.transport.identity import Identity, Role
 from fallowmere.transport.refusal_counts import RefusalCounts, RefusalsByPeer
 from fallowmere.transport.routes import METRICS_PATH, STATUS_PATH
@@ -26,6 +26,16 @@ from fallowmere.transport.server import get_peer
 
 LAG_PROBE_SECONDS = 0.02
 LOGGED_LAG_SECONDS = 0.05
+# These refuse a peer, not one of its requests.
+_ADMISSION_REASONS = frozenset(
+    {
+        Reason.CERTIFICATE_REVOKED,
+        Reason.CERTIFICATE_EXPIRED,
+        Reason.IDENTITY_MISMATCH,
+        Reason.MODEL_MISMATCH,
+        Reason.PROTOCOL_MISMATCH,
+    }
+)
 
 Details = TypeVar("Details")
 
@@ -36,12 +46,14 @@ class ServerStatus(msgspec.Struct, Generic[Details], frozen=True, kw_only=True):
     Attributes:
         refusals: By reason, since the start of the process.
         refusals_by_peer: At an aggregator, since the creation of its state directory.
+        admission_refusals: By peer, the seconds since its certificate, release or settings were refused.
     """
 
     uptime_seconds: float
     max_event_loop_lag_seconds: float
     refusals: dict[str, int]
     refusals_by_peer: RefusalsByPeer = {}
+    admission_refusals: dict[str, float] = {}
     details: Details
 
 
@@ -65,6 +77,7 @@ class Telemetry(Generic[Details]):
         self._max_lag_seconds = 0.0
         self._refusals: Counter[str] = Counter()
         self._refusal_counts = refusal_counts
+        self._admission_refusals: dict[str, float] = {}
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
@@ -77,6 +90,8 @@ class Telemetry(Generic[Details]):
     def count_refusal(self, peer: Identity, error: RefusalError) -> None:
         """Count one refused request."""
         self._refusals[error.reason] += 1
+        if error.reason in _ADMISSION_REASONS:
+            self._admission_refusals[peer.name] = time.monotonic()
         if self._refusal_counts:
             self._refusal_counts.add_refusal(peer.name, error.reason)
 
@@ -106,6 +121,9 @@ class Telemetry(Generic[Details]):
             max_event_loop_lag_seconds=self._max_lag_seconds,
             refusals=self._refusals,
             refusals_by_peer=self._refusal_counts.saved if self._refusal_counts else {},
+            admission_refusals={
+                peer: time.monotonic() - refused_at for peer, refused_at in self._admission_refusals.items()
+            },
             details=self._get_details(),
         )
         return web.json_response(body=msgspec.json.encode(status))

@@ -43,8 +43,10 @@ def update_monitor(state: MonitorState, sums: Arrays) -> tuple[MonitorState, dic
     """Return the next state and the metrics."""
     histograms = update_average(state.histograms, np.maximum(sums[HISTOGRAMS], 0), _DECAY)
     negatives, positives = np.split(histograms, 2)
-    metrics = {}
-    if positives.any():
+    metrics: dict[str, float] = {}
+    # Without a new report, the average describes an earlier model.
+    if (bank_count := round(float(np.maximum(sums[HISTOGRAMS][_BIN_COUNT:], 0).sum()))) and positives.any():
+        metrics["held_out_bank_count"] = bank_count
         metrics["held_out_average_precision"] = compute_average_precision(
             (1 - REFERENCE_FRAUD_RATE) * negatives, REFERENCE_FRAUD_RATE * positives
         )
@@ -52,9 +54,9 @@ def update_monitor(state: MonitorState, sums: Arrays) -> tuple[MonitorState, dic
             np.cumsum(np.r_[0, counts[::-1]]) / counts.sum() for counts in (negatives, positives)
         )
         metrics["held_out_recall"] = float(np.interp(REFERENCE_FALSE_POSITIVE_RATE, false_rates, recalls))
-    loss, bank_count = sums[LOSS].tolist()
-    if bank_count > 0:
-        metrics["outer_loss"] = loss / bank_count
+    loss, loss_count = sums[LOSS].tolist()
+    if loss_count > 0:
+        metrics["outer_loss"] = loss / loss_count
     return MonitorState(histograms), metrics
 
 

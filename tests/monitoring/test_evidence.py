@@ -1,0 +1,173 @@
+"""`status` and the dashboard state no verdict, cause or time that their evidence does not support."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fallowmere.bilevel.default import monitor
+from fallowmere.bilevel.problem import HeldOutScores
+from fallowmere.files import lock_directory
+from fallowmere.monitoring.dashboard import serve_dashboard
+from fallowmere.monitoring.live_run import LiveRun
+from fallowmere.monitoring.observer import fetch_observation
+from fallowmere.monitoring.overview import create_overview, list_key_figures
+from fallowmere.monitoring.servers import ServerReport
+from fallowmere.protocol.records import encode_record
+from fallowmere.protocol.status import Participation
+from fallowmere.provisioning.provision import load_operator, provision
+from fallowmere.toml_files import encode_toml
+from fallowmere.training.quality import compute_bank_quality
+from tests.monitoring.observations import (
+    BANKS,
+    HEALTHY_SERVERS,
+    create_history,
+    create_leader,
+    create_observation,
+    create_records,
+    create_result,
+)
+from tests.support.bundles import create_run
+from tests.support.deployment import Deployment
+
+
+def assess_run(*arguments, **changes):
+    return create_overview(create_observation(*arguments, **changes))
+
+
+def create_scored_result(fraud_count, caught_count):
+    labels = np.arange(1000) < fraud_count
+    scores = np.where(labels, -1.0, 0.0) + 2 * (np.arange(1000) < caught_count)
+    return replace(create_result(0, 0), banks={"a": compute_bank_quality(labels, scores)}, is_held_out=True)
+
+
+@pytest.mark.parametrize(
+    ("fraud_count", "caught_count", "expected_verdict"),
+    [
+        (1, 0, "unmeasured"),
+        (1, 1, "unmeasured"),
+        (30, 0, "unmeasured"),
+        (60, 0, "untrained"),
+        (8, 4, "better_than_random"),
+    ],
+)
+def test_verdict_needs_enough_frauds(fraud_count, caught_count, expected_verdict):
+    overview = assess_run(round_count=40, result=create_scored_result(fraud_count, caught_count))
+    assert overview.quality.verdict == expected_verdict
+    has_figure = "Frauds caught" in [figure.label for figure in list_key_figures(overview)]
+    assert (
+        ("too few to judge" in overview.quality.explanation)
+        == (not has_figure)
+        == (expected_verdict == "unmeasured")
+    )
+
+
+def test_loss_that_was_never_measured_is_no_evidence():
+    history = create_history(40, get_metrics=lambda number: {"validation_loss": 0.0})
+    quality = assess_run(round_count=40, history=history, result=create_result(0.12, 0.37)).quality
+    assert quality.verdict == "better_than_random"
+
+
+def create_monitored_history(bank_count, last_round, fraud_logit):
+    """Return 40 rounds in which `bank_count` banks report one held-out fraud each until `last_round`."""
+    rng, state, metrics = np.random.default_rng(0), monitor.initialize_monitor(), {}
+    logits = np.append(np.zeros(99), fraud_logit)
+    scores = HeldOutScores(logits=logits, labels=np.arange(100) == 99, loss=1.0, weight=1.0)
+    for number in range(1, 41):
+        upload = monitor.report_scores(scores, rng)
+        sums = {name: values * bank_count * (number <= last_round) for name, values in upload.items()}
+        state, metrics[number] = monitor.update_monitor(state, sums)
+    return create_history(40, get_metrics=metrics.get)
+
+
+@pytest.mark.parametrize(
+    ("bank_count", "last_round", "fraud_logit", "expected_text"),
+    [(1, 40, -3, "only 1 bank: too few to judge"), (20, 12, 3, "since round 12"), (20, 40, 3, "is about")],
+)
+def test_live_quality_needs_recent_reports_of_enough_banks(
+    bank_count, last_round, fraud_logit, expected_text
+):
+    history = create_monitored_history(bank_count, last_round, fraud_logit)
+    assert expected_text in assess_run(create_leader(), history=history).quality.explanation
+    assert history.list_metric("held_out_average_precision")[0][-1] == last_round
+
+
+@pytest.fixture
+def reserved_servers(tmp_path):
+    """Return coordinators and aggregators at whose ports nothing listens."""
+    with Deployment(tmp_path, coordinator_count=1) as deployment:
+        yield deployment.coordinators, deployment.aggregators
+
+
+@pytest.fixture
+def local_run(tmp_path, reserved_servers):
+    """Return the directory of an unfinished local run whose servers do not answer."""
+    directory, (coordinators, aggregators) = tmp_path / "run", reserved_servers
+    provision(create_run(coordinators=coordinators, aggregators=aggregators), directory)
+    (directory / "run.toml").write_bytes(
+        encode_toml(create_run(coordinators=coordinators, aggregators=aggregators))
+    )
+    (directory / "simulation.json").write_text("{}")
+    (replica := directory / "coordinators" / "coordinator-0").mkdir(parents=True)
+    records = create_records(3)
+    records[-1] = replace(records[-1], time=(directory / "run.toml").stat().st_mtime + 1)
+    (replica / "commits.jsonl").write_bytes(b"".join(encode_record(record) + b"\n" for record in records))
+    return directory
+
+
+async def test_run_whose_launcher_exists_is_not_stopped(local_run):
+    with lock_directory(local_run):
+        assert create_overview(await fetch_observation(local_run)).state == "unreachable"
+    assert create_overview(await fetch_observation(local_run)).state == "stopped"
+
+
+async def test_dashboard_waits_for_a_run_that_is_starting(local_run, tmp_path):
+    target = tmp_path / "later"
+    asyncio.get_running_loop().call_later(0.5, shutil.copytree, local_run, target)
+    async with serve_dashboard(target, 0) as url:
+        assert url.startswith("http://127.0.0.1:")
+        assert (target / "run.toml").exists()
+
+
+UNAVAILABLE = dict.fromkeys(BANKS, Participation.UNAVAILABLE)
+
+
+def test_time_in_which_no_coordinator_ran_is_no_stall():
+    leader = create_leader(UNAVAILABLE, round_seconds=600)
+    overview = assess_run(leader, uptime_seconds=3)
+    assert (overview.state, overview.absent_banks) == ("training", [])
+    assert assess_run(leader, uptime_seconds=60).progress == "Stalled for 1 min: too few banks"
+
+
+def test_banks_are_not_missing_while_no_aggregator_reports():
+    overview = assess_run(create_leader(UNAVAILABLE, round_seconds=60, live_aggregators=()))
+    assert {bank.state for bank in overview.banks} == {"unknown"}
+
+
+def test_banks_at_an_unused_aggregator_are_not_blamed():
+    overview = assess_run(create_leader(UNAVAILABLE, round_seconds=60), waiting_bank_counts={"east": 20})
+    assert overview.progress.endswith("an aggregator is not in use")
+    assert "20 banks at east" in overview.explanation
+    assert not overview.absent_banks
+
+
+@pytest.mark.parametrize(("age_seconds", "expected_state"), [(1, "refused"), (10, "busy")])
+def test_bank_that_was_refused_since_its_last_contribution(age_seconds, expected_state):
+    leader = create_leader({BANKS[0]: Participation.UNAVAILABLE}, round_seconds=2)
+    assert assess_run(leader, refusal_ages={BANKS[0]: age_seconds}).banks[0].state == expected_state
+
+
+async def test_refusal_count_survives_an_aggregator_that_could_not_store_it(local_run):
+    operator = load_operator(local_run)
+
+    async def fetch_count(reported_count):
+        async def fetch_reports():
+            return [ServerReport(HEALTHY_SERVERS[1], refusals={"bank-a": {"unavailable": reported_count}})]
+
+        live_run = LiveRun(SimpleNamespace(operator=operator, fetch_reports=fetch_reports))
+        return create_overview(await live_run.fetch_observation()).refusals["unavailable"]
+
+    assert [await fetch_count(count) for count in (3, 1, 4)] == [3, 3, 4]
