@@ -9,7 +9,8 @@ held-out fraud. A PyTorch model that caught 37% of the frauds got that verdict f
 **Cause.** No measurement carried its number of frauds, and a loss that was never measured was stored as 0.
 
 **Fix.** A bank's quality has `fraud_count`, and a round has `held_out_bank_count`, a lower bound on the distinct
-frauds. `untrained` needs 50 frauds, and the other verdicts 20, or 3 that are caught. Below that, no figure is shown.
+frauds. `untrained` needs 50 frauds, and the other verdicts 20, or 3 that are caught. Below that, there is no verdict and no headline figure. (Hiding the
+figures altogether left small consortia with nothing to follow, which two dashboard tests showed.)
 One limit of 20 was considered first: it would deny a live verdict to every consortium of under 20 banks, and would call
 a model with a recall of 10% untrained in 12% of cases.
 

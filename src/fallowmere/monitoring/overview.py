@@ -10,7 +10,7 @@ from fallowmere.monitoring.forecast import estimate_remaining_seconds, get_round
 from fallowmere.monitoring.formatting import format_duration
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.progress import RunState, assess_progress
-from fallowmere.monitoring.quality import ModelQuality, assess_quality
+from fallowmere.monitoring.quality import ModelQuality, Verdict, assess_quality
 from fallowmere.monitoring.refusals import sum_refusals
 from fallowmere.monitoring.servers import ServerHealth
 from fallowmere.plurals import format_count
@@ -103,7 +103,7 @@ def create_overview(observation: Observation) -> Overview:
 def list_key_figures(overview: Overview) -> list[KeyFigure]:
     """Return those figures of quality and time that are known."""
     figures = []
-    if measurement := overview.quality.measurement:
+    if (measurement := overview.quality.measurement) and overview.quality.verdict is not Verdict.UNMEASURED:
         if measurement.recall is not None:
             note = f"at {MAX_FALSE_POSITIVE_RATE:.0%} false positives"
             figures.append(KeyFigure("Frauds caught", f"{measurement.recall:.1%}", note))

@@ -80,14 +80,14 @@ def assess_quality(observation: Observation) -> ModelQuality:
     """Return the conclusion from the best available measurement."""
     measurement, sentences = _find_measurement(observation), []
     lack_of_evidence = _find_lack_of_evidence(observation, measurement)
-    if lack_of_evidence:
-        measurement = None
     # An untrained model can beat random scores, because each bank fits a head to its random features.
     if evidence := _find_lack_of_training(observation):
         verdict, conclusion = Verdict.UNTRAINED, "The model is untrained: do not use it"
         sentences.append(evidence)
-    elif measurement is None:
+    elif lack_of_evidence or measurement is None:
         verdict, conclusion = Verdict.UNMEASURED, "The model's quality is not measured"
+        if measurement:
+            conclusion = "There are too few frauds to judge the model"
         sentences.append(lack_of_evidence)
     elif _is_near_random(measurement.lift, measurement.recall):
         verdict, conclusion = Verdict.UNTRAINED, "The model is still untrained"
@@ -105,7 +105,7 @@ def assess_quality(observation: Observation) -> ModelQuality:
             f"{_BASIS_DESCRIPTIONS[measurement.basis]} {measurement.average_precision:.3f}, "
             f"against {measurement.random_average_precision:.3f} for random scores."
         )
-    if measurement and observation.result and observation.result.banks:
+    if not lack_of_evidence and observation.result and observation.result.banks:
         sentences.append(_describe_spread(observation.result.banks))
     return ModelQuality(verdict, conclusion, " ".join(sentences), measurement)
 
@@ -120,24 +120,27 @@ def _find_measurement(observation: Observation) -> Measurement | None:
             sum(bank.fraud_count or 0 for bank in banks) or None,
         )
     history = observation.history
-    if (precision := history.find_metric(PRECISION_METRIC)) is None:
+    rounds, precisions = history.list_metric(PRECISION_METRIC)
+    if not rounds or rounds[-1] < history.committed_rounds - RECENT_ROUND_COUNT:
         return None
     # Each bank reports one of its frauds, and may report the same one in every round.
     fraud_count = int(max(history.list_metric(BANK_COUNT_METRIC)[1][-RECENT_ROUND_COUNT:], default=0))
     return Measurement(
-        Basis.ROUNDS, precision, REFERENCE_FRAUD_RATE, history.find_metric(RECALL_METRIC), fraud_count or None
+        Basis.ROUNDS,
+        precisions[-1],
+        REFERENCE_FRAUD_RATE,
+        history.find_metric(RECALL_METRIC),
+        fraud_count or None,
     )
 
 
 def _find_lack_of_evidence(observation: Observation, measurement: Measurement | None) -> str:
     """Return why `measurement` supports no verdict, or an empty string if it does."""
-    if measurement is None:
-        return "No known round has scored a held-out fraud. A bank with few frauds holds out none."
     history = observation.history
-    if measurement.basis is Basis.ROUNDS:
-        measured_round = history.list_metric(PRECISION_METRIC)[0][-1]
-        if measured_round < history.committed_rounds - RECENT_ROUND_COUNT:
-            return f"No bank has scored a held-out fraud since round {measured_round:,}."
+    if measurement is None:
+        if rounds := history.list_metric(PRECISION_METRIC)[0]:
+            return f"No bank has scored a held-out fraud since round {rounds[-1]:,}."
+        return "No known round has scored a held-out fraud. A bank with few frauds holds out none."
     if (fraud_count := measurement.fraud_count) is None:
         # Without a count, only a test table or many banks are taken to have enough frauds.
         bank_count = len(observation.result.banks if observation.result else history.merged_counts)
