@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from fallowmere.cli._nodes import state_directory_option
 from fallowmere.cli._options import EXISTING_DIRECTORY, json_option
 from fallowmere.cli._tables import escape_text, format_json
 from fallowmere.config import load_node
@@ -19,13 +20,17 @@ _STATUS_COLORS = {"ok": "green", "warning": "yellow", "failed": "red"}
 @click.option(
     "--timeout", type=click.FloatRange(min=0.01), default=10.0, show_default=True, help="In seconds."
 )
+@state_directory_option
 @json_option
-def command(bundle_directory: Path, proxy: str | None, timeout: float, as_json: bool) -> None:
+def command(
+    bundle_directory: Path, proxy: str | None, timeout: float, state_directory: Path | None, as_json: bool
+) -> None:
     """Check a bundle and its connections: TLS, names, expiry, clocks, proxy and versions.
 
-    Exits with status 1 if a check failed.
+    A bank's bytes are metered in its state directory. Exits with status 1 if a check failed.
     """
-    findings = asyncio.run(run_preflight(load_node(bundle_directory, proxy=proxy), timeout))
+    node = load_node(bundle_directory, proxy=proxy, state_directory=state_directory)
+    findings = asyncio.run(run_preflight(node, timeout))
     has_passed = all(finding.status != "failed" for finding in findings)
     if as_json:
         click.echo(format_json({"passed": has_passed, "findings": findings}))

@@ -1,6 +1,7 @@
 """The bank's own count of the bytes that it sends."""
 
 import asyncio
+import socket
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
@@ -30,15 +31,18 @@ class MeterRecord(msgspec.Struct, frozen=True, kw_only=True):
         charges: Pairs of meter clock and bytes within the window.
         total_bytes: All bytes ever charged.
         unsettled_bytes: The most that can have been sent since. After a crash it is charged in full.
+        start_debt_seconds: How long the bytes that were sent without a catch-up still delay connections.
     """
 
     format_version: Literal[1] = 1
+    host_name: str = ""
     boot_id: str = ""
     uptime: float = 0.0
     clock: float = 0.0
     charges: tuple[tuple[float, int], ...] = ()
     total_bytes: int = 0
     unsettled_bytes: int = 0
+    start_debt_seconds: float = 0.0
 
 
 def read_meter(state_directory: Path) -> MeterRecord:
@@ -59,7 +63,7 @@ def get_start_reserve(budget_bytes: int) -> int:
 
 
 def get_export_share(budget_bytes: int) -> int:
-    """Return the part of the budget that belongs to the commands that download a model during a run.
+    """Return the part of the budget that belongs to `preflight` and to downloads of a model during a run.
 
     Together with the start reserve it is less than the ledger's reserve, so it delays no granted upload.
     """
@@ -70,15 +74,24 @@ class Meter:
     """Lets no byte leave that is over the budget, or that a restart of the process could forget.
 
     The stored meter allows some unsettled bytes, and is rewritten only when they run out.
+
+    Until `catch_up`, earlier processes may have spent all but the start reserve. Connections are then limited
+    by a token bucket, whose size plus its rate over one window is less than that reserve.
     """
 
-    def __init__(self, state_directory: Path, policy: Policy) -> None:
+    def __init__(self, state_directory: Path, policy: Policy, is_usage_known: bool = True) -> None:
         record = read_meter(state_directory)
         self._file = WriteBehindFile(state_directory / METER_FILE_NAME)
         self._budget_bytes = policy.budget_bytes
         self._reserve_bytes = 0
         self._boot_id = BOOT_ID_PATH.read_text().strip()
-        self._clock_offset = record.clock - (record.uptime if record.boot_id == self._boot_id else 0.0)
+        self._clock_offset = record.clock - _get_stored_uptime(record, self._boot_id)
+        self._is_usage_known = is_usage_known
+        start_reserve = get_start_reserve(policy.budget_bytes)
+        refill_bytes = max(start_reserve / 2 - REQUEST_OVERHEAD_BYTES, start_reserve / 4)
+        self._start_bytes_per_second = refill_bytes / policy.window_seconds
+        self._start_burst_seconds = start_reserve / 2 / self._start_bytes_per_second
+        self._start_debt_ends_at = record.clock + record.start_debt_seconds
         self._window = SlidingWindow(policy.window_seconds, record.charges)
         self._total_bytes = record.total_bytes + record.unsettled_bytes
         self._allowance = 0
@@ -89,19 +102,26 @@ class Meter:
     def catch_up(self, charges: Iterable[tuple[float, int]]) -> None:
         """Take in the ledger's `charges`, as pairs of age in seconds and bytes."""
         now = self._read_clock()
-        own_usage = self._window.get_total(now)
         self._window.merge_charges((now - max(age, 0.0), byte_count) for age, byte_count in charges)
         usage = self._window.get_total(now)
         self._total_bytes = max(self._total_bytes, usage)
         self._reserve_bytes = get_start_reserve(self._budget_bytes)
-        if usage > own_usage:
-            self._store_record(self._allowance)
+        self._is_usage_known, self._start_debt_ends_at = True, now
+        self._store_record(self._allowance)
+
+    def forget_usage(self) -> None:
+        """Limit connections until the next `catch_up`: another process of the bank spends the budget too."""
+        self._is_usage_known = False
 
     def get_delay(self, byte_count: int) -> float:
         """Return the seconds until the budget has room for `byte_count` bytes."""
         if byte_count > (max_bytes := self._budget_bytes - self._reserve_bytes):
             raise InputError(f"budget.limit_bytes leaves {max_bytes} bytes, but a request needs {byte_count}")
-        return self._window.get_delay(max_bytes - byte_count, self._read_clock())
+        now = self._read_clock()
+        start_delay = (
+            0.0 if self._is_usage_known else self._start_debt_ends_at - self._start_burst_seconds - now
+        )
+        return max(self._window.get_delay(max_bytes - byte_count, now), start_delay)
 
     async def wait_for_room(self, byte_count: int) -> None:
         """Return once the budget has room for `byte_count` bytes."""
@@ -119,6 +139,9 @@ class Meter:
         self._total_bytes += byte_count
         now = time.monotonic()
         self._window.charge(byte_count, now + self._clock_offset)
+        if not self._is_usage_known:
+            debt_starts_at = max(self._start_debt_ends_at, now + self._clock_offset)
+            self._start_debt_ends_at = debt_starts_at + byte_count / self._start_bytes_per_second
         log_event(
             "bytes_sent", byte_count=byte_count, total_bytes=self._total_bytes, started_at=now, ended_at=now
         )
@@ -135,12 +158,14 @@ class Meter:
     def _store_record(self, allowance: int) -> None:
         uptime = time.monotonic()
         record = MeterRecord(
+            host_name=socket.gethostname(),
             boot_id=self._boot_id,
             uptime=uptime,
             clock=uptime + self._clock_offset,
             charges=self._window.charges,
             total_bytes=self._total_bytes,
             unsettled_bytes=allowance,
+            start_debt_seconds=max(self._start_debt_ends_at - uptime - self._clock_offset, 0.0),
         )
         self._file.write(msgspec.json.encode(record))
         self._allowance = allowance
@@ -149,10 +174,18 @@ class Meter:
         return time.monotonic() + self._clock_offset
 
 
+def _get_stored_uptime(record: MeterRecord, boot_id: str) -> float:
+    """Return an uptime of the boot `boot_id` at which `record` had certainly been stored."""
+    if record.boot_id == boot_id:
+        return record.uptime
+    # Another machine may have been running long before the record was stored.
+    return 0.0 if record.host_name == socket.gethostname() else time.monotonic()
+
+
 def open_client_meter(state_directory: Path, policy: Policy) -> closing[Meter]:
     """Return the meter of the client, which has all of the budget but `get_export_share`."""
     budget_bytes = policy.budget_bytes - get_export_share(policy.budget_bytes)
-    return closing(Meter(state_directory, replace(policy, budget_bytes=budget_bytes)))
+    return closing(Meter(state_directory, replace(policy, budget_bytes=budget_bytes), is_usage_known=False))
 
 
 @contextmanager
@@ -162,7 +195,7 @@ def open_export_meter(state_directory: Path, policy: Policy) -> Iterator[Meter]:
     with lock_directory(directory), closing(Meter(directory, replace(policy, budget_bytes=share))) as meter:
         if delay := meter.get_delay(REQUEST_OVERHEAD_BYTES):
             raise FallowmereError(
-                f"downloads of the model during a run may send {share} bytes of the budget in "
+                f"preflight and downloads of the model during a run may send {share} bytes of the budget in "
                 f"{policy.window_seconds:g} seconds; the next one fits in {delay:.0f} seconds"
             )
         yield meter

@@ -3,6 +3,7 @@
 import asyncio
 import stat
 import time
+from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 from importlib.metadata import version
 from typing import Literal
@@ -13,8 +14,9 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.x509.oid import NameOID
 
+from fallowmere.client.meter import Meter, open_export_meter
 from fallowmere.config import CoordinatorConfig, NodeConfig, ServerConfig
-from fallowmere.errors import InputError
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.messages import Hello
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, RefusalError
 from fallowmere.training.settings import compute_job_digest
@@ -26,6 +28,8 @@ from fallowmere.transport.tls import load_context
 
 EXPIRY_WARNING = timedelta(days=30)
 CLOCK_WARNING_SECONDS = 10.0
+
+_BUDGET_ADVICE = "Run the command again later."
 
 Status = Literal["ok", "warning", "failed"]
 
@@ -48,12 +52,27 @@ async def run_preflight(node: NodeConfig, timeout_seconds: float) -> list[Findin
     except InputError as error:
         advice = "Copy the bundle again. If you sent a signing request, put its key.pem in the bundle."
         return [Finding("bundle", "failed", "credentials_unusable", str(error), advice)]
-    if node.role is Role.CLIENT:
-        findings.append(_check_category_key(node))
     servers = node.run.aggregators if node.role is Role.CLIENT else node.run.servers
-    checks = (_check_server(node, server, timeout_seconds) for server in servers if server.name != node.name)
-    for server_findings in await asyncio.gather(*checks):
-        findings.extend(server_findings)
+    with ExitStack() as stack:
+        meter = None
+        if node.role is Role.CLIENT:
+            findings.append(_check_category_key(node))
+            try:
+                meter = stack.enter_context(open_export_meter(node.state_directory, node.run.get_policy()))
+            except (InputError, OSError) as error:
+                advice = (
+                    "Pass the client's --state-directory, and run the command as a user who may write to it."
+                )
+                return [*findings, Finding("bundle", "failed", "meter_unusable", str(error), advice)]
+            except FallowmereError as error:
+                return [*findings, Finding("bundle", "failed", "budget_exceeded", str(error), _BUDGET_ADVICE)]
+        checks = (
+            _check_server(node, server, timeout_seconds, meter)
+            for server in servers
+            if server.name != node.name
+        )
+        for server_findings in await asyncio.gather(*checks):
+            findings.extend(server_findings)
     return findings
 
 
@@ -111,19 +130,35 @@ def _check_validity(certificate: x509.Certificate) -> Finding:
     return Finding("bundle", "ok", "certificate_valid", f"the certificate is valid until {end}")
 
 
-async def _check_server(node: NodeConfig, server: ServerConfig, timeout_seconds: float) -> list[Finding]:
+async def _check_server(
+    node: NodeConfig, server: ServerConfig, timeout_seconds: float, meter: Meter | None
+) -> list[Finding]:
     role = Role.COORDINATOR if isinstance(server, CoordinatorConfig) else Role.AGGREGATOR
     timeout = aiohttp.ClientTimeout(total=timeout_seconds)
     writes: list[int] = []
+    budget_errors: list[FallowmereError] = []
+
+    def count_bytes(byte_count: int) -> None:
+        try:
+            if meter:
+                meter.count_bytes(byte_count)
+        except FallowmereError as error:
+            budget_errors.append(error)
+            raise
+        writes.append(byte_count)
+
     try:
         async with (
-            create_session(node.credentials, role, node.proxy, writes.append) as session,
+            create_session(node.credentials, role, node.proxy, count_bytes) as session,
             session.get(server.url + HELLO_PATH, timeout=timeout) as response,
         ):
             await raise_for_refusal(response)
             hello = msgspec.json.decode(await response.read(), type=Hello)
             clock_offset = hello.time - time.time()
     except (RefusalError, *CONNECTION_ERRORS) as error:
+        if budget_errors:
+            detail = f"{server.url}: {budget_errors[0]} bytes for preflight and exports"
+            return [Finding(server.name, "failed", "budget_exceeded", detail, _BUDGET_ADVICE)]
         diagnosis = diagnose_failure(error)
         return [
             Finding(

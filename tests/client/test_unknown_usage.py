@@ -1,0 +1,73 @@
+"""The meter of a bank whose other processes, past or present, may have spent the budget."""
+
+import socket
+import time
+
+import pytest
+
+from fallowmere.client import meter as meter_module
+from fallowmere.client.meter import Meter, get_start_reserve, open_client_meter
+from fallowmere.errors import FallowmereError
+from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
+from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES
+
+HANDSHAKE_BYTES = 2200
+WINDOW_SECONDS = 3600.0
+
+
+def create_policy(limit_bytes):
+    return resolve_policy(RoundSettings(), BudgetSettings(limit_bytes=limit_bytes), job="job", bank_count=3)
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """A list that holds the monotonic time."""
+    clock = [1e6]
+    monkeypatch.setattr(time, "monotonic", lambda: clock[0])
+    return clock
+
+
+def list_connection_times(meter, clock, seconds):
+    """Connect once a second for `seconds`, whenever the meter allows it."""
+    times, ends_at = [], clock[0] + seconds
+    while clock[0] < ends_at:
+        if not meter.get_delay(REQUEST_OVERHEAD_BYTES):
+            meter.count_bytes(HANDSHAKE_BYTES)
+            times.append(clock[0])
+        clock[0] += 1
+    return times
+
+
+@pytest.mark.parametrize("limit_bytes", [200_000, 40_000_000])
+@pytest.mark.parametrize("process_count", [1, 6])
+def test_connections_before_the_catch_up_fit_the_start_reserve(tmp_path, clock, limit_bytes, process_count):
+    times = []
+    for _ in range(process_count):
+        with open_client_meter(tmp_path, create_policy(limit_bytes)) as meter:
+            times += list_connection_times(meter, clock, WINDOW_SECONDS / process_count)
+    assert 0.6 < len(times) * HANDSHAKE_BYTES / get_start_reserve(limit_bytes) <= 1
+
+
+def test_bank_keeps_trying_before_its_catch_up_and_is_not_limited_after_it(tmp_path, clock):
+    with open_client_meter(tmp_path, create_policy(40_000_000)) as meter:
+        list_connection_times(meter, clock, 100)
+        assert len(list_connection_times(meter, clock, 900)) >= 10
+        meter.catch_up([])
+        assert len(list_connection_times(meter, clock, 100)) == 100
+        meter.forget_usage()
+        assert len(list_connection_times(meter, clock, 100)) < 60
+
+
+def test_uptime_of_another_machine_expires_no_charge(tmp_path, clock, monkeypatch):
+    meter = Meter(tmp_path, create_policy(100_000))
+    meter.count_bytes(60_000)
+    meter.close()
+    (tmp_path / "boot_id").write_text("another boot")
+    monkeypatch.setattr(meter_module, "BOOT_ID_PATH", tmp_path / "boot_id")
+    monkeypatch.setattr(socket, "gethostname", lambda: "another-machine")
+    meter = Meter(tmp_path, create_policy(100_000))
+    with pytest.raises(FallowmereError, match="exceed the budget"):
+        meter.count_bytes(60_000)
+    clock[0] += WINDOW_SECONDS + 10
+    meter.count_bytes(60_000)
+    meter.close()
