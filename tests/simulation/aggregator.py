@@ -32,7 +32,7 @@ BODY_TIMEOUT_SECONDS = 1.5
 SUM_BYTES = 32
 
 
-async def fetch_total(network, requests, pushed_sums=(), layout=None):
+async def fetch_total(network, requests, pushed_sums=(), layout=None, on_answer=lambda aggregator: None):
     """Return the total of `pushed_sums` and of the answers to `requests`."""
     total = sum(decode_value(encoded[:SUM_BYTES]) for _, encoded in pushed_sums)
     for request in requests:
@@ -43,6 +43,7 @@ async def fetch_total(network, requests, pushed_sums=(), layout=None):
         except (ConnectionError, TimeoutError) as error:
             raise SumUnavailableError(request.aggregator, error) from error
         check_partial_sum(request, included_digest)
+        on_answer(request.aggregator)
         total += value
     return total
 
@@ -62,12 +63,19 @@ class _Accumulator:
         pass
 
 
+class _Core(AggregatorCore):
+    """It admits revoked certificates, so only the leader keeps their payloads out of a round."""
+
+    def _check_serial(self, bank, serial):
+        pass
+
+
 class Aggregator(AggregatorState):
     """It reports to every coordinator that leads, so that it hears deposed leaders too."""
 
     def __init__(self, world, name):
         super().__init__(world.scenario.policy, SimpleNamespace(publish=self._publish_head), None)
-        self.core = AggregatorCore(world.scenario.policy, f"{name}/{world.rng.getrandbits(64):x}")
+        self.core = _Core(world.scenario.policy, f"{name}/{world.rng.getrandbits(64):x}")
         self.directive_listeners.append(self._advance_sessions)
         self._world = world
         self._name = name
@@ -135,17 +143,19 @@ class Aggregator(AggregatorState):
         session = BankSession(self.core, bank, join)
         self._sessions[bank] = session, socket
         try:
-            while not session.is_caught_up:
-                with suppress(RefusalError):
-                    if action := session.accept_bank_state(await self.fetch_bank_state(bank)):
-                        socket.send_message(action)
-                        break
-                with suppress(TimeoutError):
-                    await socket.receive_message(0.3)
-            await self._receive_requests(bank, session, socket)
+            async with open_task_group() as group:
+                group.create_task(self._catch_up(bank, session, socket))
+                await self._receive_requests(bank, session, socket)
         finally:
             if self._sessions.get(bank) == (session, socket):
                 self._close_session(bank)
+
+    async def _catch_up(self, bank, session, socket):
+        while not session.is_caught_up:
+            with suppress(RefusalError):
+                state = await self.fetch_bank_state(bank, session.can_catch_up)
+                socket.send_message(session.accept_bank_state(state))
+                self._advance_session(session, socket)
 
     async def _receive_requests(self, bank, session, socket):
         while True:

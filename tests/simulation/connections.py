@@ -63,6 +63,9 @@ class Socket:
     def send_reset(self):
         self._deliver_in_order(_END, 0)
 
+    def get_extra_info(self, name):
+        """Messages arrive whole, so there is no kernel socket that shows partial ones."""
+
     async def send_bytes(self, content):
         self.send_message(SimpleNamespace(type=aiohttp.WSMsgType.BINARY, data=content), len(content))
 

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from fallowmere.concurrency import get_loop_time
+from fallowmere.failpoints import RoundPhase
 from fallowmere.replication.leadership import LeadershipLostError
 from tests.simulation.history import get_serial
 
@@ -39,6 +40,8 @@ class FaultInjector:
             self._world.history.coverage[f"{kind}_at:{phase}"] += 1
             self._schedule_call(0, inject, coordinator)
             await asyncio.sleep(0.001)
+        if phase is RoundPhase.MERGE and self._scenario.merge_seconds:
+            await asyncio.sleep(self._scenario.merge_seconds)
         return False
 
     def inject_after_upload(self, bank):

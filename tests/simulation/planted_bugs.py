@@ -119,6 +119,7 @@ PLANTED_BUGS = {
     "revocation_returns_during_a_merge": PlantedBug(
         "revocation",
         Mutation(f"{_RUNNER}.revoke_certificates", "self.leader.phase is Phase.MERGING", "False"),
+        profile="revocation",
     ),
 }
 

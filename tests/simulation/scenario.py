@@ -34,6 +34,7 @@ class Scenario:
         dropout_seconds: The range of the time after which such a bank reconnects.
         sum_bytes: The size of a sum on the network.
         view_bytes: The size of a view on the network.
+        merge_seconds: The duration of a merge.
     """
 
     policy: Policy
@@ -48,6 +49,7 @@ class Scenario:
     replica_count: int = 3
     sum_bytes: int = 0
     view_bytes: int = 0
+    merge_seconds: float = 0.0
     abstention_rate: float = 0.0
     dropout_rate: float = 0.0
     dropout_seconds: tuple = (0.0, 1.0)
@@ -100,6 +102,12 @@ def draw_failover_scenario(rng):
 def draw_aggregator_loss_scenario(rng):
     """One aggregator is lost for good, which should abort no round."""
     return replace(_draw_calm_scenario(rng), fault_kinds=("destroy_aggregator",), replica_count=1)
+
+
+def draw_revocation_scenario(rng):
+    """Merges take time, so that a revocation can overtake a commit. Mixed faults rarely achieve that."""
+    scenario = _draw_calm_scenario(rng)
+    return replace(scenario, fault_kinds=("revoke_member",), step_fault_rate=0.1, merge_seconds=0.1)
 
 
 def _draw_calm_scenario(rng):

@@ -37,6 +37,10 @@ def test_losing_one_aggregator_aborts_no_round():
     assert run_schedules("aggregator_loss", 40)["round_unsealed"] > 0
 
 
+def test_revocation_holds_against_slow_merges():
+    assert run_schedules("revocation", 40)["certificates_revoked"] > 20
+
+
 def test_seed_determines_history():
     assert run_schedule(7) == run_schedule(7)
     assert run_schedule(7).history != run_schedule(8).history

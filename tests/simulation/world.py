@@ -26,6 +26,7 @@ from tests.simulation.scenario import (
     draw_aggregator_loss_scenario,
     draw_failover_scenario,
     draw_mixed_scenario,
+    draw_revocation_scenario,
 )
 from tests.simulation.virtual_loop import run_virtually
 
@@ -34,6 +35,7 @@ PROFILES = {
     "mixed": (draw_mixed_scenario, {}),
     "failover": (draw_failover_scenario, {"single_upload": checks.check_single_upload}),
     "aggregator_loss": (draw_aggregator_loss_scenario, {"no_abort": checks.check_no_abort}),
+    "revocation": (draw_revocation_scenario, {}),
 }
 
 

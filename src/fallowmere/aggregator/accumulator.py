@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import IO
 
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.layout import PayloadError, UploadLayout
+from fallowmere.codec.layout import MAX_CONTRIBUTORS, PayloadError, UploadLayout
 from fallowmere.codec.payload import ParsedPayload, parse_payload
 from fallowmere.concurrency import count_cores
 from fallowmere.hashing import Buffer, compute_digest
@@ -43,8 +43,8 @@ class Accumulator:
     """Adds payloads as they arrive, and can later correct the sum to any subset of them.
 
     The leader may seal a round without some payloads that are already added. They are subtracted exactly,
-    from copies in an unnamed file, so that memory does not grow with the number of banks. The methods
-    block and are thread-safe.
+    from copies in an unnamed file, so that memory does not grow with the number of banks. A bank's payload
+    replaces its previous one, which the caller no longer holds. The methods block and are thread-safe.
     """
 
     def __init__(self, round_number: int, layout: UploadLayout, spool_directory: Path) -> None:
@@ -55,7 +55,8 @@ class Accumulator:
         self._pending: dict[_PayloadKey, ParsedPayload] = {}
         # Half of the cores stay free for the event loop and the network.
         self._executor = ThreadPoolExecutor(min(max(count_cores() // 2, 1), _MAX_THREAD_COUNT), "adder")
-        self._offsets: dict[_PayloadKey, int] = {}
+        self._digests: dict[str, str] = {}
+        self._offsets: dict[str, int] = {}
         self._spool_directory = spool_directory
         self._resources = ExitStack()
         self._is_closed = False
@@ -68,21 +69,24 @@ class Accumulator:
             parsed = parse_payload(self.layout, payload)
         except PayloadError as error:
             raise RefusalError(_REASONS[error.kind], str(error)) from error
-        key = (offer.bank, offer.digest)
         with self._lock:
             self._check_open()
-            if key not in self._offsets:
-                offset = self._spool.seek(len(self._offsets) * len(payload))
+            if self._digests.get(offer.bank) != offer.digest:
+                self._discard_payload(offer.bank)
+                self._spool.seek(self._offsets.setdefault(offer.bank, len(self._offsets) * len(payload)))
                 self._spool.write(payload)
                 self._spool.flush()
-                self._offsets[key] = offset
-                self._pending[key] = parsed
+                self._digests[offer.bank] = offer.digest
+                self._pending[offer.bank, offer.digest] = parsed
 
     def add_pending_payloads(self) -> None:
         """Add the payloads that were stored since the last call, so that `copy_sum` has little left to do."""
         with self._lock:
             self._check_open()
-            self._include_payloads(self._pending.keys())
+            if len(self._included) + len(self._pending) <= MAX_CONTRIBUTORS:
+                self._include_payloads(self._pending.keys())
+            # What the sum has no room for is read from the spool if a seal names it.
+            self._pending.clear()
 
     def copy_sum(self, contributions: Iterable[Contribution]) -> IntegerSum:
         """Return the sum of exactly `contributions`."""
@@ -105,13 +109,24 @@ class Accumulator:
     def _correct_sum(self, contributions: Iterable[Contribution]) -> IntegerSum:
         expected = {(contribution.bank, contribution.digest) for contribution in contributions}
         self._check_open()
-        if missing := expected - self._offsets.keys():
+        if missing := expected - self._digests.items():
             raise RefusalError(Reason.NOT_FOUND, f"{len(missing)} requested contributions are not held")
         for key in self._included - expected:
-            self._sum.subtract_payload(self._read_payload(key))
-            self._included.remove(key)
+            self._exclude_payload(key)
         self._include_payloads(expected)
         return self._sum
+
+    def _discard_payload(self, bank: str) -> None:
+        if bank in self._digests:
+            key = (bank, self._digests[bank])
+            if key in self._included:
+                self._exclude_payload(key)
+            self._pending.pop(key, None)
+            del self._digests[bank]
+
+    def _exclude_payload(self, key: _PayloadKey) -> None:
+        self._sum.subtract_payload(self._read_payload(key))
+        self._included.remove(key)
 
     @cached_property
     def _spool(self) -> IO[bytes]:
@@ -140,4 +155,4 @@ class Accumulator:
         return parse_payload(self.layout, self._read_payload(key))
 
     def _read_payload(self, key: _PayloadKey) -> bytes:
-        return os.pread(self._spool.fileno(), self.layout.payload_size, self._offsets[key])
+        return os.pread(self._spool.fileno(), self.layout.payload_size, self._offsets[key[0]])

@@ -20,30 +20,53 @@ from fallowmere.transport.link import (
     CLOSE_TIMEOUT_SECONDS,
     LINK_TIMEOUT_SECONDS,
     MAX_LINK_MESSAGE_BYTES,
+    MAX_SETUP_TIMEOUT_SECONDS,
     WebSocket,
     exchange_messages,
 )
 from fallowmere.transport.routes import LINK_PATH
 
+# A sum that this many consecutive links have carried may be what ends them, so the next leaves it to a pull.
+MAX_PUSH_COUNT = 2
+
 
 async def exchange_reports(
-    state: AggregatorState, socket: WebSocket, receive_directive: Callable[[Directive], None]
+    state: AggregatorState,
+    socket: WebSocket,
+    receive_directive: Callable[[Directive], None],
+    setup_timeout_seconds: float = LINK_TIMEOUT_SECONDS,
 ) -> None:
     """Report until `socket` fails, with the sum of each new batch in the first report that names it."""
     core = state.core
-    # A batch from before this link is not pushed, in case its size ended the previous link.
-    sent_batch = core.batch
+    sent_batch, is_first_report = None, True
+    if state.batch_push_count >= MAX_PUSH_COUNT:
+        sent_batch, state.batch_push_count = core.batch, 0
 
     def has_new_batch() -> bool:
         return core.batch is not None and core.batch is not sent_batch
 
     def create_report() -> Report:
-        nonlocal sent_batch
-        batch_sum = state.batch_sum if has_new_batch() else None
+        nonlocal sent_batch, is_first_report
+        report, is_first, is_first_report = core.create_report(get_loop_time()), is_first_report, False
+        if not has_new_batch():
+            return report
+        if is_first:
+            # A new leader must learn of the contributions at once, so their sum follows in the next report.
+            state.changes.notify()
+            return replace(report, batch=None)
         sent_batch = core.batch
-        return replace(core.create_report(get_loop_time()), batch_sum=batch_sum)
+        state.batch_push_count += 1
+        return replace(report, batch_sum=state.batch_sum)
 
-    await exchange_messages(socket, state.changes, create_report, Directive, receive_directive, has_new_batch)
+    await exchange_messages(
+        socket,
+        state.changes,
+        create_report,
+        Directive,
+        receive_directive,
+        has_new_batch,
+        first_timeout_seconds=setup_timeout_seconds,
+    )
 
 
 async def follow_leaders(
@@ -79,17 +102,23 @@ async def _follow_coordinator(
     hears from every aggregator at once, and a paused one delays nobody.
     """
     backoff = Backoff(initial_seconds=0.02, max_seconds=0.5)
-    previous_error = ""
+    previous_error, timeout_seconds = "", LINK_TIMEOUT_SECONDS
     while True:
+        started_at = get_loop_time()
         try:
-            async with asyncio.timeout(LINK_TIMEOUT_SECONDS):
-                socket = await session.ws_connect(
-                    coordinator.url + LINK_PATH,
-                    timeout=aiohttp.ClientWSTimeout(ws_close=CLOSE_TIMEOUT_SECONDS),
-                    max_msg_size=MAX_LINK_MESSAGE_BYTES,
-                )
+            try:
+                async with asyncio.timeout(timeout_seconds):
+                    socket = await session.ws_connect(
+                        coordinator.url + LINK_PATH,
+                        timeout=aiohttp.ClientWSTimeout(ws_close=CLOSE_TIMEOUT_SECONDS),
+                        max_msg_size=MAX_LINK_MESSAGE_BYTES,
+                    )
+            finally:
+                # The timeout doubles each time it expires, until it suits the round trip.
+                setup_seconds = get_loop_time() - started_at
+                timeout_seconds = min(max(2 * setup_seconds, LINK_TIMEOUT_SECONDS), MAX_SETUP_TIMEOUT_SECONDS)
             async with socket:
-                await exchange_reports(state, socket, receive_directive)
+                await exchange_reports(state, socket, receive_directive, timeout_seconds)
         except CONNECTION_ERRORS as error:
             if (
                 isinstance(error, aiohttp.WSServerHandshakeError)

@@ -5,6 +5,7 @@ from functools import partial
 
 from aiohttp import web
 
+from fallowmere.aggregator.final_statements import keep_final_statements
 from fallowmere.aggregator.link import follow_leaders
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.sessions import BankConnections
@@ -41,6 +42,7 @@ async def run_aggregator(node: NodeConfig) -> None:
         )
         upstream = Upstream(node.run, coordinator_session, aggregator_session)
         state = AggregatorState(policy, upstream, node.state_directory)
+        stack.enter_context(keep_final_statements(state.core, node.state_directory))
         proofs = ProofCache(node, policy.job, coordinator_session)
         banks = BankConnections(state, proofs, UploadReceiver(state))
         refusal_counts = RefusalCounts(node.state_directory)

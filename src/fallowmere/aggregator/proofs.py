@@ -12,7 +12,8 @@ from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
 from fallowmere.transport.signatures import PROOFS_PATH, RoundVerifier
 
 CACHED_PROOF_COUNT = 64
-_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
+# A new connection takes three round trips.
+_TIMEOUT = aiohttp.ClientTimeout(total=20.0)
 
 
 class ProofCache:

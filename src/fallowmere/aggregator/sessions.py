@@ -3,19 +3,19 @@
 import asyncio
 import time
 from contextlib import suppress
+from typing import NoReturn
 
 from aiohttp import web
 
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.state import AggregatorState
-from fallowmere.aggregator.uploads import UploadReceiver, receive_request
+from fallowmere.aggregator.uploads import Upload, UploadReceiver, receive_request
 from fallowmere.concurrency import open_task_group, wait_for_event
 from fallowmere.events import log_event
 from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol import bank_session as actions
 from fallowmere.protocol.bank_session import BankSession, SessionAction
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.frames import MAX_FRAME_BYTES, send_frame, split_chunks
 from fallowmere.transport.identity import Role
 from fallowmere.transport.server import get_peer, record_refusal, start_transfer
@@ -84,6 +84,8 @@ class _Connection:
         self._heartbeat = messages.Heartbeat(ACTIVE_HEARTBEAT_SECONDS, is_serving=False)
         self._sent_at = 0.0
         self._heartbeat_due = asyncio.Event()
+        self._replaced = asyncio.Event()
+        self._is_assignment_sent = True
 
     async def serve_bank(self) -> web.StreamResponse:
         core, job = self._state.core, self._request.query.get("job", "")
@@ -100,10 +102,11 @@ class _Connection:
                 async with open_task_group() as group:
                     group.create_task(self._send_heartbeats())
                     group.create_task(self._perform_actions())
+                    group.create_task(self._refuse_once_replaced())
                     await self._receive_requests()
             except RefusalError as error:
                 self.close_session()
-                await self._send_refusal(error, is_upload=False)
+                await self._send_refusal(error, is_upload=False, is_recorded=not self._replaced.is_set())
         return self._socket
 
     def advance_session(self, now: float) -> None:
@@ -115,6 +118,7 @@ class _Connection:
                     # Both would carry the same proof.
                     due_actions = [assignment]
             for action in due_actions:
+                self._is_assignment_sent &= not isinstance(action, actions.SendAssignment)
                 self._actions.put_nowait(action)
             if self._heartbeat.interval_seconds > ACTIVE_HEARTBEAT_SECONDS and session.is_active:
                 self._heartbeat_due.set()
@@ -125,15 +129,19 @@ class _Connection:
 
     def close_session(self) -> None:
         if self._session is not None:
-            self._session.close()
+            self._session.close(self._is_assignment_sent)
             self._session = None
             del self._server.joined_connections[self._peer.name]
             self._state.changes.notify()
 
-    def abort_connection(self) -> None:
+    def replace_session(self) -> None:
         self.close_session()
-        if transport := self._request.transport:
-            transport.abort()
+        self._replaced.set()
+
+    async def _refuse_once_replaced(self) -> NoReturn:
+        await self._replaced.wait()
+        # A process closes its connection before it opens another, so only a second process reads this.
+        raise RefusalError(Reason.CONFLICT, f"another process of bank {self._peer.name!r} has joined")
 
     async def _receive_requests(self) -> None:
         first_request = await receive_request(self._socket)
@@ -145,15 +153,25 @@ class _Connection:
         if not session.is_caught_up or await self._is_ahead_of_leader(first_request.highest_round):
             await self._catch_up(session)
         request: messages.Request | None = None
+        # An upload that is answered, but of which bytes are still on their way. It stays charged in full.
+        upload: Upload | None = None
         while True:
+            has_changed = not isinstance(request, messages.PrefetchAck | messages.Chunk)
+            if upload and not upload.is_in_transit:
+                session.receive_answer(upload.offer, time.monotonic())
+                upload, has_changed = None, True
             self.advance_session(time.monotonic())
-            if not isinstance(request, messages.PrefetchAck | messages.Chunk):
+            if has_changed:
                 self._state.changes.notify()
-            # A `Chunk` here belongs to an eager upload that was refused or is a duplicate.
-            match request := await receive_request(self._socket):
+            request = await receive_request(self._socket)
+            if upload and isinstance(request, messages.Offer | messages.Decline):
+                session.receive_answer(upload.offer, time.monotonic(), is_complete=False)
+                upload = None
+            match request:
                 case messages.Offer():
-                    await self._answer_offer(request)
-                    session.receive_answer(request, time.monotonic())
+                    await self._answer_offer(upload := Upload(request))
+                case messages.Chunk() if upload:
+                    upload.receive_chunk(request)
                 case messages.Decline():
                     session.receive_answer(request, time.monotonic())
                 case messages.PrefetchAck():
@@ -163,7 +181,7 @@ class _Connection:
 
     async def _answer_model_request(self) -> None:
         # The leader's answer proves that this aggregator's head is not an old one.
-        leader_round = (await self._state.fetch_bank_state(self._peer.name)).head_round
+        leader_round = await self._state.fetch_leader_round()
         head = self._state.core.head
         if head is None or head.round < leader_round:
             raise RefusalError(Reason.UNAVAILABLE, f"this aggregator has not reached round {leader_round}")
@@ -174,38 +192,36 @@ class _Connection:
     def _open_session(self, join: messages.Join) -> BankSession:
         core, bank = self._state.core, self._peer.name
         if previous := self._server.joined_connections.get(bank):
-            previous.abort_connection()
+            previous.replace_session()
         self._server.joined_connections[bank] = self
         self._session = BankSession(core, bank, join)
         return self._session
 
     async def _is_ahead_of_leader(self, highest_round: int) -> bool:
         """Return whether the leader lacks the bank's `highest_round`, as in a restored or another run."""
-        backoff = Backoff(initial_seconds=0.1, max_seconds=2.0)
         while (head := self._state.core.head) is None or head.round < highest_round:
             with suppress(RefusalError):
-                return (await self._state.fetch_bank_state(self._peer.name)).head_round < highest_round
-            await backoff.wait()
+                return await self._state.fetch_leader_round() < highest_round
         return False
 
     async def _catch_up(self, session: BankSession) -> None:
-        backoff = Backoff(initial_seconds=0.1, max_seconds=2.0)
         while True:
             with suppress(RefusalError):
-                if action := session.accept_bank_state(await self._state.fetch_bank_state(self._peer.name)):
+                state = await self._state.fetch_bank_state(self._peer.name, session.can_catch_up)
+                if action := session.accept_bank_state(state):
                     return self._actions.put_nowait(action)
-            await backoff.wait()
 
-    async def _answer_offer(self, offer: messages.Offer) -> None:
+    async def _answer_offer(self, upload: Upload) -> None:
         try:
-            receipt = await self._server.uploads.receive_upload(self._request, self._socket, offer)
+            receipt = await self._server.uploads.receive_upload(self._request, self._socket, upload)
         except RefusalError as error:
             await self._send_refusal(error, is_upload=True)
         else:
             await self._send_frame(receipt)
 
-    async def _send_refusal(self, error: RefusalError, is_upload: bool) -> None:
-        record_refusal(self._request, error)
+    async def _send_refusal(self, error: RefusalError, is_upload: bool, is_recorded: bool = True) -> None:
+        if is_recorded:
+            record_refusal(self._request, error)
         await self._send_frame(messages.Refused(error.reason, error.detail, is_upload))
 
     async def _send_heartbeats(self) -> None:
@@ -263,6 +279,7 @@ class _Connection:
             for chunk in split_chunks(blob):
                 await wait_for_turn()
                 await self._send_frame(chunk)
+        self._is_assignment_sent |= isinstance(notice, messages.Assignment)
         await self._send_frame(notice)
 
     async def _send_model(self, digest: str, finished: messages.Finished) -> None:

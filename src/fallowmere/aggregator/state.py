@@ -25,6 +25,7 @@ from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tree import is_sum_pushed
 from fallowmere.transport.identity import Identity, Role
 
+# A query to the leader fails once no directive has arrived for this long.
 BANK_STATE_TIMEOUT_SECONDS = 2.0
 # Smaller payloads are added in the event loop. A thread would wait for the GIL after each of hundreds of
 # NumPy calls, which takes several times as long as the calls (journal/round-path.md).
@@ -42,6 +43,7 @@ class AggregatorState:
         directive_listeners: Called after each directive that is followed, and when the spool fails.
         directive_time: When a leader that can use this aggregator was last heard from.
         batch_sum: The encoded sum of `core.batch`.
+        batch_push_count: The number of consecutive links on which `batch_sum` was pushed.
     """
 
     def __init__(self, policy: Policy, upstream: Upstream, spool_directory: Path) -> None:
@@ -51,6 +53,7 @@ class AggregatorState:
         self.directive_listeners: list[Callable[[], None]] = []
         self.directive_time = get_loop_time()
         self.batch_sum = b""
+        self.batch_push_count = 0
         self._spool_directory = spool_directory
         self._decoder = ThreadPoolExecutor(max_workers=1, thread_name_prefix="decoder")
         self._directives = Signal()
@@ -92,21 +95,31 @@ class AggregatorState:
             log_event("spool_failed", cause=cause)
             self._announce_change()
 
-    async def fetch_bank_state(self, bank: str) -> BankState:
-        """Return what a leader knew of `bank` at some time after this call, or raise `RefusalError`."""
+    async def fetch_bank_state(
+        self, bank: str, is_acceptable: Callable[[BankState], bool] = lambda _: True
+    ) -> BankState:
+        """Return what a leader knew of `bank` at some time after this call, once that `is_acceptable`.
+
+        It waits for as long as directives arrive, whatever their latency, and then raises `RefusalError`.
+        """
         query_id = self.core.open_query(bank)
         try:
             self.changes.notify()
-            await self._directives.wait_until(
-                lambda: self.core.get_bank_state(query_id), BANK_STATE_TIMEOUT_SECONDS
-            )
-            if bank_state := self.core.get_bank_state(query_id):
-                return bank_state
+            while await wait_for_event(self._directives.next_change, BANK_STATE_TIMEOUT_SECONDS):
+                if (bank_state := self.core.get_bank_state(query_id)) and is_acceptable(bank_state):
+                    return bank_state
+                self.core.discard_bank_state(query_id)
         finally:
             self.core.close_query(query_id)
+            self.changes.notify()
         raise RefusalError(
-            Reason.UNAVAILABLE, f"no leader answered in {BANK_STATE_TIMEOUT_SECONDS:g} seconds"
+            Reason.UNAVAILABLE, f"no leader was heard for {BANK_STATE_TIMEOUT_SECONDS:g} seconds"
         )
+
+    async def fetch_leader_round(self) -> int:
+        """Return the latest committed round at some time after this call, or raise `RefusalError`."""
+        # The query names no bank, because the leader takes a named one for a starting client.
+        return (await self.fetch_bank_state("")).head_round
 
     async def add_payload(self, offer: Offer, payload: Buffer) -> None:
         """Validate `payload` and add it to the open round's sum, or raise `RefusalError` or `OSError`."""
@@ -158,6 +171,7 @@ class AggregatorState:
             else:
                 assert self._accumulator is not None
                 self.batch_sum = self._accumulator.encode_sum(self.core.close_batch())
+                self.batch_push_count = 0
                 self.changes.notify()
 
     async def _probe_failed_spool(self) -> None:

@@ -28,6 +28,24 @@ async def receive_request(socket: web.WebSocketResponse) -> Request:
     return await receive_frame(socket, _request_decoder)
 
 
+class Upload:
+    """The transfer of the payload of `offer`.
+
+    Attributes:
+        is_in_transit: The bank may have sent bytes of the payload that have not arrived.
+    """
+
+    def __init__(self, offer: Offer) -> None:
+        self.offer = offer
+        self.is_in_transit = offer.is_eager
+        self.received_bytes = 0
+
+    def receive_chunk(self, chunk: Chunk) -> None:
+        """Note that `chunk` has arrived."""
+        self.received_bytes += len(chunk.content)
+        self.is_in_transit = not chunk.is_last and self.received_bytes < self.offer.size
+
+
 class UploadReceiver:
     """Handles the uploads of one aggregator."""
 
@@ -38,10 +56,10 @@ class UploadReceiver:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def receive_upload(
-        self, request: web.Request, socket: web.WebSocketResponse, offer: Offer
+        self, request: web.Request, socket: web.WebSocketResponse, upload: Upload
     ) -> Receipt:
-        """Return once the payload of `offer` is in the sum, or raise `RefusalError`."""
-        peer = get_peer(request)
+        """Return once the payload of `upload` is in the sum, or raise `RefusalError`."""
+        peer, offer = get_peer(request), upload.offer
         admission = self._state.core.admit_upload(peer.name, offer, time.monotonic(), peer.serial)
         if not isinstance(admission, Admission):
             return Receipt(is_duplicate=True)
@@ -50,7 +68,7 @@ class UploadReceiver:
             await self._buffer_releases.wait_until(lambda: self._buffered_bytes < MAX_BUFFERED_BYTES)
             reserved_bytes = offer.size
             self._buffered_bytes += reserved_bytes
-            payload = await _read_payload(request, socket, admission)
+            payload = await _read_payload(request, socket, upload, admission.grant.deadline)
         except BaseException:
             self._finish_upload(admission, reserved_bytes)
             raise
@@ -80,6 +98,7 @@ class UploadReceiver:
             digest=offer.digest,
             attempt=offer.attempt,
             size=offer.size,
+            serial=admission.serial,
             arrived_at=arrived_at,
         )
 
@@ -97,12 +116,13 @@ class UploadReceiver:
 
 
 async def _read_payload(
-    request: web.Request, socket: web.WebSocketResponse, admission: Admission
+    request: web.Request, socket: web.WebSocketResponse, upload: Upload, deadline: float
 ) -> bytearray:
-    size, deadline = admission.offer.size, admission.grant.deadline
+    size = upload.offer.size
     wait_for_turn = start_transfer(request, size)
     await wait_for_turn()
-    if not admission.offer.is_eager:
+    if not upload.offer.is_eager:
+        upload.is_in_transit = True
         await send_frame(socket, Continue())
     payload, offset = bytearray(size), 0
     try:
@@ -113,7 +133,8 @@ async def _read_payload(
                 chunk = await receive_request(socket)
             if not isinstance(chunk, Chunk):
                 break
-            end = offset + len(chunk.content)
+            upload.receive_chunk(chunk)
+            end = upload.received_bytes
             if end > size:
                 raise RefusalError(Reason.OVERSIZED, f"the payload has more than the offered {size} bytes")
             payload[offset:end], offset = chunk.content, end

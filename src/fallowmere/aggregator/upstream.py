@@ -3,6 +3,7 @@
 import asyncio
 import time
 from asyncio.staggered import staggered_race
+from collections import Counter
 from collections.abc import Mapping
 from functools import partial
 
@@ -21,7 +22,7 @@ from fallowmere.transport.server import get_peer, send_blob
 
 # The next source is asked as well after this long, or after twice the duration of the previous fetch.
 MIN_HEDGE_SECONDS = 0.4
-_TIMEOUT = aiohttp.ClientTimeout(connect=3.0, sock_read=10.0)
+_TIMEOUT = aiohttp.ClientTimeout(connect=20.0, sock_read=10.0)
 
 
 class Upstream:
@@ -44,6 +45,7 @@ class Upstream:
         self._coordinator_session = coordinator_session
         self._aggregator_session = aggregator_session
         self._blobs: dict[str, asyncio.Future[Buffer]] = {}
+        self._waiter_counts: Counter[str] = Counter()
         self._current_digests: tuple[str, ...] = ()
         self._fetch_seconds = 0.0
 
@@ -51,7 +53,11 @@ class Upstream:
         """Cache `blobs`, fetch the other blobs of `head`, and drop those of the rounds before its parent."""
         kept_digests = {*self._current_digests, *head.client_blobs}
         self._current_digests = head.client_blobs
-        self._blobs = {digest: blob for digest, blob in self._blobs.items() if digest in kept_digests}
+        for digest in self._blobs.keys() - kept_digests:
+            # A download that nobody awaits would take bandwidth from those of the latest round.
+            if not self._waiter_counts[digest]:
+                self._blobs[digest].cancel()
+            del self._blobs[digest]
         for digest in head.client_blobs:
             if digest in blobs and compute_digest(blobs[digest]) == digest:
                 self._blobs[digest] = asyncio.Future()
@@ -60,7 +66,11 @@ class Upstream:
 
     async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`; concurrent callers share one download."""
-        return await asyncio.shield(self._start_fetch(digest))
+        self._waiter_counts[digest] += 1
+        try:
+            return await asyncio.shield(self._start_fetch(digest))
+        finally:
+            self._waiter_counts -= Counter([digest])
 
     async def handle_blob_request(self, request: web.Request) -> web.StreamResponse:
         """Serve a child aggregator, which may ask for a blob before this aggregator has its record."""
@@ -69,8 +79,8 @@ class Upstream:
 
     def _start_fetch(self, digest: str) -> asyncio.Future[Buffer]:
         def finish_fetch(task: asyncio.Future[Buffer]) -> None:
-            if task.cancelled() or task.exception():
-                self._blobs.pop(digest, None)
+            if (task.cancelled() or task.exception()) and self._blobs.get(digest) is task:
+                del self._blobs[digest]
 
         if digest not in self._blobs:
             self._blobs[digest] = asyncio.create_task(self._fetch_blob(digest))
@@ -80,8 +90,9 @@ class Upstream:
     async def _fetch_blob(self, digest: str) -> Buffer:
         coordinators = sorted(self._run.coordinators, key=lambda coordinator: coordinator.name != self.leader)
         sources = [(self._coordinator_session, coordinator.url) for coordinator in coordinators]
-        if self.parent is not None:
-            sources.insert(0, (self._aggregator_session, self._run.get_server(self.parent).url))
+        # The leader's run.toml may list a parent that this one does not.
+        if parent_url := self._run.aggregator_urls.get(self.parent or ""):
+            sources.insert(0, (self._aggregator_session, parent_url))
         fetches = [partial(self._fetch_from_source, session, url, digest) for session, url in sources]
         blob, _, errors = await staggered_race(fetches, max(MIN_HEDGE_SECONDS, 2 * self._fetch_seconds))
         if not isinstance(blob, bytearray):

@@ -125,6 +125,14 @@ class Channel:
         while not await self._changes.wait_until(is_done, self._get_remaining_seconds()):
             pass
 
+    async def wait_for_cancellation(self, round_number: int, timeout_seconds: float) -> bool:
+        """Return whether the round `round_number` is cancelled within `timeout_seconds`."""
+        await self._changes.wait_until(
+            lambda: self.error or self.cancelled_round >= round_number, timeout_seconds
+        )
+        self._check_error()
+        return self.cancelled_round >= round_number
+
     async def receive_notice(self) -> tuple[messages.Notice, Blobs]:
         """Return the next notice, and the blobs that preceded it by their digests."""
         self._is_awaiting_notice = True

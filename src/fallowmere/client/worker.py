@@ -72,6 +72,10 @@ class Worker:
                 return await self._follow_notices(channel)
             except CHANNEL_ERRORS as error:
                 channel.fail(error)
+            if isinstance(channel.error, RefusalError) and channel.error.reason is Reason.CONFLICT:
+                # Another process of this bank sends bytes and payloads that this one does not know of.
+                self._is_caught_up = False
+                self.meter.forget_usage()
 
     async def _follow_notices(self, channel: Channel) -> Buffer:
         await channel.send_request(
@@ -185,7 +189,7 @@ class Worker:
         self._update_view(base, blobs)
         pending = participant.get_reusable_payload(self.progress, attempt, self.policy)
         pending = pending or await self._compute_payload(channel, base, assignment)
-        if pending is None:
+        if pending is None or not await self._wait_for_budget(channel, pending):
             return await channel.send_request(messages.Decline())
         await evaluate_failpoint(ClientPhase.UPLOAD, round_number)
         await self._upload_payload(channel, pending, grant)
@@ -221,6 +225,18 @@ class Worker:
             retain_payload(self.node.state_directory, pending)
         self.progress_file.write_progress(self.progress)
         return pending
+
+    async def _wait_for_budget(self, channel: Channel, pending: Pending) -> bool:
+        """Return True once `pending` fits the budget, or False if its round or attempt ends before that."""
+        byte_count = get_request_bound(len(pending.payload))
+        while delay := self.meter.get_delay(byte_count):
+            log_event("budget_wait", byte_count=byte_count, seconds=delay)
+            if delay > self.policy.timeout_seconds or await channel.wait_for_cancellation(
+                pending.round, delay
+            ):
+                log_event("assignment_declined", round=pending.round, cause="no_budget")
+                return False
+        return True
 
     async def _upload_payload(self, channel: Channel, pending: Pending, grant: int) -> None:
         offer = participant.create_offer(self.node.name, pending, grant)

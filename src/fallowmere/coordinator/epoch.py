@@ -21,8 +21,9 @@ from fallowmere.coordinator.keys import (
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.leader import Leader, Seal, Suspension, Unseal, WriteEntry
+from fallowmere.protocol.leader import Leader, Resignation, Seal, Suspension, Unseal, WriteEntry
 from fallowmere.protocol.ledger import LedgerEntry
+from fallowmere.protocol.membership import HEARTBEAT_SECONDS
 from fallowmere.protocol.messages import Directive, Report, SumRequest
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.settings import Policy
@@ -39,8 +40,11 @@ INITIAL_ISOLATION_SECONDS = 15.0
 MAX_ATTACHED_BLOB_BYTES = 8_000_000
 
 PushedSums = Sequence[tuple[SumRequest, bytes]]
-# Returns the total of the sums that it fetches for the requests, and of the pushed sums.
-TotalFetcher = Callable[[Sequence[SumRequest], PushedSums, UploadLayout], Awaitable[IntegerSum]]
+# Returns the total of the sums that it fetches for the requests, and of the pushed sums. Its last argument
+# gets the name of each aggregator whose answer has begun.
+TotalFetcher = Callable[
+    [Sequence[SumRequest], PushedSums, UploadLayout, Callable[[str], None]], Awaitable[IntegerSum]
+]
 
 
 @dataclass
@@ -109,6 +113,7 @@ class EpochRunner:
         self._is_over = False
         self._granted_round = 0
         self._remaining_silence_seconds = INITIAL_ISOLATION_SECONDS
+        self._silence_counted_at = get_loop_time()
         self._links: dict[str, Link] = {}
         self._pushed_sums: dict[str, tuple[frozenset[Contribution], bytes]] = {}
         self._head_blobs: dict[str, bytes] = {}
@@ -140,11 +145,19 @@ class EpochRunner:
         """Take in `report`, or raise `RefusalError` or `ConnectionError` to end `link`."""
         self._check_link(link)
         self.leader.receive_report(link.aggregator, link.serial, report, get_loop_time())
-        self._remaining_silence_seconds = ISOLATION_SECONDS
+        # Another replica may reach an aggregator that can store uploads.
+        if report.failure is None or self.leader.has_all_aggregators(get_loop_time()):
+            self._reset_silence()
         if report.batch and report.batch_sum is not None and report.head_round == self.leader.head.round:
             self._pushed_sums[link.aggregator] = frozenset(report.batch), report.batch_sum
         link.reported_round = report.head_round
         self._wakeup.set()
+
+    def receive_partial_report(self, link: Link) -> None:
+        """Note that bytes of a report have arrived on `link`, or raise `ConnectionError` to end it."""
+        self._check_link(link)
+        self.leader.receive_partial_report(link.aggregator, get_loop_time())
+        self._reset_silence()
 
     def create_directive(self, link: Link) -> Directive:
         """Return the next directive, or raise `RefusalError` or `ConnectionError` to end `link`."""
@@ -171,6 +184,9 @@ class EpochRunner:
         await write_revoked_serials(self._leadership, serials)
         log_event("certificates_revoked", serials=sorted(serials))
 
+    def _reset_silence(self) -> None:
+        self._remaining_silence_seconds, self._silence_counted_at = ISOLATION_SECONDS, get_loop_time()
+
     def _check_link(self, link: Link) -> None:
         if self._is_over:
             raise ConnectionAbortedError(f"epoch {self.leader.epoch} has ended")
@@ -182,6 +198,9 @@ class EpochRunner:
         while True:
             self._wakeup.clear()
             now = get_loop_time()
+            # This loop runs at each heartbeat, so a longer interval is a pause of this process.
+            self._remaining_silence_seconds -= min(now - self._silence_counted_at, HEARTBEAT_SECONDS)
+            self._silence_counted_at = now
             if self._remaining_silence_seconds <= 0:
                 self._leadership.resign("no aggregator reports")
             for action in self.leader.advance(now):
@@ -197,10 +216,10 @@ class EpochRunner:
                         log_event("round_unsealed", round=self.leader.round, cause=action.cause)
                     case Suspension():
                         log_event("aggregator_suspended", round=self.leader.round, **vars(action))
+                    case Resignation():
+                        self._leadership.resign(action.cause)
                 self.changes.notify()
-            if not await wait_for_event(self._wakeup, timeout_seconds := self.leader.wakeup_time - now):
-                # Counting timeouts, not elapsed time, leaves out the pauses of this process.
-                self._remaining_silence_seconds -= timeout_seconds
+            await wait_for_event(self._wakeup, self.leader.wakeup_time - now)
 
     def _announce_change(self) -> None:
         self._wakeup.set()
@@ -243,9 +262,12 @@ class EpochRunner:
         )
         await evaluate_failpoint(RoundPhase.SEAL, seal.round)
         try:
-            total = await self._fetch_total(requests, pushed_sums, self.leader.head.layout)
+            total = await self._fetch_total(
+                requests, pushed_sums, self.leader.head.layout, self.leader.confirm_sum_answer
+            )
         except SumUnavailableError as error:
-            self._pushed_sums.pop(error.aggregator, None)
+            if error.aggregator in pushed_names:
+                self._pushed_sums.pop(error.aggregator, None)
             # A revocation unseals the round before this task is cancelled.
             if self._seal is seal:
                 self.leader.fail_sum(error.aggregator, str(error), get_loop_time())

@@ -18,6 +18,7 @@ from fallowmere.transport.link import (
     CLOSE_TIMEOUT_SECONDS,
     LINK_TIMEOUT_SECONDS,
     MAX_LINK_MESSAGE_BYTES,
+    MAX_SETUP_TIMEOUT_SECONDS,
     WebSocket,
     exchange_messages,
     receive_message,
@@ -45,12 +46,17 @@ async def serve_link(runner: EpochRunner, aggregator: str, serial: int, socket: 
     """Connect `runner` to `aggregator`, whose certificate has `serial`, until `socket` or the epoch ends."""
     link = None
     try:
-        report = await receive_message(socket, Report)
+        report = await receive_message(socket, Report, MAX_SETUP_TIMEOUT_SECONDS)
         link = runner.open_link(aggregator, serial)
         receive_report = partial(runner.receive_report, link)
         receive_report(report)
         await exchange_messages(
-            socket, runner.changes, partial(runner.create_directive, link), Report, receive_report
+            socket,
+            runner.changes,
+            partial(runner.create_directive, link),
+            Report,
+            receive_report,
+            on_progress=partial(runner.receive_partial_report, link),
         )
     except (ConnectionError, TimeoutError, RefusalError) as error:
         log_event("link_ended", aggregator=aggregator, error=repr(error))

@@ -1,6 +1,6 @@
 """Adds the partial sums of a sealed round."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import aiohttp
 
@@ -17,9 +17,10 @@ async def collect_total(
     requests: Sequence[SumRequest],
     pushed_sums: PushedSums,
     layout: UploadLayout,
+    on_answer: Callable[[str], None],
 ) -> IntegerSum:
     """Return the total of `pushed_sums` and of the answers to `requests`, or raise `SumUnavailableError`."""
-    total = await fetch_total(session, urls, requests, layout) if requests else IntegerSum(layout)
+    total = await fetch_total(session, urls, requests, layout, on_answer) if requests else IntegerSum(layout)
     for request, encoded in pushed_sums:
         try:
             total.add_bytes(encoded, len(request.contributions))

@@ -1,17 +1,17 @@
 """An aggregator's decisions: which uploads to admit, when to stop waiting for more, and what to report."""
 
 import math
-from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 
-from fallowmere.protocol.bank_messages import MAX_EAGER_PAYLOAD_BYTES, Offer
+from fallowmere.protocol.accounts import Accounts
+from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.candidates import CandidateTable
 from fallowmere.protocol.deadlines import CollectionTimer
 from fallowmere.protocol.messages import BankState, Directive, Grant, Report, Statement
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import Policy
-from fallowmere.protocol.window import SlidingWindow
 
 
 @dataclass(frozen=True)
@@ -47,16 +47,10 @@ class AggregatorCore:
         self._candidates = CandidateTable()
         self._grants: dict[str, Grant] = {}
         self._uploading: dict[str, Grant] = {}
-        self._windows: defaultdict[str, SlidingWindow] = defaultdict(
-            lambda: SlidingWindow(policy.window_seconds)
-        )
-        self._unstated_bytes: defaultdict[str, int] = defaultdict(int)
-        self._closed_grants: list[tuple[int, str]] = []
-        self._unanswered_grants: set[tuple[int, str]] = set()
-        self._statement: Statement | None = None
-        self._statement_number = 0
+        self._accounts = Accounts(policy, incarnation)
         self._query_id = 0
         self._queries: dict[int, str] = {}
+        self._query_statement_numbers: dict[int, int] = {}
         self._bank_states: dict[int, BankState] = {}
         # These describe the open round.
         self._contributions: dict[str, Contribution] = {}
@@ -94,8 +88,7 @@ class AggregatorCore:
             self._open_round(directive.head)
         if self.head:
             self._candidates.open_attempt(self.head.round, directive.attempt)
-        if self._statement and directive.recorded_statement >= self._statement.number:
-            self._statement = None
+        self._accounts.confirm_statement(directive.recorded_statement)
         for grant in directive.grants:
             # A repeated grant is ignored, because it may have been used since.
             if previous is None or grant.sequence > previous.sequence:
@@ -104,26 +97,20 @@ class AggregatorCore:
             if self._is_stale(contribution.attempt) or self._serials[bank] in directive.revoked_serials:
                 del self._contributions[bank], self._serials[bank]
                 self.batch = None
+        is_unsealed = previous is not None and previous.is_sealed and not directive.is_sealed
+        if is_unsealed and self.batch != self.list_contributions():
+            # The leader may have failed to pull the contributions that arrived after the batch.
+            self.batch = None
         for query_id in directive.bank_states.keys() & self._queries.keys():
-            del self._queries[query_id]
-            self._bank_states[query_id] = directive.bank_states[query_id]
+            # An earlier answer lacks bytes that the bank had sent to this aggregator before it asked.
+            if self._accounts.is_recorded(self._query_statement_numbers[query_id]):
+                self._bank_states.setdefault(query_id, directive.bank_states[query_id])
 
     def create_report(self, now: float) -> Report:
         """Return this aggregator's state for the leader."""
         for grant in list(self._grants.values()):
             if not self._is_usable(grant, now):
                 self._close_unused_grant(grant.bank)
-        settled_grants = tuple(key for key in self._closed_grants if key not in self._unanswered_grants)
-        if self._statement is None and (self._unstated_bytes or settled_grants):
-            self._statement_number += 1
-            self._statement = Statement(
-                self._incarnation,
-                self._statement_number,
-                dict(self._unstated_bytes),
-                settled_grants,
-            )
-            self._unstated_bytes.clear()
-            self._closed_grants = [key for key in self._closed_grants if key in self._unanswered_grants]
         self._report_number += 1
         head, directive = self.head, self.directive
         return Report(
@@ -143,10 +130,21 @@ class AggregatorCore:
             contributions=self.list_contributions(),
             serials=dict(self._serials),
             batch=self.batch,
-            statement=self._statement,
+            statement=self._accounts.get_statement(),
             queries=dict(self._queries),
             failure=self.failure,
         )
+
+    def list_final_statements(self) -> tuple[Statement, ...]:
+        """Close every grant, once no bank is connected, and return the statements not yet recorded."""
+        for grant in (*self._grants.values(), *self._uploading.values()):
+            self._accounts.close_grant(grant)
+        self._grants.clear()
+        return self._accounts.list_final_statements()
+
+    def adopt_statements(self, statements: Sequence[Statement]) -> None:
+        """Report the final `statements` of an earlier process. Call this before the first report."""
+        self._accounts.adopt_statements(statements)
 
     def get_batch_deadline(self, now: float) -> float:
         """Return when this aggregator stops waiting for uploads; infinity if no batch is to be closed."""
@@ -170,19 +168,24 @@ class AggregatorCore:
         return self.batch
 
     def open_query(self, bank: str) -> int:
-        """Ask the leader for the state of `bank`, and return the id of the query."""
+        """Ask the leader for the state of `bank` until `close_query`, and return the id of the query."""
         self._query_id += 1
         self._queries[self._query_id] = bank
+        self._query_statement_numbers[self._query_id] = self._accounts.get_covering_number(bank)
         return self._query_id
 
     def get_bank_state(self, query_id: int) -> BankState | None:
         """Return the answer to the query `query_id`, if it has arrived."""
         return self._bank_states.get(query_id)
 
+    def discard_bank_state(self, query_id: int) -> None:
+        """Make room for a later answer to the query `query_id`."""
+        self._bank_states.pop(query_id, None)
+
     def close_query(self, query_id: int) -> None:
         """Forget the query `query_id` and its answer."""
-        self._queries.pop(query_id, None)
-        self._bank_states.pop(query_id, None)
+        del self._queries[query_id], self._query_statement_numbers[query_id]
+        self.discard_bank_state(query_id)
 
     # Towards the banks
 
@@ -214,23 +217,23 @@ class AggregatorCore:
 
     def assign_grant(self, grant: Grant) -> None:
         """Keep `grant` charged in the ledger until `settle_grant`: its bank may send an eager payload."""
-        self._unanswered_grants.add((grant.sequence, grant.bank))
+        self._accounts.assign_grant(grant)
 
     def settle_grant(self, grant: Grant, is_answered: bool) -> None:
-        """End `assign_grant`. Without an answer, charge the payload that may have been lost on its way."""
-        self._unanswered_grants.discard((grant.sequence, grant.bank))
-        if not is_answered:
-            self._unstated_bytes[grant.bank] += min(grant.reserved_bytes, MAX_EAGER_PAYLOAD_BYTES)
+        """End `assign_grant`. Without a whole answer, charge the bytes that may have been lost."""
+        # A grant pays for one upload, also if that was refused before its admission.
+        if not self._accounts.is_admitted(grant) and self._grants.get(grant.bank) is grant:
+            self._close_unused_grant(grant.bank)
+        self._accounts.settle_grant(grant, is_answered)
 
     def meter_bytes(self, bank: str, byte_count: int, now: float) -> bool:
         """Charge `byte_count` received bytes to `bank`; return whether it is still within the budget."""
-        self._unstated_bytes[bank] += byte_count
-        self._windows[bank].charge(byte_count, now)
-        return self._is_within_budget(bank, 0, now)
+        self._accounts.meter_bytes(bank, byte_count, now)
+        return self._accounts.is_within_budget(bank, 0, now)
 
-    def check_budget(self, bank: str, byte_count: int, now: float) -> None:
-        """Refuse `bank` unless it may send `byte_count` more bytes to this aggregator."""
-        if not self._is_within_budget(bank, byte_count, now):
+    def check_budget(self, bank: str, payload_size: int, now: float) -> None:
+        """Refuse `bank` unless it may send a payload of `payload_size` bytes to this aggregator."""
+        if not self._accounts.is_within_budget(bank, payload_size, now):
             raise RefusalError(
                 Reason.BUDGET_EXCEEDED,
                 f"bank {bank!r} may send {self.policy.budget_bytes} bytes "
@@ -243,6 +246,7 @@ class AggregatorCore:
             raise RefusalError(
                 Reason.IDENTITY_MISMATCH, f"the offer names bank {offer.bank!r}, the certificate {bank!r}"
             )
+        self._check_serial(bank, serial)
         self._check_base(offer)
         if held := self._contributions.get(bank):
             if held.digest == offer.digest:
@@ -254,16 +258,21 @@ class AggregatorCore:
         grant = self._get_valid_grant(offer, now)
         # A new grant does not make a payload younger, whatever attempt its offer declares.
         attempt = self._payload_attempts.get((bank, offer.digest), min(offer.attempt, grant.attempt))
+        if self._is_stale(attempt) and not self._is_stale(offer.attempt):
+            # The bank would send this payload again under every further grant of this attempt.
+            self._candidates.withhold_bank(bank)
         self._check_attempt(attempt)
         if self.directive and self.directive.is_sealed:
             raise RefusalError(Reason.ROUND_SEALED, f"round {offer.round} is being merged")
         self._payload_attempts[bank, offer.digest] = attempt
         self._uploading[bank] = self._grants.pop(bank)
+        self._accounts.admit_grant(grant)
         return Admission(offer, grant, serial)
 
     def accept_upload(self, admission: Admission, now: float) -> None:
         """Hold the valid payload of `admission`, unless the round has moved on while it arrived."""
         offer = admission.offer
+        self._check_serial(offer.bank, admission.serial)
         self._check_base(offer)
         attempt = self._payload_attempts[offer.bank, offer.digest]
         self._check_attempt(attempt)
@@ -276,7 +285,7 @@ class AggregatorCore:
     def finish_upload(self, admission: Admission) -> None:
         """Close the grant of `admission`, accepted or not, once all its bytes are metered."""
         del self._uploading[admission.grant.bank]
-        self._closed_grants.append((admission.grant.sequence, admission.grant.bank))
+        self._accounts.close_grant(admission.grant)
 
     def _open_round(self, head: CommitRecord) -> None:
         self.head, self.batch, self._timer = head, None, None
@@ -308,12 +317,15 @@ class AggregatorCore:
         is_current = self.head is not None and grant.round == self.head.round + 1
         return is_current and now < grant.deadline and not self._is_stale(grant.attempt)
 
-    def _is_within_budget(self, bank: str, byte_count: int, now: float) -> bool:
-        return self._windows[bank].get_total(now) + byte_count <= self.policy.budget_bytes
-
     def _close_unused_grant(self, bank: str) -> None:
         if grant := self._grants.pop(bank, None):
-            self._closed_grants.append((grant.sequence, bank))
+            self._accounts.close_grant(grant)
+
+    def _check_serial(self, bank: str, serial: int) -> None:
+        if self.directive and serial in self.directive.revoked_serials:
+            raise RefusalError(
+                Reason.CERTIFICATE_REVOKED, f"certificate {serial} of bank {bank!r} is revoked"
+            )
 
     def _check_base(self, offer: Offer) -> None:
         head = self.head

@@ -95,16 +95,17 @@ class BankSession:
         is_selected = self._unanswered_grant is not None or self._core.is_upcoming(self._bank)
         return is_selected and not self.is_over
 
-    def accept_bank_state(self, state: BankState) -> SendCatchUp | None:
-        """Return the catch-up with `state`, which was asked for after the join, or None to ask again later.
+    def can_catch_up(self, state: BankState) -> bool:
+        """Return whether `state` rules out a payload for the open round that the bank has forgotten."""
+        held = state.contribution
+        is_known = held is None or self._pending == PendingUpload(state.head_round + 1, held.digest)
+        return is_known and state.unresolved_attempt is None
 
-        The bank may have forgotten a payload for the open round. It gets no work while one can exist.
-        """
-        pending, held = self._pending, state.contribution
-        if state.unresolved_attempt is not None:
+    def accept_bank_state(self, state: BankState) -> SendCatchUp | None:
+        """Return the catch-up with `state`, which was asked for after the join, or None for a later one."""
+        if not self.can_catch_up(state):
             return None
-        if held is not None and pending != PendingUpload(state.head_round + 1, held.digest):
-            return None
+        pending = self._pending
         self.is_caught_up = True
         if state.head_round < self._highest_round:
             return SendCatchUp(state, state.head_round)
@@ -114,13 +115,16 @@ class BankSession:
         self._pending = None
         return SendCatchUp(state, pending.round)
 
-    def receive_answer(self, answer: Offer | Decline, now: float) -> None:
-        """Note that the bank has declined its assignment, or that its upload was accepted or refused."""
+    def receive_answer(self, answer: Offer | Decline, now: float, is_complete: bool = True) -> None:
+        """Note that the bank has declined its assignment, or that its upload was accepted or refused.
+
+        An upload `is_complete` if no byte of it can still be on its way, or have been lost there.
+        """
         grant = self._unanswered_grant
         if grant is None or (isinstance(answer, Offer) and answer.grant != grant.sequence):
             return
         self._unanswered_grant, self._work_seconds = None, now - self._assigned_at
-        self._core.settle_grant(grant, is_answered=True)
+        self._core.settle_grant(grant, is_answered=is_complete)
         if isinstance(answer, Offer):
             self._pending = PendingUpload(grant.round, answer.digest)
         elif grant.round > self._cancelled_round:
@@ -130,11 +134,15 @@ class BankSession:
         """Note that the bank has applied the latest `SendPrefetch`."""
         self._awaits_prefetch_ack = False
 
-    def close(self) -> None:
-        """Withdraw the bank. A later session of the bank may begin only after this."""
+    def close(self, is_assignment_sent: bool = True) -> None:
+        """Withdraw the bank. A later session of the bank may begin only after this.
+
+        Unless `is_assignment_sent`, the latest `SendAssignment` has not left this process, and costs nothing.
+        """
         self.is_over = True
         if grant := self._unanswered_grant:
-            self._core.settle_grant(grant, is_answered=False)
+            self._unanswered_grant = None
+            self._core.settle_grant(grant, is_answered=not is_assignment_sent)
         self._core.remove_candidate(self._bank)
 
     def advance(self, now: float) -> list[SessionAction]:
@@ -158,10 +166,9 @@ class BankSession:
                 self._unanswered_grant, self._assigned_at = grant, now
                 self._core.assign_grant(grant)
                 blobs = self._take_missing_blobs(head)
+                # The aggregator dates a payload no later than its grant, and the bank must agree with it.
                 actions.append(
-                    SendAssignment(
-                        head.round, blobs, grant.sequence, directive.attempt, directive.work_seconds
-                    )
+                    SendAssignment(head.round, blobs, grant.sequence, grant.attempt, directive.work_seconds)
                 )
             elif self._view_round < head.round and not self._awaits_prefetch_ack and self.is_active:
                 self._awaits_prefetch_ack = True

@@ -51,6 +51,11 @@ MIN_SUM_TIMEOUT_SECONDS = 2.0
 INITIAL_TREE_TIMEOUT_SECONDS = 20.0
 # The last usable aggregator cannot be suspended, so a sum that fails at once would be retried without end.
 SUM_RETRY_SECONDS = 0.1
+# Another replica may reach the aggregators. It gets its turn once this many seals of a round have got no
+# answer over this time, plus this many of their round trips.
+MAX_SUM_FAILURE_COUNT = 3
+MAX_SUM_FAILURE_SECONDS = 8.0
+SUM_FAILURE_ROUND_TRIP_COUNT = 8
 # If the banks of a suspended aggregator have not made a quorum elsewhere after this long, it is used again.
 MAX_SUSPENDED_STALL_SECONDS = 5.0
 # A restarted bank gets no work until the payload that a lost aggregator may hold of it is stale.
@@ -95,11 +100,18 @@ class Suspension:
 
 
 @dataclass(frozen=True)
+class Resignation:
+    """End the epoch, so that another replica leads."""
+
+    cause: str
+
+
+@dataclass(frozen=True)
 class SendDirectives:
     """Send new directives. Every other action implies this."""
 
 
-Action = WriteEntry | Seal | Unseal | Suspension | SendDirectives
+Action = WriteEntry | Seal | Unseal | Suspension | Resignation | SendDirectives
 
 
 @dataclass
@@ -108,12 +120,14 @@ class _OpenRound:
 
     Attributes:
         timer: Runs while the open attempt has grants.
+        started_at: When the timer of this leader's first attempt started.
         is_stalled: The held and the working banks are fewer than the quorum.
-        restarted_banks: The banks whose `BankState` was asked for.
         overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
         closing_at: When the leader stopped waiting for uploads.
         sealed_members: The aggregator processes that the latest seal needs.
-        missing_sums: The requests of that seal that are not answered yet.
+        missing_sums: The requests of that seal whose sums are pulled.
+        answering_aggregators: Those of them that have begun to answer.
+        sum_failure_times: When each seal began that failed or got no answer.
     """
 
     opened_at: float
@@ -121,8 +135,8 @@ class _OpenRound:
     is_sum_pushed: bool
     latencies: LatencyTracker
     timer: CollectionTimer | None = None
+    started_at: float = math.inf
     is_stalled: bool = False
-    restarted_banks: set[str] = field(default_factory=set)
     overdue_sequence: int = 0
     closing_at: float | None = None
     seal: Seal | None = None
@@ -130,7 +144,10 @@ class _OpenRound:
     reseal_at: float = -math.inf
     sealed_members: list[Member] = field(default_factory=list)
     missing_sums: dict[str, SumRequest] = field(default_factory=dict)
+    answering_aggregators: set[str] = field(default_factory=set)
     sum_timeout_count: int = 0
+    sum_failure_times: list[float] = field(default_factory=list)
+    sum_failure: str | None = None
 
 
 class Leader:
@@ -168,7 +185,8 @@ class Leader:
         self._planner = CohortPlanner(policy, rng, [grant.bank for grant in self._ledger.round_grants])
         self._membership = Membership(epoch)
         self._round_durations = RecentDurations()
-        self._tree_durations = RecentDurations()
+        self._pull_durations = RecentDurations()
+        self._latest_pull_seconds = 0.0
         self._elected_at = now
         self._suspended_at = -math.inf
         self._directive_number = 0
@@ -205,8 +223,11 @@ class Leader:
         # Only a write that begins after a query proves that this replica still led when it was asked.
         sequence = self._ledger.sequence + self.is_writing + 1
         member.query_sequences = {key: member.query_sequences.get(key, sequence) for key in report.queries}
-        self._open.restarted_banks.update(report.queries.values())
         self._open.latencies.observe_report(aggregator, report, now)
+
+    def receive_partial_report(self, aggregator: str, now: float) -> None:
+        """Note that bytes of a report of `aggregator` have arrived, over a link too slow for its size."""
+        self._membership.receive_partial_report(aggregator, now)
 
     def mark_aggregator_down(self, aggregator: str) -> None:
         """Treat `aggregator` as down until it reports again."""
@@ -222,6 +243,8 @@ class Leader:
     def advance(self, now: float) -> list[Action]:
         """Return what must be done at `now`."""
         self.wakeup_time = now + HEARTBEAT_SECONDS
+        for name in self._membership.record_lags(now):
+            self._suspend_aggregator(name, "its link to the leader is slower than the others'", now)
         if self.phase is Phase.SUMMING:
             self._check_sums(now)
         if self.phase is Phase.COLLECTING and not (self._write and self._write.is_abort):
@@ -245,10 +268,16 @@ class Leader:
         for aggregator in aggregators:
             del self._open.missing_sums[aggregator]
 
+    def confirm_sum_answer(self, aggregator: str) -> None:
+        """Note that `aggregator` has begun to send the sum which the latest `Seal` requested."""
+        self._open.answering_aggregators.add(aggregator)
+
     def fail_sum(self, aggregator: str, cause: str, now: float) -> None:
         """Collect again: the sum which the latest `Seal` requested from `aggregator` is not available."""
-        assert self.phase is Phase.SUMMING
-        self._suspend_sender(self._open.missing_sums[aggregator], cause, now)
+        assert self.phase is Phase.SUMMING and self._open.seal is not None
+        (request,) = (request for request in self._open.seal.requests if request.aggregator == aggregator)
+        self._suspend_sender(request, cause, now)
+        self._record_sum_failure(cause, now)
         self._open.reseal_at = now + SUM_RETRY_SECONDS
         self._unseal_round(cause)
 
@@ -282,6 +311,11 @@ class Leader:
 
     # Queries
 
+    def has_all_aggregators(self, now: float) -> bool:
+        """Return whether every configured aggregator reports, so that no other leader could reach more."""
+        members = self._membership.members
+        return all(name in members and now < members[name].live_until for name in self._parents)
+
     def get_directive(self, aggregator: str, now: float) -> Directive:
         """Return what `aggregator`, which has reported, must know now."""
         member = self._membership.members.get(aggregator)
@@ -313,7 +347,8 @@ class Leader:
                 bank for bank in self._planner.list_upcoming_banks(self.round) if bank in member.candidates
             ),
             candidate_version=member.candidate_version,
-            recorded_statement=self._ledger.get_statement_number(report.incarnation),
+            # A process first reports the final statements of its predecessor.
+            recorded_statement=self._ledger.get_statement_number((report.statement or report).incarnation),
             bank_states={
                 query_id: self._get_bank_state(report.queries[query_id], now)
                 for query_id, sequence in member.query_sequences.items()
@@ -361,6 +396,7 @@ class Leader:
             budget_bytes=self._policy.budget_bytes,
             usage_by_bank=usages,
             banks=banks,
+            sum_failure=self._open.sum_failure,
         )
 
     def _get_bank_status(self, bank: str, tally: Tally, usage_bytes: int, now: float) -> BankStatus:
@@ -427,7 +463,7 @@ class Leader:
             self.last_merged_rounds |= {contribution.bank: head.round for contribution in head.contributions}
         upload_bytes = get_request_bound(head.layout.payload_size)
         is_pushed = is_sum_pushed(head.layout, self._policy.cohort_size)
-        self._open = _OpenRound(opened_at, upload_bytes, is_pushed, LatencyTracker(self.round))
+        self._open = _OpenRound(opened_at, upload_bytes, is_pushed, LatencyTracker(self.round, is_pushed))
         if not is_finished and upload_bytes > self._ledger.max_reservable_bytes:
             raise InputError(
                 f"budget.limit_bytes is {self._policy.budget_bytes}, which leaves "
@@ -465,6 +501,7 @@ class Leader:
         state, tally, quorum = self._open, self._tally_banks(now), self._policy.quorum
         if state.timer is None and (tally.held or self._list_round_grants()):
             state.timer = CollectionTimer(now, self._policy.has_spare_banks)
+            state.started_at = min(state.started_at, now)
         is_timed_out = False
         if timer := state.timer:
             timer.observe_count(len(tally.held), quorum, now)
@@ -482,6 +519,7 @@ class Leader:
         if self._write is not None:
             return
         if is_timed_out:
+            self._compare_aggregators(now)
             self._actions.append(self._begin_write(self.round, self.attempt + 1, (), now))
         elif banks := self._select_banks(tally, now):
             grants = self._create_grants(banks, tally, self.round, self.attempt, state.upload_bytes)
@@ -490,12 +528,15 @@ class Leader:
     def _get_timeout(self, tally: Tally) -> float:
         """Return the open attempt's timeout, which is short if only aborts can free the banks it needs."""
         timeout_seconds = self._policy.get_timeout(self.attempt)
-        is_blocked = self._open.is_stalled and any(
-            grant.bank in self._open.restarted_banks
-            and grant.aggregator not in tally.members
-            and is_unresolved(grant, self._membership.members)
+        blocked_banks = {
+            grant.bank
             for grant in self._list_round_grants()
-        )
+            if (aggregator := tally.starting_banks.get(grant.bank))
+            and grant.aggregator != aggregator
+            and is_unresolved(grant, self._membership.members)
+        }
+        busy_count = len(tally.held) + len(tally.working.keys() - blocked_banks)
+        is_blocked = bool(blocked_banks) and busy_count < self._policy.quorum
         return min(timeout_seconds, BLOCKED_ATTEMPT_SECONDS) if is_blocked else timeout_seconds
 
     def _list_awaited_grants(self, tally: Tally) -> list[Grant]:
@@ -536,6 +577,8 @@ class Leader:
     ) -> Predicate:
         return lambda bank: (
             bank not in busy_banks
+            # A grant for a half-open connection of its previous process would withhold its catch-up again.
+            and bank not in tally.starting_banks
             and tally.locate_bank(bank) is not None
             and self._ledger.can_reserve(bank, upload_bytes, now + self._ledger_offset)
         )
@@ -595,6 +638,9 @@ class Leader:
             return
         batches = tally.find_batches()
         has_quorum = sum(map(len, batches.values())) >= self._policy.quorum
+        if not has_quorum and tally.has_batch_in_transit():
+            # A pull would send the same sum again over the same slow link.
+            return
         self._seal_round(tally, batches if has_quorum else tally.group_contributions(), (), now)
 
     def _seal_round(
@@ -607,6 +653,7 @@ class Leader:
         state.seal, state.sealed_at = Seal(self.round, self.attempt, tuple(contributions), requests), now
         state.sealed_members = [tally.members[request.aggregator] for request in walk_requests(requests)]
         state.missing_sums = {request.aggregator: request for request in requests}
+        state.answering_aggregators = set()
         self._actions.append(state.seal)
 
     def _unseal_round(self, cause: str) -> None:
@@ -624,19 +671,34 @@ class Leader:
             if now >= member.live_until or self._membership.members.get(member.name) is not member:
                 self._unseal_round(f"aggregator {member.name} is down")
                 return
-        timeout_seconds = MIN_SUM_TIMEOUT_SECONDS
-        if not state.is_sum_pushed:
-            tree_seconds = SUM_TIMEOUT_FACTOR * self._tree_durations.median_seconds
-            timeout_seconds = max(timeout_seconds, tree_seconds or INITIAL_TREE_TIMEOUT_SECONDS)
-        timeout_seconds *= 2**state.sum_timeout_count
+        expected_seconds = max(
+            SUM_TIMEOUT_FACTOR * self._pull_durations.median_seconds, 2 * self._latest_pull_seconds
+        )
+        if not expected_seconds and not state.is_sum_pushed:
+            expected_seconds = INITIAL_TREE_TIMEOUT_SECONDS
+        timeout_seconds = max(MIN_SUM_TIMEOUT_SECONDS, expected_seconds) * 2**state.sum_timeout_count
         if state.missing_sums and self._has_passed(state.sealed_at + timeout_seconds, now):
             state.sum_timeout_count += 1
             cause = f"a sum took more than {timeout_seconds:.1f} seconds"
-            for request in state.missing_sums.values():
-                # Sums are read in lockstep, so among several direct ones the slow one is not known.
-                if request.children or len(state.missing_sums) == 1:
+            silent_names = state.missing_sums.keys() - state.answering_aggregators
+            for name, request in state.missing_sums.items():
+                # Sums are read in lockstep, so among several that have begun the slow one is not known.
+                is_only_silent = name in silent_names and bool(state.answering_aggregators)
+                if request.children or len(state.missing_sums) == 1 or is_only_silent:
                     self._suspend_sender(request, cause, now)
+            if silent_names:
+                self._record_sum_failure(f"no answer from aggregator {min(silent_names)}: {cause}", now)
             self._unseal_round(cause)
+
+    def _record_sum_failure(self, cause: str, now: float) -> None:
+        state = self._open
+        state.sum_failure = cause
+        state.sum_failure_times.append(state.sealed_at)
+        round_trip_seconds = max(now - member.acknowledged_at for member in state.sealed_members)
+        max_seconds = MAX_SUM_FAILURE_SECONDS + SUM_FAILURE_ROUND_TRIP_COUNT * round_trip_seconds
+        times = state.sum_failure_times
+        if len(times) >= MAX_SUM_FAILURE_COUNT and now > times[0] + max_seconds:
+            self._actions.append(Resignation(f"the sums of round {self.round} cannot be fetched: {cause}"))
 
     # Health
 
@@ -659,24 +721,37 @@ class Leader:
         """Update the typical durations, the banks' delivery and the aggregators' lateness."""
         state, grants = self._open, self._list_round_grants()
         assert state.seal is not None and state.timer is not None
-        if not state.is_sum_pushed:
-            self._tree_durations.add_sample(now - state.sealed_at)
+        state.sum_failure = None
+        if state.missing_sums:
+            self._latest_pull_seconds = now - state.sealed_at
+            self._pull_durations.add_sample(self._latest_pull_seconds)
+        if self.attempt > 0:
+            self._compare_aggregators(now)
         if not self._is_measurable():
             return
-        started_at = state.timer.started_at
         self._planner.quorum_durations.add_sample(state.timer.quorum_seconds or 0.0)
+        # The first rounds' times mostly show which banks are still starting.
+        if self._planner.quorum_durations.is_settled:
+            self._compare_aggregators(now)
+        merged_banks = {contribution.bank for contribution in state.seal.contributions}
+        self._planner.observe_round((grant.bank for grant in grants), merged_banks)
+
+    def _compare_aggregators(self, now: float) -> None:
+        """At the end of an attempt, compare how soon this leader's first grants of the round were used."""
+        grants = [
+            grant
+            for grant in self._ledger.round_grants
+            if grant.round == self.round and grant.sequence > self._inherited_sequence
+        ]
         first_grants = [
             grant
             for grant in grants
             if grant.sequence == grants[0].sequence and not self._planner.is_slow(grant.bank)
         ]
-        latencies = state.latencies.compute_latencies(first_grants, self._membership.members, started_at, now)
-        # The first rounds' times mostly show which banks are still starting.
-        if self._planner.quorum_durations.is_settled:
-            for name in self._membership.record_latencies(latencies, started_at, now):
-                self._suspend_aggregator(name, "its contributions keep arriving later than the others'", now)
-        merged_banks = {contribution.bank for contribution in state.seal.contributions}
-        self._planner.observe_round((grant.bank for grant in grants), merged_banks)
+        started_at, members = self._open.started_at, self._membership.members
+        latencies = self._open.latencies.compute_latencies(first_grants, members, started_at, now)
+        for name in self._membership.record_latencies(latencies, started_at, now):
+            self._suspend_aggregator(name, "its contributions keep arriving later than the others'", now)
 
     # The ledger
 
@@ -696,6 +771,10 @@ class Leader:
         if any(max(member.query_sequences.values(), default=0) > self._ledger.sequence for member in members):
             return True
         statements = self._find_new_statements()
+        queried_banks = {bank for member in members for bank in member.report.queries.values()}
+        if any(not queried_banks.isdisjoint(statement.bytes_by_bank) for statement in statements):
+            # A catch-up waits for these bytes.
+            return True
         if self._open.is_stalled and any(statement.closed_grants for statement in statements):
             # The round may be waiting for the budget that these grants reserve.
             return True

@@ -7,7 +7,7 @@ never hastens it, whatever the wall clocks say.
 
 from collections import defaultdict, deque
 from collections.abc import Iterable
-from itertools import islice, takewhile
+from itertools import accumulate, islice, takewhile
 
 from msgspec import Struct
 
@@ -83,7 +83,9 @@ class Ledger:
             for bank, byte_count in statement.bytes_by_bank.items():
                 self._metered[bank].charge(byte_count, entry.time)
             for grant_id in statement.closed_grants:
-                self._release_grant(grant_id)
+                # A stored statement may stem from an abandoned history, which used the same sequence numbers.
+                if (grant := self._open_grants.get(grant_id)) and grant.incarnation == statement.incarnation:
+                    self._release_grant(grant_id)
         for grant in entry.grants:
             self._open_grants[grant.sequence, grant.bank] = grant
             self._reserved[grant.bank] += grant.reserved_bytes
@@ -119,9 +121,16 @@ class Ledger:
         )
 
     def get_reservation_delay(self, bank: str, byte_count: int, time: float) -> float:
-        """Return the seconds until enough metered bytes of `bank` have expired to reserve `byte_count`."""
-        allowed_total = self.max_reservable_bytes - self._reserved[bank] - byte_count
-        return self._metered[bank].get_delay(allowed_total, time)
+        """Return the seconds until `bank` can reserve `byte_count`, if none of its open grants is closed."""
+        charges, window_seconds = list(self._metered[bank].charges), self._policy.window_seconds
+        if self._reserved[bank]:
+            charges += [
+                (expiry_time - window_seconds, grant.reserved_bytes)
+                for sequence, expiry_time in accumulate(self._expiry_times, _delay_expiry)
+                if (grant := self._open_grants.get((sequence, bank)))
+            ]
+        window = SlidingWindow(window_seconds, sorted(charges))
+        return window.get_delay(self.max_reservable_bytes - byte_count, time)
 
     def get_usages(self, time: float) -> dict[str, int]:
         """Return `get_usage` for every bank that the ledger knows."""
@@ -138,3 +147,8 @@ class Ledger:
     def _release_grant(self, grant_id: tuple[int, str]) -> None:
         if grant := self._open_grants.pop(grant_id, None):
             self._reserved[grant.bank] -= grant.reserved_bytes
+
+
+def _delay_expiry(previous: tuple[int, float], item: tuple[int, float]) -> tuple[int, float]:
+    """Return the sequence number and the expiry time of `item`, which cannot expire before `previous`."""
+    return item[0], max(previous[1], item[1])

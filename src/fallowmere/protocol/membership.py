@@ -11,11 +11,14 @@ HEARTBEAT_SECONDS = 0.25
 LIVENESS_TIMEOUT_SECONDS = 1.5
 # An aggregator is left out while it acknowledges directives this much later than another one does.
 MAX_LAG_SECONDS = 0.6
+# It is suspended once that has lasted this long, plus this multiple of the lag that it had at first.
+LAG_SUSPENSION_SECONDS = 2.0
+LAG_SUSPENSION_FACTOR = 2.0
 # An aggregator is late in a round if it takes this factor and this margin more than the fastest one.
 # The factor grows by 1 / sqrt(n) for the sampling error of the median of n banks.
 LATENESS_FACTOR = 1.2
 LATENESS_MARGIN_SECONDS = 0.08
-# A peer with a smaller share of its grants is faster by load alone, and is not compared.
+# A peer with a smaller share of its grants is faster by load alone, so its time is scaled to the same load.
 MIN_PEER_LOAD_RATIO = 0.6
 # It is suspended after consecutive late rounds that reach all three of these totals.
 LATE_ROUND_COUNT = 3
@@ -35,7 +38,8 @@ class Latency(NamedTuple):
         """Return whether neither chance nor load explains how much longer this took than `peer`."""
         factor = LATENESS_FACTOR + 1 / math.sqrt(min(self.grant_count, peer.grant_count))
         is_comparable = peer.grant_count >= MIN_PEER_LOAD_RATIO * self.grant_count
-        return is_comparable and self.seconds > factor * peer.seconds + LATENESS_MARGIN_SECONDS
+        load_factor = 1.0 if is_comparable else self.grant_count / peer.grant_count
+        return self.seconds > load_factor * (factor * peer.seconds + LATENESS_MARGIN_SECONDS)
 
 
 @dataclass
@@ -60,6 +64,9 @@ class Member:
         serial: The serial number of its certificate.
         acknowledged_at: When the latest directive that it has followed was created.
         round_trip_seconds: The shortest time from a directive to its acknowledgement.
+        recent_round_trip_seconds: The same, since its latest suspension for lag.
+        lag_deadline: When it is suspended if it still lags.
+        is_sending: Bytes of its next report have arrived, but not all.
         clock_offset: The leader's clock minus the aggregator's, plus the shortest delay of a report.
         query_sequences: For each open query, the ledger entry that must be durable before it is answered.
     """
@@ -70,6 +77,9 @@ class Member:
     acknowledged_at: float
     live_until: float = -math.inf
     round_trip_seconds: float = LIVENESS_TIMEOUT_SECONDS
+    recent_round_trip_seconds: float = LIVENESS_TIMEOUT_SECONDS
+    lag_deadline: float = math.inf
+    is_sending: bool = False
     clock_offset: float = math.inf
     candidates: dict[str, Candidate] = field(default_factory=dict)
     candidate_version: int = 0
@@ -98,10 +108,13 @@ class Membership:
         elif report.number <= member.report.number:
             return None
         member.serial, member.report, member.live_until = serial, report, now + LIVENESS_TIMEOUT_SECONDS
+        member.is_sending = False
         member.clock_offset = min(member.clock_offset, now - report.clock)
         if report.epoch == self._epoch:
             member.acknowledged_at = report.leader_clock
-            member.round_trip_seconds = min(member.round_trip_seconds, now - report.leader_clock)
+            seconds = now - report.leader_clock
+            member.round_trip_seconds = min(member.round_trip_seconds, seconds)
+            member.recent_round_trip_seconds = min(member.recent_round_trip_seconds, seconds)
         changes = report.candidate_changes
         if changes.base_version <= member.candidate_version:
             member.candidate_version = changes.version
@@ -111,6 +124,11 @@ class Membership:
                 else:
                     member.candidates[bank] = candidate
         return member
+
+    def receive_partial_report(self, aggregator: str, now: float) -> None:
+        """Treat `aggregator` as live, because bytes of a report have arrived."""
+        if member := self.members.get(aggregator):
+            member.live_until, member.is_sending = now + LIVENESS_TIMEOUT_SECONDS, True
 
     def mark_down(self, aggregator: str) -> None:
         """Treat `aggregator` as down until its next report."""
@@ -135,15 +153,33 @@ class Membership:
 
     def get_usable_members(self, now: float) -> dict[str, Member]:
         """Return the aggregators that report, keep up with the directives and are not suspended."""
-        members = [
-            member for member in self._iterate_live_members(now) if not self.get_suspension(member, now)
-        ]
+        members = self._list_unsuspended_members(now)
         latest = max((member.acknowledged_at for member in members), default=now)
         return {
             member.name: member
             for member in members
-            if member.acknowledged_at + member.round_trip_seconds + MAX_LAG_SECONDS >= latest
+            if member.acknowledged_at + member.recent_round_trip_seconds + MAX_LAG_SECONDS >= latest
         }
+
+    def record_lags(self, now: float) -> list[str]:
+        """Return the aggregators that have lagged for so long that their banks must move.
+
+        Their round trips are measured anew, so that they are used again if the banks cannot move.
+        """
+        usable_names = self.get_usable_members(now).keys()
+        lagging_names = {member.name for member in self._list_unsuspended_members(now)} - usable_names
+        overdue_names = []
+        for name, member in self.members.items():
+            if name not in lagging_names:
+                member.lag_deadline = math.inf
+            elif member.lag_deadline == math.inf:
+                # Until now the others lagged too, as when all of them push sums over slow links.
+                lag_seconds = now - member.acknowledged_at
+                member.lag_deadline = now + LAG_SUSPENSION_SECONDS + LAG_SUSPENSION_FACTOR * lag_seconds
+            elif now >= member.lag_deadline:
+                member.lag_deadline = member.recent_round_trip_seconds = math.inf
+                overdue_names.append(name)
+        return overdue_names
 
     def record_latencies(self, latencies: Mapping[str, Latency], started_at: float, now: float) -> list[str]:
         """Compare the aggregators in the round since `started_at`, and return those to be suspended."""
@@ -170,6 +206,9 @@ class Membership:
                 member.late_rounds.clear()
                 late_names.append(member.name)
         return late_names
+
+    def _list_unsuspended_members(self, now: float) -> list[Member]:
+        return [member for member in self._iterate_live_members(now) if not self.get_suspension(member, now)]
 
     def _iterate_live_members(self, now: float) -> Iterator[Member]:
         return (

@@ -50,6 +50,7 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
         resume_seconds: If the round waits for budget, the time until enough banks have it again.
         working_count: Includes the overdue banks.
         suspended_aggregators: The cause for each aggregator that reports and is not used.
+        sum_failure: Why the latest seal of the open round did not get its sums, if it did not.
     """
 
     epoch: int
@@ -70,3 +71,4 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
     budget_bytes: int
     usage_by_bank: dict[str, int]
     banks: dict[str, BankStatus]
+    sum_failure: str | None = None

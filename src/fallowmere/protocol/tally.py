@@ -25,6 +25,7 @@ class Tally:
         members: The usable aggregators.
         held: One contribution for each bank that has any that is neither stale nor revoked.
         working: The grant of each bank whose upload can still arrive.
+        starting_banks: The aggregator of each bank of which a new process waits for its catch-up.
     """
 
     def __init__(
@@ -46,6 +47,9 @@ class Tally:
         }
         self.working = {
             grant.bank: grant for grant in grants if grant.bank not in self.held and self._is_active(grant)
+        }
+        self.starting_banks = {
+            bank: name for name, member in members.items() for bank in member.report.queries.values()
         }
 
     def locate_bank(self, bank: str) -> Member | None:
@@ -86,6 +90,10 @@ class Tally:
         """Return whether an aggregator holds contributions and has not reported a batch."""
         return any(self.members[aggregator].report.batch is None for aggregator, _ in self.held.values())
 
+    def has_batch_in_transit(self) -> bool:
+        """Return whether an aggregator without a batch is sending a large report, which carries one."""
+        return any(member.is_sending and member.report.batch is None for member in self.members.values())
+
     def _is_active(self, grant: Grant) -> bool:
         member = self.members.get(grant.aggregator)
         if (
@@ -123,8 +131,9 @@ class _Arrivals:
 class LatencyTracker:
     """When the contributions and the batch of each aggregator became known in round `round_number`."""
 
-    def __init__(self, round_number: int) -> None:
+    def __init__(self, round_number: int, is_sum_pushed: bool) -> None:
         self._round = round_number
+        self._is_sum_pushed = is_sum_pushed
         self._arrivals: dict[str, _Arrivals] = {}
 
     def observe_report(self, aggregator: str, report: Report, now: float) -> None:
@@ -154,6 +163,7 @@ class LatencyTracker:
             if median_index < len(arrivals.times):
                 batch_time = now if arrivals.batch_time is None else arrivals.batch_time
                 last_time = max((time for time in arrivals.times if time <= batch_time), default=batch_time)
-                seconds = arrivals.times[median_index] - started_at + batch_time - last_time
+                transit_seconds = batch_time - last_time if self._is_sum_pushed else 0.0
+                seconds = arrivals.times[median_index] - started_at + transit_seconds
             latencies[aggregator] = Latency(seconds, len(own_grants))
         return latencies

@@ -1,6 +1,9 @@
 """The WebSocket over which an aggregator and the leader exchange reports and directives."""
 
+import struct
 from collections.abc import Callable
+from contextlib import suppress
+from socket import IPPROTO_TCP, TCP_INFO
 
 import msgspec
 
@@ -12,16 +15,50 @@ from fallowmere.transport.frames import receive_frame, send_frame
 from fallowmere.transport.routes import Message
 
 LINK_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS
+# The timeouts of a link's setup, which takes several round trips, grow to this.
+MAX_SETUP_TIMEOUT_SECONDS = 8 * LINK_TIMEOUT_SECONDS
 CLOSE_TIMEOUT_SECONDS = 0.5
+# While a message is overdue, the link is checked for new bytes at this interval.
+PROGRESS_CHECK_SECONDS = 1.2 * HEARTBEAT_SECONDS
 # Changes that are not urgent are coalesced into one message for each interval.
 COALESCING_SECONDS = 0.02
 # Top-ups can give one aggregator a batch of several cohorts. A larger sum ends the link, and is then pulled.
 MAX_LINK_MESSAGE_BYTES = 4 * MAX_PUSHED_SUM_BYTES
 
+_TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
 
-async def receive_message(socket: WebSocket, message_type: type[Message]) -> Message:
-    """Return the next message, or raise `ConnectionError` or `TimeoutError`."""
-    return await receive_frame(socket, msgspec.msgpack.Decoder(message_type), LINK_TIMEOUT_SECONDS)
+
+async def receive_message(
+    socket: WebSocket,
+    message_type: type[Message],
+    timeout_seconds: float = LINK_TIMEOUT_SECONDS,
+    on_progress: Callable[[], None] = lambda: None,
+) -> Message:
+    """Return the next message. Raise `ConnectionError`, or `TimeoutError` after `timeout_seconds` of silence.
+
+    `on_progress` is called while the bytes of a message arrive slowly.
+    """
+    decoder, silence_seconds = msgspec.msgpack.Decoder(message_type), 0.0
+    byte_count = _count_received_bytes(socket)
+    while silence_seconds < timeout_seconds:
+        with suppress(TimeoutError):
+            return await receive_frame(socket, decoder, PROGRESS_CHECK_SECONDS)
+        previous_count, byte_count = byte_count, _count_received_bytes(socket)
+        if byte_count > previous_count:
+            silence_seconds = 0.0
+            on_progress()
+        else:
+            silence_seconds += PROGRESS_CHECK_SECONDS
+    raise TimeoutError(f"no byte arrived for {timeout_seconds:g} seconds")
+
+
+def _count_received_bytes(socket: WebSocket) -> int:
+    """Return the kernel's count of the bytes that have arrived, or 0 once the connection is closed."""
+    connection = socket.get_extra_info("socket")
+    if connection is None or connection.fileno() < 0:
+        return 0
+    tcp_info = connection.getsockopt(IPPROTO_TCP, TCP_INFO, _TCP_INFO_BYTES_RECEIVED.size)
+    return int(_TCP_INFO_BYTES_RECEIVED.unpack(tcp_info)[0])
 
 
 async def exchange_messages(
@@ -31,6 +68,8 @@ async def exchange_messages(
     message_type: type[Message],
     handle_message: Callable[[Message], None],
     has_urgent_change: Callable[[], bool] = lambda: True,
+    on_progress: Callable[[], None] = lambda: None,
+    first_timeout_seconds: float = LINK_TIMEOUT_SECONDS,
 ) -> None:
     """Send `create_message()` after `changes` and as a heartbeat, and receive, until the link fails."""
 
@@ -43,5 +82,6 @@ async def exchange_messages(
 
     async with open_task_group() as group:
         group.create_task(send_messages())
+        handle_message(await receive_message(socket, message_type, first_timeout_seconds, on_progress))
         while True:
-            handle_message(await receive_message(socket, message_type))
+            handle_message(await receive_message(socket, message_type, on_progress=on_progress))

@@ -5,7 +5,7 @@ however many children it has (journal/fan-in.md).
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterator, Mapping, Sequence
 from contextlib import AsyncExitStack, aclosing, contextmanager
 
 import aiohttp
@@ -16,13 +16,14 @@ from fallowmere.codec.layout import PayloadError, UploadLayout
 from fallowmere.concurrency import open_task_group
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.messages import SumRequest
+from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import check_partial_sum, list_contributions
 from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
 from fallowmere.transport.routes import SUMS_PATH
 
 CONTRIBUTIONS_HEADER = "Fallowmere-Contributions"
 # A dead or paused aggregator is noticed sooner by its missing reports.
-_TIMEOUT = aiohttp.ClientTimeout(connect=3.0, sock_read=20.0)
+_TIMEOUT = aiohttp.ClientTimeout(connect=20.0, sock_read=20.0)
 
 
 class SumUnavailableError(FallowmereError):
@@ -38,19 +39,26 @@ async def fetch_total(
     urls: Mapping[str, str],
     requests: Sequence[SumRequest],
     layout: UploadLayout,
+    on_answer: Callable[[str], None] = lambda aggregator: None,
 ) -> IntegerSum:
     """Return the total of the answers to `requests`; `urls` maps aggregators to base URLs."""
     total = await asyncio.to_thread(IntegerSum, layout)
-    async with aclosing(add_partial_sums(session, urls, requests, total)) as frames:
+    async with aclosing(add_partial_sums(session, urls, requests, total, on_answer)) as frames:
         async for _ in frames:
             pass
     return total
 
 
 async def add_partial_sums(
-    session: aiohttp.ClientSession, urls: Mapping[str, str], requests: Sequence[SumRequest], total: IntegerSum
+    session: aiohttp.ClientSession,
+    urls: Mapping[str, str],
+    requests: Sequence[SumRequest],
+    total: IntegerSum,
+    on_answer: Callable[[str], None] = lambda aggregator: None,
 ) -> AsyncGenerator[int]:
     """Add the answers to `requests` to `total`, and yield the index of each frame once it is complete.
+
+    `on_answer` gets the name of each aggregator whose answer has begun.
 
     Raises:
         SumUnavailableError: An answer is refused, invalid or cut off. `total` is then unusable.
@@ -59,10 +67,13 @@ async def add_partial_sums(
 
         async def open_answer(request: SumRequest) -> aiohttp.StreamReader:
             with _attribute_errors(request):
+                if request.aggregator not in urls:
+                    raise RefusalError(Reason.NOT_FOUND, "run.toml of the requester does not list it")
                 url, body = urls[request.aggregator] + SUMS_PATH, msgspec.msgpack.encode(request)
                 response = await stack.enter_async_context(session.post(url, data=body, timeout=_TIMEOUT))
                 await raise_for_refusal(response)
                 check_partial_sum(request, response.headers.get(CONTRIBUTIONS_HEADER, ""))
+                on_answer(request.aggregator)
                 return response.content
 
         async with open_task_group() as group:
