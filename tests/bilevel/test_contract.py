@@ -32,9 +32,12 @@ ROUND_COUNT = 8  # More than one iteration of FedNest, so that every phase runs.
 
 
 @pytest.fixture(scope="module")
-def consortium(tmp_path_factory):
+def consortium(tmp_path_factory, request):
+    row_count = getattr(request, "param", 10_000)
     directory, cache_directory = tmp_path_factory.mktemp("data"), tmp_path_factory.mktemp("cache")
-    generate_data(directory, GeneratorSettings(bank_count=4, regime="clean", min_rows=10_000, test_frauds=1))
+    generate_data(
+        directory, GeneratorSettings(bank_count=4, regime="clean", min_rows=row_count, test_frauds=1)
+    )
     schema, bank_ids = load_schema(directory / SCHEMA_FILE_NAME), list_banks(directory)
     histograms = sum(
         compute_histograms(directory / name, schema, cache_directory / name) for name in bank_ids
@@ -156,6 +159,15 @@ def test_training_ranks_frauds_far_better_than_chance(create_federation, consort
     rows = banks[index].train.read(20_000)
     quality = compute_bank_quality(rows.label > 0, model.score(federation.personalize(index), rows))
     assert quality.average_precision > 2 * quality.fraud_rate
+
+
+@pytest.mark.parametrize("consortium", [2000], indirect=True)
+def test_training_on_small_banks_ranks_frauds_far_better_than_chance(
+    create_federation, consortium, name, head, request
+):
+    if (name, head) == ("fednest", "global"):
+        request.applymarker(pytest.mark.xfail(reason="FedNest with a global head learns almost nothing here"))
+    test_training_ranks_frauds_far_better_than_chance(create_federation, consortium, name)
 
 
 class DenseSample:

@@ -47,7 +47,11 @@ def add_arrays(all_arrays):
     return {name: sum(arrays[name] for arrays in all_arrays) for name in all_arrays[0]}
 
 
-def test_correction_removes_most_of_the_drift():
+@pytest.mark.parametrize(
+    "factor",
+    [2, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="the drift correction misses its goal"))],
+)
+def test_correction_removes_most_of_the_drift(factor):
     def measure_mean_norm(correction):
         federation, norms = create_federation(correction=correction, local_step=5.0), []
         for _ in range(200):
@@ -56,7 +60,7 @@ def test_correction_removes_most_of_the_drift():
             norms.append(np.linalg.norm(compute_hypergradient(federation.problems, "global", point)))
         return np.mean(norms[100:])
 
-    assert measure_mean_norm(1.0) < measure_mean_norm(0.0) / 2
+    assert measure_mean_norm(1.0) < measure_mean_norm(0.0) / factor
 
 
 @pytest.mark.parametrize("head", ["global", "local"])

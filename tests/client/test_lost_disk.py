@@ -120,6 +120,24 @@ async def test_wiped_bank_sends_no_second_payload_while_a_paused_aggregator_hold
     assert len(list_accepted_digests(deployment, "bank-a", open_round)) == 1
 
 
+async def test_wiped_bank_replaces_its_payload_only_once_that_is_stale(deployment, staleness_limit):
+    open_round = await stall_round(deployment)
+    deployment.processes["leaf"].send_signal(signal.SIGSTOP)
+    (first_digest,) = list_accepted_digests(deployment, "bank-a", open_round)
+    await wipe_bank(deployment, "bank-a")
+    await deployment.stop_process("bank-b", signal.SIGKILL)
+    write_bank(deployment.directory / "data", train=create_table(seed=5))
+    for bank in BANKS:
+        start_bank(deployment, bank)
+    await deployment.wait_until(lambda: len(deployment.list_commits()) > open_round)
+    events = [event for name in ("leaf", "root") for event in deployment.list_events(name, "upload_accepted")]
+    uploads = [event for event in events if (event["bank"], event["round"]) == ("bank-a", open_round)]
+    first_attempt = min(event["attempt"] for event in uploads if event["digest"] == first_digest)
+    later_attempt = min(event["attempt"] for event in uploads if event["digest"] != first_digest)
+    assert later_attempt - first_attempt > staleness_limit
+    assert first_digest not in {entry.digest for entry in deployment.list_commits()[open_round].contributions}
+
+
 async def test_wiped_bank_learns_its_usage_before_it_uploads(deployment):
     uploads = deployment.list_events("bank-a", "upload_answered")
     await wipe_bank(deployment, "bank-a")

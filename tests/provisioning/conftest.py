@@ -1,3 +1,4 @@
+import asyncio
 import signal
 
 import pytest
@@ -47,6 +48,29 @@ class Cluster(Deployment):
     async def wait_for_rounds(self, round_count):
         expected_count = len(self.list_commits()) + round_count
         await self.wait_until(lambda: len(self.list_commits()) >= expected_count)
+
+    async def hold_upload_at_leaf(self):
+        """Stall a round for which the leaf holds the first bank's upload. Return the paused third bank."""
+        bank, _, *absent = self.banks
+        await self.kill_members(*absent[1:])
+        await self.wait_for_rounds(3)
+
+        def is_upload_held():
+            events = self.list_events("leaf", "upload_accepted")
+            return (bank, len(self.list_commits())) in {(event["bank"], event["round"]) for event in events}
+
+        # While one of the three running banks is paused, the open round lacks its quorum.
+        paused = self.processes[absent[0]]
+        while True:
+            paused.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(1)
+            open_round = len(self.list_commits())
+            await asyncio.sleep(1)
+            if is_upload_held() and open_round == len(self.list_commits()):
+                break
+            paused.send_signal(signal.SIGCONT)
+            await self.wait_for_rounds(1)
+        return paused
 
     def list_coordinators_by_term(self):
         """Return the coordinators, the latest leader first."""

@@ -10,24 +10,7 @@ from fallowmere.transport.client import CONNECTION_ERRORS
 
 async def test_upload_of_a_revoked_bank_at_an_unreachable_aggregator_is_not_merged(cluster):
     revoked, _, *absent = cluster.banks
-    await cluster.kill_members(*absent[1:])
-    await cluster.wait_for_rounds(3)
-
-    def is_upload_held():
-        events = cluster.list_events("leaf", "upload_accepted")
-        return (revoked, len(cluster.list_commits())) in {(event["bank"], event["round"]) for event in events}
-
-    # While one of the three running banks is paused, the open round lacks its quorum.
-    paused = cluster.processes[absent[0]]
-    while True:
-        paused.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(1)
-        open_round = len(cluster.list_commits())
-        await asyncio.sleep(1)
-        if is_upload_held() and open_round == len(cluster.list_commits()):
-            break
-        paused.send_signal(signal.SIGCONT)
-        await cluster.wait_for_rounds(1)
+    paused = await cluster.hold_upload_at_leaf()
     cluster.processes["leaf"].send_signal(signal.SIGSTOP)
     first_round = await cluster.revoke_member(revoked)
     await cluster.kill_members(cluster.list_coordinators_by_term()[0])

@@ -1,6 +1,7 @@
 """Once `revoke` returns, no commit counts the server. No copied bundle lists the revocation."""
 
 import asyncio
+import signal
 
 import pytest
 
@@ -85,3 +86,14 @@ async def test_revoked_aggregator_stays_out_after_restarts_and_banks_learn_of_it
     assert followed_epoch <= cluster.list_commits()[first_round].epoch
     with pytest.raises(CONNECTION_ERRORS, match="of server leaf is revoked"):
         await cluster.get_refusal(contributions[-1].bank, "leaf")
+
+
+async def test_upload_that_only_a_revoked_aggregator_holds_is_not_merged(cluster):
+    bank, *_, absent = cluster.banks
+    paused = await cluster.hold_upload_at_leaf()
+    await cluster.kill_members(bank)
+    first_round = await cluster.revoke_member("leaf")
+    paused.send_signal(signal.SIGCONT)
+    cluster.start_members(absent)
+    await cluster.wait_for_rounds(3)
+    assert bank not in {entry.bank for entry in cluster.list_contributions(first_round)}
