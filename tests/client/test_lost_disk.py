@@ -141,10 +141,15 @@ async def test_wiped_bank_replaces_its_payload_only_once_that_is_stale(deploymen
 async def test_wiped_bank_learns_its_usage_before_it_uploads(deployment):
     uploads = deployment.list_events("bank-a", "upload_answered")
     await wipe_bank(deployment, "bank-a")
+    # The catch-up is withheld for as long as the open round holds a payload that the bank has lost.
+    await wait_for_stall(deployment)
+    await deployment.wait_until(
+        lambda: not list_accepted_digests(deployment, "bank-a", len(deployment.list_commits()))
+    )
     await deployment.stop_process("bank-b")
     start_bank(deployment, "bank-a")
-    await deployment.wait_until(lambda: deployment.list_events("bank-a", "bytes_sent"))
-    await asyncio.sleep(OBSERVATION_SECONDS)
+    await deployment.wait_until(lambda: deployment.list_events("bank-a", "caught_up"))
+    assert not deployment.list_events("bank-a", "upload_started")
     await deployment.stop_process("bank-a")
     charges = read_meter(deployment.get_state_directory("bank-a")).charges
     assert sum(byte_count for _, byte_count in charges) > sum(upload["size"] for upload in uploads) > 0

@@ -1,16 +1,32 @@
 """A bank acts only on what a coordinator has signed."""
 
+import asyncio
 from contextlib import closing
+from types import SimpleNamespace
+from unittest import mock
 
+import msgspec
 import pytest
+from aiohttp import WSMsgType
 
+from fallowmere.client.channel import Channel
 from fallowmere.client.meter import Meter
 from fallowmere.client.storage import ProgressFile
 from fallowmere.client.worker import Worker
 from fallowmere.config import load_node
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.bank_messages import Assignment, CatchUp, Finished, Join
-from fallowmere.protocol.participant import Progress
+from fallowmere.protocol.bank_messages import (
+    Assignment,
+    Cancellation,
+    CatchUp,
+    Decline,
+    Finished,
+    Join,
+    Request,
+)
+from fallowmere.protocol.participant import Progress, add_pending
+from fallowmere.protocol.routing import SilenceEstimator
+from fallowmere.protocol.settings import RoundSettings
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.transport.signatures import RoundSigner
 from tests.support.bundles import create_run, get_member_credentials
@@ -68,3 +84,28 @@ async def test_bank_leaves_an_aggregator_with_a_false_round(
         assert await worker.run_rounds(ScriptedRouter([faulty, honest])) == b"model"
     assert cause in str(faulty.error)
     assert faulty.requests == [Join(0)]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_bank_without_budget_does_not_hold_its_assignment(tmp_path, is_cancelled):
+    provision(create_run(rounds=RoundSettings(timeout_seconds=10_000 if is_cancelled else 10)), tmp_path)
+    node = load_node(get_bundle_directory(tmp_path, "bank-a"), state_directory=tmp_path)
+    policy = node.run.get_policy()
+    proof = RoundSigner(get_member_credentials(tmp_path, "coordinator-0"), policy.job).sign_record(RECORD)
+    progress = add_pending(Progress(job=policy.job, highest_round=4), RECORD.state, 0, bytes(1000), b"")
+    frames, requests = asyncio.Queue(), asyncio.Queue()
+    socket = SimpleNamespace(receive=lambda *_: frames.get(), send_bytes=requests.put, close=mock.AsyncMock())
+    channel = Channel("aggregator-0", socket, SilenceEstimator())
+    responses = [CatchUp(4, ((0.0, policy.budget_bytes),), None), Assignment(proof, 1, 0)]
+    for response in responses + is_cancelled * [Cancellation(5)]:
+        frames.put_nowait(SimpleNamespace(type=WSMsgType.BINARY, data=msgspec.msgpack.encode(response)))
+    with closing(ProgressFile(tmp_path)) as file, closing(Meter(tmp_path, policy)) as meter:
+        worker = Worker(node, policy, progress, file, meter, trainer=None, column_check=None)
+        with mock.patch.object(worker, "_update_view"):
+            async with asyncio.timeout(30), asyncio.TaskGroup() as group:
+                coroutines = channel.read_messages(), worker.run_rounds(ScriptedRouter([channel]))
+                tasks = list(map(group.create_task, coroutines))
+                _, answer = await requests.get(), await requests.get()
+                for task in tasks:
+                    task.cancel()
+    assert msgspec.msgpack.decode(answer, type=Request) == Decline()

@@ -1,12 +1,15 @@
 """What the leader sends on each link, and how it treats an aggregator's earlier links."""
 
 import asyncio
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from fallowmere.concurrency import get_loop_time
 from fallowmere.coordinator.epoch import EpochRunner
-from tests.protocol.script import Script
+from tests.protocol.script import PARENTS, Script
+from tests.simulation.virtual_loop import run_virtually
 
 
 def test_stale_link_does_not_mark_a_reconnected_aggregator_down():
@@ -34,3 +37,23 @@ def test_each_link_gets_an_unchanged_proof_once():
             assert [runner.create_directive(link).proof for _ in range(2)] == [b"proof", b""]
 
     asyncio.run(check_proofs())
+
+
+@pytest.mark.parametrize(("names", "is_resigning"), [(["left"], True), (PARENTS, False)])
+def test_leader_resigns_if_it_reaches_only_some_aggregators_and_they_are_full(names, is_resigning):
+    async def count_resignations():
+        script, causes = Script(), []
+        leadership = SimpleNamespace(
+            resign=causes.append, write=mock.AsyncMock(), wait_until_lost=asyncio.Event().wait
+        )
+        runner = EpochRunner(script.leader, leadership, None, None, None)
+        links, task = [runner.open_link(name, 1) for name in names], asyncio.create_task(runner.run())
+        for _ in range(100):
+            for link in links:
+                script.cores[link.aggregator].failure = "cannot store uploads"
+                runner.receive_report(link, script.cores[link.aggregator].create_report(0.0))
+            await asyncio.sleep(0.25)
+        assert task.cancel()
+        return len(causes)
+
+    assert bool(run_virtually(count_resignations(), 0)) == is_resigning

@@ -80,6 +80,10 @@ def test_stall_duration_survives_a_change_of_leader_and_ignores_clock_skew():
         ({"live_aggregators": ()}, "no aggregator"),
         ({"phase": Phase.MERGING}, "the merge does not complete"),
         ({"states": dict.fromkeys(BANKS, Participation.WORKING)}, "uploads do not arrive"),
+        (
+            {"states": dict.fromkeys(BANKS, Participation.CONTRIBUTED), "sum_failure": "connection refused"},
+            "the leader cannot fetch the sums",
+        ),
     ],
 )
 def test_stall_names_its_cause(changes, expected_cause):

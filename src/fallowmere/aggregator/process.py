@@ -17,7 +17,7 @@ from fallowmere.aggregator.upstream import Upstream
 from fallowmere.concurrency import open_task_group
 from fallowmere.config import NodeConfig
 from fallowmere.events import open_event_log
-from fallowmere.files import lock_directory
+from fallowmere.files import lock_directory, raise_descriptor_limit
 from fallowmere.memory import tune_server_memory
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
@@ -31,6 +31,7 @@ async def run_aggregator(node: NodeConfig) -> None:
     """Serve until cancelled."""
     policy = node.run.get_policy()
     tune_server_memory()
+    raise_descriptor_limit()
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(node.state_directory))
         open_event_log(node.state_directory)

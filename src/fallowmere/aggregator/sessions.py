@@ -8,8 +8,9 @@ from typing import NoReturn
 from aiohttp import web
 
 from fallowmere.aggregator.proofs import ProofCache
+from fallowmere.aggregator.requests import RequestReader
 from fallowmere.aggregator.state import AggregatorState
-from fallowmere.aggregator.uploads import Upload, UploadReceiver, receive_request
+from fallowmere.aggregator.uploads import Upload, UploadReceiver
 from fallowmere.concurrency import open_task_group, wait_for_event
 from fallowmere.events import log_event
 from fallowmere.protocol import bank_messages as messages
@@ -79,6 +80,7 @@ class _Connection:
         self._request = request
         self._peer = get_peer(request, Role.CLIENT)
         self._socket = web.WebSocketResponse(timeout=1.0, compress=False, max_msg_size=MAX_FRAME_BYTES)
+        self._reader = RequestReader(self._socket)
         self._session: BankSession | None = None
         self._actions: asyncio.Queue[SessionAction] = asyncio.Queue()
         self._heartbeat = messages.Heartbeat(ACTIVE_HEARTBEAT_SECONDS, is_serving=False)
@@ -144,7 +146,7 @@ class _Connection:
         raise RefusalError(Reason.CONFLICT, f"another process of bank {self._peer.name!r} has joined")
 
     async def _receive_requests(self) -> None:
-        first_request = await receive_request(self._socket)
+        first_request = await self._reader.receive_request()
         if isinstance(first_request, messages.ModelRequest):
             return await self._answer_model_request()
         if not isinstance(first_request, messages.Join):
@@ -163,7 +165,7 @@ class _Connection:
             self.advance_session(time.monotonic())
             if has_changed:
                 self._state.changes.notify()
-            request = await receive_request(self._socket)
+            request = await self._reader.receive_request()
             if upload and isinstance(request, messages.Offer | messages.Decline):
                 session.receive_answer(upload.offer, time.monotonic(), is_complete=False)
                 upload = None
@@ -186,7 +188,7 @@ class _Connection:
         if head is None or head.round < leader_round:
             raise RefusalError(Reason.UNAVAILABLE, f"this aggregator has not reached round {leader_round}")
         self._actions.put_nowait(actions.answer_model_request(head))
-        request = await receive_request(self._socket)
+        request = await self._reader.receive_request()
         raise RefusalError(Reason.MALFORMED, f"{type(request).__name__} was sent after ModelRequest")
 
     def _open_session(self, join: messages.Join) -> BankSession:
@@ -213,7 +215,7 @@ class _Connection:
 
     async def _answer_offer(self, upload: Upload) -> None:
         try:
-            receipt = await self._server.uploads.receive_upload(self._request, self._socket, upload)
+            receipt = await self._server.uploads.receive_upload(self._request, self._reader, upload)
         except RefusalError as error:
             await self._send_refusal(error, is_upload=True)
         else:
@@ -232,6 +234,8 @@ class _Connection:
             # Any other frame is as good a sign of life.
             if self._heartbeat != previous or time.monotonic() >= self._sent_at + interval:
                 await self._send_frame(self._heartbeat)
+            if self._session is None or self._session.awaits_answer:
+                await self._reader.report_silence()
             await wait_for_event(self._heartbeat_due, self._sent_at + interval - time.monotonic())
 
     async def _send_frame(self, message: messages.Response) -> None:

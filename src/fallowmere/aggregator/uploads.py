@@ -3,29 +3,22 @@
 import asyncio
 import time
 
-import msgspec
 from aiohttp import web
 
+from fallowmere.aggregator.requests import RequestReader
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.codec.payload import is_abstention
 from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.protocol.aggregator import Admission
-from fallowmere.protocol.bank_messages import Chunk, Continue, Offer, Receipt, Request
+from fallowmere.protocol.bank_messages import Chunk, Continue, Offer, Receipt
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.frames import receive_frame, send_frame
+from fallowmere.transport.frames import send_frame
 from fallowmere.transport.server import BODY_STALL_SECONDS, get_peer, start_transfer
 from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 
 # Further uploads are not read while payloads of this total size are in memory.
 MAX_BUFFERED_BYTES = 128_000_000
-
-_request_decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
-
-
-async def receive_request(socket: web.WebSocketResponse) -> Request:
-    """Return a bank's next message."""
-    return await receive_frame(socket, _request_decoder)
 
 
 class Upload:
@@ -55,9 +48,7 @@ class UploadReceiver:
         self._buffer_releases = Signal()
         self._tasks: set[asyncio.Task[None]] = set()
 
-    async def receive_upload(
-        self, request: web.Request, socket: web.WebSocketResponse, upload: Upload
-    ) -> Receipt:
+    async def receive_upload(self, request: web.Request, reader: RequestReader, upload: Upload) -> Receipt:
         """Return once the payload of `upload` is in the sum, or raise `RefusalError`."""
         peer, offer = get_peer(request), upload.offer
         admission = self._state.core.admit_upload(peer.name, offer, time.monotonic(), peer.serial)
@@ -68,7 +59,7 @@ class UploadReceiver:
             await self._buffer_releases.wait_until(lambda: self._buffered_bytes < MAX_BUFFERED_BYTES)
             reserved_bytes = offer.size
             self._buffered_bytes += reserved_bytes
-            payload = await _read_payload(request, socket, upload, admission.grant.deadline)
+            payload = await _read_payload(request, reader, upload, admission.grant.deadline)
         except BaseException:
             self._finish_upload(admission, reserved_bytes)
             raise
@@ -116,21 +107,21 @@ class UploadReceiver:
 
 
 async def _read_payload(
-    request: web.Request, socket: web.WebSocketResponse, upload: Upload, deadline: float
+    request: web.Request, reader: RequestReader, upload: Upload, deadline: float
 ) -> bytearray:
     size = upload.offer.size
     wait_for_turn = start_transfer(request, size)
     await wait_for_turn()
     if not upload.offer.is_eager:
         upload.is_in_transit = True
-        await send_frame(socket, Continue())
+        await send_frame(reader.socket, Continue())
     payload, offset = bytearray(size), 0
     try:
         while offset < size:
             if offset >= WRITE_CHUNK_BYTES:
                 await wait_for_turn()
-            async with asyncio.timeout(min(BODY_STALL_SECONDS, deadline - time.monotonic())):
-                chunk = await receive_request(socket)
+            async with asyncio.timeout(deadline - time.monotonic()):
+                chunk = await reader.receive_request(BODY_STALL_SECONDS)
             if not isinstance(chunk, Chunk):
                 break
             upload.receive_chunk(chunk)

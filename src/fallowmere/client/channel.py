@@ -17,7 +17,8 @@ from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.protocol.routing import SilenceEstimator
 from fallowmere.transport.client import CONNECTION_ERRORS, MAX_BLOB_BYTES
-from fallowmere.transport.frames import receive_frame, send_frame, split_chunks
+from fallowmere.transport.diagnosis import UplinkTimeoutError
+from fallowmere.transport.frames import UPLINK_COUNTS, decode_frame, send_frame, split_chunks
 
 CHANNEL_ERRORS = (*CONNECTION_ERRORS, RefusalError, ProtocolViolationError)
 """What ends a channel, but not the client."""
@@ -25,6 +26,8 @@ CHANNEL_ERRORS = (*CONNECTION_ERRORS, RefusalError, ProtocolViolationError)
 # Heartbeats say nothing about the other direction. An upload ends after this time plus that of its bytes.
 ANSWER_TIMEOUT_SECONDS = 15.0
 MIN_UPLOAD_BYTES_PER_SECOND = 2000
+# The channel ends if the aggregator reports for this long that no byte of an outstanding request arrives.
+UPLINK_TIMEOUT_SECONDS = 10.0
 
 _CLOSE_TIMEOUT_SECONDS = 0.01
 _FIRST_HEARTBEAT_SECONDS = 5.0
@@ -65,6 +68,9 @@ class Channel:
         self._notices: deque[tuple[messages.Notice, Blobs]] = deque()
         self._answers: deque[messages.Continue | messages.Receipt | messages.Refused] = deque()
         self._is_awaiting_notice = False
+        self._request_count = 0
+        self._uplink_counts = b""
+        self._uplink_progress_at = 0.0
 
     @property
     def is_healthy(self) -> bool:
@@ -77,7 +83,11 @@ class Channel:
             async with open_task_group() as group:
                 group.create_task(self._raise_error())
                 while True:
-                    self._handle_message(await receive_frame(self._socket, _decoder))
+                    frame = await self._socket.receive()
+                    if frame.type is aiohttp.WSMsgType.PONG:
+                        self._check_uplink(bytes(frame.data))
+                    else:
+                        self._handle_message(decode_frame(frame, _decoder))
         except CHANNEL_ERRORS as error:
             self.fail(error)
         finally:
@@ -145,6 +155,7 @@ class Channel:
     async def send_request(self, request: messages.Request) -> None:
         """Send `request`."""
         self._check_error()
+        self._request_count += 1
         await send_frame(self._socket, request)
 
     async def upload_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
@@ -174,6 +185,17 @@ class Channel:
         if isinstance(answer, messages.Refused):
             raise RefusalError(answer.reason, answer.detail)
         return answer
+
+    def _check_uplink(self, counts: bytes) -> None:
+        if len(counts) != UPLINK_COUNTS.size:
+            raise ProtocolViolationError(f"a pong has {len(counts)} bytes instead of {UPLINK_COUNTS.size}")
+        frame_count, _ = UPLINK_COUNTS.unpack(counts)
+        if frame_count >= self._request_count:
+            self._uplink_counts = b""
+        elif counts != self._uplink_counts:
+            self._uplink_counts, self._uplink_progress_at = counts, time.monotonic()
+        elif time.monotonic() > self._uplink_progress_at + UPLINK_TIMEOUT_SECONDS:
+            raise UplinkTimeoutError(f"no byte reached the aggregator for {UPLINK_TIMEOUT_SECONDS:g} seconds")
 
     def _handle_message(self, message: messages.Response) -> None:
         if isinstance(message, messages.Chunk):

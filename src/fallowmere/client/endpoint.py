@@ -100,7 +100,9 @@ class Endpoint:
         self._sent_bytes = 0
         self._session = self._session or self._create_session()
         try:
-            websocket = await self._session.ws_connect(self._url, max_msg_size=MAX_FRAME_BYTES)
+            websocket = await self._session.ws_connect(
+                self._url, max_msg_size=MAX_FRAME_BYTES, autoping=False
+            )
         except CHANNEL_ERRORS as error:
             self._record_failure(error)
             raise

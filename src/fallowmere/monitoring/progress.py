@@ -147,6 +147,11 @@ def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> 
 
 def _describe_work(leader: LeaderStatus) -> tuple[str, str]:
     uploads = format_count(leader.contributed_count, "upload")
+    if leader.sum_failure and leader.contributed_count >= leader.quorum:
+        return (
+            "the leader cannot fetch the sums",
+            f"The aggregators hold {uploads}, but the latest request for them failed: {leader.sum_failure}.",
+        )
     if leader.phase is not Phase.COLLECTING:
         return "the merge does not complete", f"The servers are merging and storing {uploads}."
     return (

@@ -95,6 +95,11 @@ class BankSession:
         is_selected = self._unanswered_grant is not None or self._core.is_upcoming(self._bank)
         return is_selected and not self.is_over
 
+    @property
+    def awaits_answer(self) -> bool:
+        """Whether the bank must answer an assignment or a prefetch before it gets another."""
+        return self._unanswered_grant is not None or self._awaits_prefetch_ack
+
     def can_catch_up(self, state: BankState) -> bool:
         """Return whether `state` rules out a payload for the open round that the bank has forgotten."""
         held = state.contribution

@@ -77,7 +77,7 @@ class Leadership:
         self._peers = peers
         self._monitor = monitor
         self._signal = signal
-        self._replicator = Replicator(name, history, blobs, peers, monitor, signal, self._start_task)
+        self._replicator = Replicator(name, history, blobs, peers, monitor, signal, self._start_transfer)
         self._token = b""
         self._revision = 0
         self._pending: PendingWrite | None = None
@@ -162,6 +162,17 @@ class Leadership:
         self._tasks[task] = None
         if self.loss_reason is not None:
             task.cancel()
+        return task
+
+    def _start_transfer(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Start a task that nobody awaits. Writes may need it, so its failure ends the epoch."""
+
+        def check_task(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()):
+                self.resign(f"a transfer failed: {error!r}")
+
+        task = self._start_task(coroutine)
+        task.add_done_callback(check_task)
         return task
 
     async def _run_operation(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:

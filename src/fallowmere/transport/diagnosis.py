@@ -25,6 +25,10 @@ _REFUSAL_ADVICE = {
 }
 
 
+class UplinkTimeoutError(TimeoutError):
+    """The server's bytes arrive, but it reports that those sent to it do not."""
+
+
 class Diagnosis(msgspec.Struct, frozen=True):
     """A stable `code` for programs, and the `cause` and `advice` for people. None holds a proxy password."""
 
@@ -59,6 +63,8 @@ def diagnose_failure(error: Exception) -> Diagnosis:
         case aiohttp.ClientConnectorSSLError(os_error=cause):
             advice = "Check the port, and that nothing on the path terminates TLS."
             return Diagnosis("tls_failed", f"the peer does not speak TLS 1.3: {cause}", advice)
+        case UplinkTimeoutError():
+            return Diagnosis("uplink_timeout", str(error), "Check the path and its MTU towards the server.")
         case TimeoutError():
             advice = "Check firewalls on the path, or set a proxy if this network needs one."
             return Diagnosis("timeout", "no answer within the timeout", advice)

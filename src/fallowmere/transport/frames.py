@@ -1,6 +1,8 @@
 """MessagePack messages as the binary frames of a WebSocket."""
 
+import struct
 from collections.abc import Iterator
+from socket import IPPROTO_TCP, TCP_INFO
 from typing import TypeVar
 
 import aiohttp
@@ -13,6 +15,9 @@ from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 
 MAX_FRAME_BYTES = WRITE_CHUNK_BYTES + 1024
+# The content of a pong with which an aggregator tells a bank how many frames and bytes it has received.
+UPLINK_COUNTS = struct.Struct("<QQ")
+_TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
 
 WebSocket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
 _Message = TypeVar("_Message")
@@ -27,13 +32,26 @@ async def receive_frame(
     socket: WebSocket, decoder: msgspec.msgpack.Decoder[_Message], timeout_seconds: float | None = None
 ) -> _Message:
     """Return the next message. Raise `ConnectionError` at the end, and `RefusalError` if it is malformed."""
-    frame = await socket.receive(timeout_seconds)
+    return decode_frame(await socket.receive(timeout_seconds), decoder)
+
+
+def decode_frame(frame: aiohttp.WSMessage, decoder: msgspec.msgpack.Decoder[_Message]) -> _Message:
+    """Return the message in `frame`, or raise as `receive_frame` does."""
     if frame.type is not aiohttp.WSMsgType.BINARY:
         raise ConnectionResetError(f"the connection ended with a frame of type {frame.type.name}")
     try:
         return decoder.decode(frame.data)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise RefusalError(Reason.MALFORMED, f"invalid message: {error}") from error
+
+
+def count_received_bytes(socket: WebSocket) -> int:
+    """Return the kernel's count of the bytes that have arrived, or 0 once the connection is closed."""
+    connection = socket.get_extra_info("socket")
+    if connection is None or connection.fileno() < 0:
+        return 0
+    tcp_info = connection.getsockopt(IPPROTO_TCP, TCP_INFO, _TCP_INFO_BYTES_RECEIVED.size)
+    return int(_TCP_INFO_BYTES_RECEIVED.unpack(tcp_info)[0])
 
 
 def split_chunks(buffer: Buffer, is_last: bool = True) -> Iterator[Chunk]:

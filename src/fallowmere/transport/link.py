@@ -1,9 +1,7 @@
 """The WebSocket over which an aggregator and the leader exchange reports and directives."""
 
-import struct
 from collections.abc import Callable
 from contextlib import suppress
-from socket import IPPROTO_TCP, TCP_INFO
 
 import msgspec
 
@@ -11,7 +9,7 @@ from fallowmere.concurrency import Signal, open_task_group, wait_for_event
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS, LIVENESS_TIMEOUT_SECONDS
 from fallowmere.protocol.tree import MAX_PUSHED_SUM_BYTES
 from fallowmere.transport.frames import WebSocket as WebSocket
-from fallowmere.transport.frames import receive_frame, send_frame
+from fallowmere.transport.frames import count_received_bytes, receive_frame, send_frame
 from fallowmere.transport.routes import Message
 
 LINK_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS
@@ -25,8 +23,6 @@ COALESCING_SECONDS = 0.02
 # Top-ups can give one aggregator a batch of several cohorts. A larger sum ends the link, and is then pulled.
 MAX_LINK_MESSAGE_BYTES = 4 * MAX_PUSHED_SUM_BYTES
 
-_TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
-
 
 async def receive_message(
     socket: WebSocket,
@@ -39,26 +35,17 @@ async def receive_message(
     `on_progress` is called while the bytes of a message arrive slowly.
     """
     decoder, silence_seconds = msgspec.msgpack.Decoder(message_type), 0.0
-    byte_count = _count_received_bytes(socket)
+    byte_count = count_received_bytes(socket)
     while silence_seconds < timeout_seconds:
         with suppress(TimeoutError):
             return await receive_frame(socket, decoder, PROGRESS_CHECK_SECONDS)
-        previous_count, byte_count = byte_count, _count_received_bytes(socket)
+        previous_count, byte_count = byte_count, count_received_bytes(socket)
         if byte_count > previous_count:
             silence_seconds = 0.0
             on_progress()
         else:
             silence_seconds += PROGRESS_CHECK_SECONDS
     raise TimeoutError(f"no byte arrived for {timeout_seconds:g} seconds")
-
-
-def _count_received_bytes(socket: WebSocket) -> int:
-    """Return the kernel's count of the bytes that have arrived, or 0 once the connection is closed."""
-    connection = socket.get_extra_info("socket")
-    if connection is None or connection.fileno() < 0:
-        return 0
-    tcp_info = connection.getsockopt(IPPROTO_TCP, TCP_INFO, _TCP_INFO_BYTES_RECEIVED.size)
-    return int(_TCP_INFO_BYTES_RECEIVED.unpack(tcp_info)[0])
 
 
 async def exchange_messages(
