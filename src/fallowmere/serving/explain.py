@@ -9,15 +9,17 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import SOURCE_WEIGHTS, WEIGHTING, Vector
+from fallowmere.bilevel.default import FallowmereOptions
+from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS, WEIGHTING, Vector
+from fallowmere.bilevel.registry import parse_options
 from fallowmere.data.columns import encode_categories
 from fallowmere.data.layout import TRAIN, require_table
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.tables import Batch, read_batches
 from fallowmere.models.fraud import FraudModel
-from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, MIN_SOURCE_WEIGHT
+from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, compute_source_rates
 from fallowmere.models.model import Model
-from fallowmere.models.stratified import MAX_CALIBRATION_ROWS, apply_sigmoid
+from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.label_noise import BIN_SCORES, count_scores, fit_label_noise
 from fallowmere.training.blobs import SharedModel
@@ -132,11 +134,15 @@ def _compute_weights(
     train = bank.open_data(model).train
     counts = (min(count, WEIGHT_SAMPLE_SIZE) for count in (train.positive_count, train.negative_count))
     rows = train.sample(np.random.default_rng(0), *counts)
+    settings = model.header.settings
     if SOURCE_WEIGHTS in model.parameters:
+        options = parse_options(settings.algorithm, settings.head_mode, settings.options)
+        assert isinstance(options, FallowmereOptions)
+        logits, offset_means = model.parameters[SOURCE_WEIGHTS], model.parameters[OFFSET_MEANS]
         # The default algorithm weights only the fraud labels.
         weights, is_fraud = np.ones(len(rows), np.float32), rows.label > 0
-        logits = model.parameters[SOURCE_WEIGHTS][rows.source[is_fraud] % MAX_SOURCE_COUNT]
-        rates = MIN_SOURCE_WEIGHT + apply_sigmoid(logits)
+        source_rates = compute_source_rates(train, logits, offset_means, options.fraud_rows)
+        rates = source_rates[rows.source[is_fraud] % MAX_SOURCE_COUNT]
         weights[is_fraud] = rates * len(rates) / rates.sum()
     else:
         weights = architecture.compute_weights(model.parameters | bank.read_private_arrays(model), rows)

@@ -27,6 +27,7 @@ from fallowmere.bilevel.default.state import (
     PRIOR_DIRECTION,
     VALIDATION,
     WEIGHTING_DIRECTION,
+    WEIGHTING_PRIOR_SCALE,
     PrivatePrior,
     PrivateState,
     ServerState,
@@ -97,6 +98,7 @@ class Fallowmere:
             monitor=monitor.initialize_monitor(),
         )
         arrays = pack_state(state) | {CONVERGED: create_scalar(0)}
+        arrays[WEIGHTING_PRIOR_SCALE] = create_scalar(structure.weighting_prior_scale)
         for name, values in self._settings.select_tables(parameters).items():
             arrays[name] = values
             arrays[f"{HISTORY}/{name}"] = tables.initialize_history(
@@ -166,7 +168,9 @@ class Fallowmere:
     ) -> tuple[Changes, dict[str, float]]:
         """Apply the transforms of `fallowmere.bilevel.default.server`."""
         current, result = (
-            server.Round(self._settings, sums, contributor_count),
+            server.Round(
+                self._settings, sums, contributor_count, get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0)
+            ),
             unpack_state(ServerState, state),
         )
         monitor_state, metrics = monitor.update_monitor(result.monitor, sums)

@@ -25,7 +25,7 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
         source_step: The norm of the server's step on the source weights.
         prior_scale: Multiplies every prior that the evidence sets.
         train_weight, trusted_weight: The encoder follows the gradient of the training loss and the
-            hypergradient. These are the weights of one noisy and of one trusted fraud in that sum.
+            hypergradient. These are the weights of one noisy and of one trusted fraud, summed over a run.
         fraud_rows, legitimate_rows: The most noisy rows with each label that a bank draws in a round, with
             the built-in model.
     """

@@ -49,11 +49,12 @@ MIN_HEAD_PRECISION, MAX_HEAD_PRECISION = 40.0, 1e5
 
 @dataclass(frozen=True)
 class Round:
-    """The sum of `contributor_count` uploads."""
+    """The sum of `contributor_count` uploads, and the `Structure.weighting_prior_scale` of the run."""
 
     settings: Settings
     sums: Segments
     contributor_count: int
+    weighting_prior_scale: float
 
     @cached_property
     def means(self) -> Arrays:
@@ -187,7 +188,7 @@ def move_source_weights(state: ServerState, current: Round) -> ServerState:
     """Move the source weights along the hypergradient."""
     options = current.settings.options
     step = options.source_step * compute_schedule(current.settings, state)
-    penalty = options.prior_scale / math.sqrt(state.census.bank_count)
+    penalty = options.prior_scale * current.weighting_prior_scale / math.sqrt(state.census.bank_count)
     direction = current.means[WEIGHTING_DIRECTION]
     return replace(state, weighting=update_weighting(state.weighting, direction, step, penalty))
 

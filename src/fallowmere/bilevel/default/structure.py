@@ -43,12 +43,15 @@ class Structure:
             AUXILIARY are each one row.
         tables: The blocks that are updated by row. A block may also start with matrices.
         weighting_block: The block that follows the hypergradient alone.
+        weighting_prior_scale: Multiplies the server's shrinkage of that block. It is small if the banks'
+            direction includes a penalty.
         create_optional_blocks: Returns the initial values of the blocks that format version 1 lacks.
     """
 
     matrices: Mapping[str, Sequence[Shape]] = field(default_factory=dict)
     tables: Mapping[str, Table] = field(default_factory=lambda: {EMBEDDING: Table(1, 4096, 8192, 10, 0.5)})
     weighting_block: str = WEIGHTING
+    weighting_prior_scale: float = 1.0
     create_optional_blocks: Callable[[], Arrays] = dict
 
 

@@ -110,6 +110,18 @@ def create_inner_problem(
     return InnerProblem(observations, logits[: len(outcomes)], features)
 
 
+def create_unlabelled_problem(
+    sources: Indices, logits: Vector, features: Matrix, point: Arrays
+) -> InnerProblem:
+    """Return a problem whose rows have no outcome and no weight, so that its likelihood only predicts."""
+    observations = Observations(
+        indicators=np.zeros((1 + len(sources), len(logits)), np.float32),
+        weights=np.zeros_like(logits),
+        false_positive_logits=point[NOISE].reshape(-1, len(features) - 1)[sources] @ features[:-1],
+    )
+    return InnerProblem(observations, logits, features)
+
+
 def fit_private(
     rows: EncodedRows,
     sample: NoisyRows,

@@ -103,6 +103,11 @@ class Likelihood:
         reference = len(features) + count  # The legitimate row with outcome 0 has no intercept.
         return np.delete(np.delete(information, reference, axis=0), reference, axis=1)
 
+    def predict_fraud_labels(self) -> tuple[Vector, Matrix]:
+        """Return each row's log-odds of a fraud label, and each source's probability given such a label."""
+        probabilities = self._outcomes[1:].sum(axis=0)
+        return np.log(probabilities) - np.log(self._outcomes[0]), self._outcomes[1:] / probabilities
+
     def differentiate_by_rates(self, tangents: Vector) -> Vector:
         """Return the derivative of `logit_gradient . tangents` by each source's log sampling rate."""
         changes = (self._outcomes[1:] - self._indicators[1:]) * self._scores[1:]

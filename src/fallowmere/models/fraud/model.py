@@ -57,6 +57,7 @@ TABLES = {EFFECTS: Table(1, 1536, 6000, 5.0, 0.8), EMBEDDING: Table(4, 192, 1000
 THRESHOLD_SCALE, UNPENALIZED_COLUMN_COUNT = 0.7, 5
 MAX_ROW_CURVATURE = 4.0
 SEGMENT_PRECISION = 300.0
+SOURCE_PRIOR_SCALE = 0.05  # The banks penalize the ratios of the source weights. This only fixes their level.
 # Norms of a head's feature coefficients. A larger one learns faster, and overfits a small consortium sooner.
 PRIOR_NORM, INITIAL_HEAD_NORM = 1.0, 2.0
 NEWTON_HEAD_NORM = 3.0
@@ -113,6 +114,7 @@ class FraudModel:
             }
             | {HEAD: Table(width, 16, 32, SEGMENT_PRECISION, 1.0)},
             weighting_block=SOURCE_WEIGHTS,
+            weighting_prior_scale=SOURCE_PRIOR_SCALE,
             create_optional_blocks=self._create_optional_blocks,
         )
 

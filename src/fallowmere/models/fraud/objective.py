@@ -30,13 +30,18 @@ from fallowmere.bilevel.problem import (
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows, concatenate_rows
 from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
-from fallowmere.models.fraud.fit import create_inner_problem, fit_private
+from fallowmere.models.fraud.fit import create_inner_problem, create_unlabelled_problem, fit_private
 from fallowmere.models.fraud.inner import RATE_INDEX, InnerProblem
 from fallowmere.models.fraud.likelihood import Likelihood
 from fallowmere.models.fraud.network import Network
-from fallowmere.models.fraud.sampling import draw_training_rows, draw_validation_rows
+from fallowmere.models.fraud.sampling import (
+    convert_source_logits,
+    draw_training_rows,
+    draw_validation_rows,
+)
+from fallowmere.models.fraud.source_weights import compute_weighting_direction, differentiate_uncorrected_loss
 from fallowmere.models.fraud.trusted import TrustedSample
-from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_secret_seed, score_logits
+from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_mass, compute_secret_seed, score_logits
 
 FIT_EXAMPLE_COUNT = 600  # The private parameters are first fitted on batches with this many examples.
 FIT_ITERATIONS = 6
@@ -72,12 +77,12 @@ class FraudObjective:
         self._noisy = noisy = draw_training_rows(bank.train, context, rng)
         self._trusted = trusted = TrustedSample(bank.trusted, rng)
         self._rows = EncodedRows(network, concatenate_rows([noisy.rows, trusted.rows]), context.tables)
-        self.example_count = max(
-            noisy.example_count + context.options.trusted_weight * trusted.fraud_count, 1
+        noisy_count = sum(stratum.record_count for stratum in bank.train.strata if stratum.label)
+        self._trusted_weight = context.options.trusted_weight * trusted.compute_relative_weight(
+            context.options.fraud_rows / max(noisy_count, 1)
         )
-        self.total_example_count = trusted.fraud_count + sum(
-            stratum.record_count for stratum in bank.train.strata if stratum.label
-        )
+        self.example_count = max(noisy.example_count + self._trusted_weight * trusted.fraud_count, 1)
+        self.total_example_count = trusted.fraud_count + noisy_count
         self.secret_seed = compute_secret_seed(bank)
         self.data_version = zlib.crc32(repr(bank.train.strata).encode()) % 2**24
         self.table_rows = self._rows.table_rows
@@ -92,6 +97,8 @@ class FraudObjective:
         self.prior_direction = fit.compute_prior_direction(context)
         self.prior_direction[1 + RATE_INDEX] = RATE_STEP * self._compare_fraud_counts()
         self.disagreement = fit.disagreement
+        has_evidence = len(noisy.sources) and trusted.fraud_count
+        self._uncorrected_gradient = self._differentiate_uncorrected_loss(point) if has_evidence else None
         self._inverses = {
             name: solution.compute_covariance(count / fit_count) for name, solution in fit.solutions.items()
         }
@@ -115,14 +122,11 @@ class FraudObjective:
         shared = batch.problem.evaluate(self.private[OFFSETS]) if HEAD in self.private else batch.likelihood
         head = np.zeros_like(point[HEAD]).reshape(-1, self._network.head_width)
         trusted = batch.correction_inputs @ batch.trusted_gradient
-        head[0, :-1] = (
-            features @ shared.logit_gradient + self._context.options.trusted_weight * trusted[: len(features)]
-        )
+        head[0, :-1] = features @ shared.logit_gradient + self._trusted_weight * trusted[: len(features)]
         head[0] *= self._network.head_scales[0]
         head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
-        noise, weighting = np.zeros_like(point[NOISE]), np.zeros_like(self._context.weighting)
+        noise = np.zeros_like(point[NOISE])
         noise.reshape(-1, len(features))[sources] = batch.likelihood.false_positive_gradient @ features.T
-        weighting[sources] = -batch.likelihood.differentiate_by_rates(batch.tangents)
         dense = {
             ENCODER: encoder,
             HEAD: head.ravel(),
@@ -136,9 +140,9 @@ class FraudObjective:
         }
         if AUXILIARY in self.private:
             steps[AUXILIARY] = clip_in_place(self._inverses[AUXILIARY] @ dense[AUXILIARY], MAX_AUXILIARY_STEP)
-        for direction in (*dense.values(), *tables.values(), weighting):
+        for direction in (*dense.values(), *tables.values()):
             direction *= self._context.batch_count / math.sqrt(self.example_count)
-        return Directions(dense, tables, weighting, steps)
+        return Directions(dense, tables, self._compute_weighting_direction(batch), steps)
 
     def score_held_out(self, point: Arrays) -> HeldOutScores:
         """Evaluate `point` and `private` on the held-out trusted rows."""
@@ -186,6 +190,29 @@ class FraudObjective:
         tangents = auxiliary @ problem.features[:-1] - auxiliary @ self._fit.curvature_means
         return _Batch(outputs, problem, problem.evaluate(self._own), gradient, inputs, auxiliary, tangents)
 
+    def _differentiate_uncorrected_loss(self, point: Arrays) -> Vector:
+        noisy, trusted = self._noisy, self._trusted
+        rows = concatenate_rows([noisy.rows[np.flatnonzero(noisy.outcomes)], trusted.rows])
+        outputs = self._run_forward(point, rows)
+        problem = create_unlabelled_problem(noisy.sources, outputs.logits, outputs.features, point)
+        logits, probabilities = problem.evaluate(self._own).predict_fraud_labels()
+        return differentiate_uncorrected_loss(
+            noisy, trusted, logits, probabilities, outputs.embedding_indices
+        )
+
+    def _compute_weighting_direction(self, batch: _Batch) -> Vector:
+        """Return the direction of `fallowmere.models.fraud.source_weights`."""
+        direction, sources = np.zeros_like(self._context.weighting), self._noisy.sources
+        if self._uncorrected_gradient is not None:
+            scale, fraud_count = self._context.batch_count * self._trusted_scale, self._trusted.fraud_count
+            corrected = -scale * batch.likelihood.differentiate_by_rates(batch.tangents)
+            direction[sources] = compute_mass(int(fraud_count)) * compute_weighting_direction(
+                np.divide(self._uncorrected_gradient + corrected, fraud_count, dtype=np.float32),
+                convert_source_logits(self._context.weighting[sources]),
+                self._noisy.shares,
+            )
+        return direction
+
     def _compute_auxiliary_direction(self, batch: _Batch) -> Vector:
         terms = np.concatenate(
             [
@@ -200,12 +227,12 @@ class FraudObjective:
     def _run_backward(self, point: Arrays, batch: _Batch) -> tuple[Vector, dict[str, Matrix]]:
         """Return `train_weight * grad_x g + trusted_weight * (grad_x f - INDIRECT_SHARE * H_xy(g) v)`."""
         options, likelihood, outputs = self._context.options, batch.likelihood, batch.outputs
-        indirect = -INDIRECT_SHARE * options.trusted_weight * self._trusted_scale
+        indirect = -INDIRECT_SHARE * self._trusted_weight * self._trusted_scale
         noisy = (
             options.train_weight * likelihood.logit_gradient
             + indirect * likelihood.logit_curvatures * batch.tangents
         )
-        logit_gradient = np.concatenate([noisy, options.trusted_weight * batch.trusted_gradient])
+        logit_gradient = np.concatenate([noisy, self._trusted_weight * batch.trusted_gradient])
         width, weights = len(batch.auxiliary), batch.problem.observations.weights
         shares = weights / (weights.sum() + 1e-9)
         logit_gradient[: len(noisy)] -= logit_gradient.sum() * shares

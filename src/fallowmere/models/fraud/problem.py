@@ -44,7 +44,8 @@ class FraudProblem(StratifiedProblem):
     ) -> tuple[NoisyRows, EncodedRows, PrivateFit]:
         """Fit the private parameters on many more rows than a round has."""
         counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
-        sample = draw_noisy_rows(train, compute_source_rates(train, context, counts[0]), *counts, rng)
+        rates = compute_source_rates(train, context.weighting, context.offset_means, counts[0])
+        sample = draw_noisy_rows(train, rates, *counts, rng)
         rows = EncodedRows(self.network, sample.rows, context.tables)
         return (
             sample,

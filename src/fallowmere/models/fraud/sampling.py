@@ -44,21 +44,33 @@ class NoisyRows:
     log_masses: Vector
     log_odds: Vector
 
+    @property
+    def shares(self) -> Vector:
+        """Each source's share of the total weight of the fraud labels."""
+        return np.float32(LEGITIMATE_MASS) * np.exp(self.log_masses)
+
     def compute_null_loss(self) -> float:
         """Return the loss of a model that reads no features."""
         log_probabilities = np.pad(self.log_masses, (1, 0)) - math.log1p(1 / LEGITIMATE_MASS)
         return -float(self.weights @ log_probabilities[self.outcomes])
 
 
-def compute_source_rates(table: StratifiedRows, context: RoundContext, fraud_count: int) -> Vector:
+def convert_source_logits(logits: Vector) -> Vector:
+    """Return the source weights for values of the SOURCE_WEIGHTS block."""
+    return MIN_SOURCE_WEIGHT + apply_sigmoid(logits)
+
+
+def compute_source_rates(
+    table: StratifiedRows, source_logits: Vector, offset_means: Vector, fraud_count: int
+) -> Vector:
     """Return the relative rate of each source's fraud labels in a sample of `fraud_count`.
 
     A sample that cannot hold all of them prefers precise sources, whose rows have more information.
     """
-    fraud, legitimate = np.split(context.offset_means[-2 * MAX_SOURCE_COUNT :], 2)
+    fraud, legitimate = np.split(offset_means[-2 * MAX_SOURCE_COUNT :], 2)
     omitted_share = max(1 - fraud_count / max(table.positive_count, 1), 0)
     information = apply_sigmoid(fraud - legitimate - HALF_INFORMATION_LOGIT) ** omitted_share
-    return ((MIN_SOURCE_WEIGHT + apply_sigmoid(context.weighting)) * information).astype(np.float32)
+    return (convert_source_logits(source_logits) * information).astype(np.float32)
 
 
 def is_validation_row(rows: Rows) -> NDArray[np.bool_]:
@@ -71,7 +83,8 @@ def is_validation_row(rows: Rows) -> NDArray[np.bool_]:
 
 def draw_training_rows(table: StratifiedRows, context: RoundContext, rng: np.random.Generator) -> NoisyRows:
     """Return the rows of one round, none of which is held out."""
-    options, rates = context.options, compute_source_rates(table, context, context.options.fraud_rows)
+    options = context.options
+    rates = compute_source_rates(table, context.weighting, context.offset_means, options.fraud_rows)
     return draw_noisy_rows(table, rates, options.fraud_rows, options.legitimate_rows, rng, is_held_out=False)
 
 

@@ -18,6 +18,15 @@ class TrustedSample:
         counts = [min(count, MAX_CLASS_ROW_COUNT) for count in (table.positive_count, table.negative_count)]
         self.rows: Rows = table.sample(rng, *(counts if all(counts) else (0, 0)))
         self.fraud_count = float(self.rows.label.sum())
+        self._drawn_share = self.fraud_count / table.positive_count if self.fraud_count else 1
+
+    def compute_relative_weight(self, noisy_drawn_share: float) -> float:
+        """Return the weight of a row in a round that draws `noisy_drawn_share` of the noisy fraud labels.
+
+        A large bank draws other noisy rows in each round, and the same trusted ones. With this weight, a
+        trusted fraud counts no more than a noisy one over many rounds, so the encoder does not memorize it.
+        """
+        return min(noisy_drawn_share / self._drawn_share, 1)
 
     def compute_gradient(self, logits: Vector, labels: Vector, precision: float) -> Vector:
         """Return the gradient for `logits`. `precision` is the share of frauds among the fraud labels."""

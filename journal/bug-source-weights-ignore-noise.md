@@ -1,0 +1,26 @@
+# The source weights did not fall with a source's noise
+
+**Found by.** The project lead (a model). `test_noisiest_source_gets_less_weight_than_the_clean_one` also failed with
+other BLAS kernels than those of CI.
+
+**How it showed.** All weights stayed near 1. A source with mostly false fraud labels weighed at least as much as a clean
+one in 4 of 6 runs.
+
+**Cause.** The inner likelihood models each source's errors, and its private intercepts absorb the sampling rates. Its
+expected solution is therefore the same for any weights, and the hypergradient was noise, which the server normalized to
+a full step. The server's shrinkage also limited the logits' norm to half the root of the number of banks.
+
+**Fix.** The weights also minimize the trusted loss of a head that takes the weighted labels as true. The likelihood gives
+that head in closed form (`models/fraud/source_weights.py`). A Kullback-Leibler penalty at the banks replaces most of the
+server's shrinkage. The lead's case now gives about 4.0, 0.7 and 0.2 for the clean, the mixed and the noisy source.
+
+The factor on the shrinkage is part of the state. A run that 9d71605 began lacks it and keeps the strong shrinkage, with
+the new direction. A constant in the code would have changed the merge, and the audit of such a run would have failed.
+
+`explain` had omitted the factor by which a large bank prefers precise sources. It now calls `compute_source_rates`, as
+training does.
+
+**Cost.** One more forward pass over a round's fraud labels and trusted rows.
+
+**Test.** `tests/models/test_source_weights.py` measures the weights in a round's sample, for false labels that are
+uniform, depend on a column, or depend on the merchant, each with three seeds.

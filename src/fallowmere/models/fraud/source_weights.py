@@ -1,0 +1,63 @@
+"""The direction of the source weights w.
+
+A head that models the sources' errors has the same expected solution for any w, so its hypergradient is
+mostly noise. A head that takes the weighted labels as true gets worse with each false one. That inner problem
+needs no fit. With p_s a row's probability of a fraud label from source s, its solution is
+
+    logit = log(sum over s of p_s / p_0) + constant,    d logit / d log w_s = p_s / sum of p_s - m_s
+
+where m_s is the source's share of the weighted fraud labels. The weights minimize the trusted loss of both
+heads for each trusted fraud, plus PENALTY times the Kullback-Leibler divergence of m from the unweighted
+shares. The direction is that gradient over m_s, so that a rare source moves as fast as a frequent one.
+"""
+
+import numpy as np
+
+from fallowmere.bilevel.problem import Matrix, Vector
+from fallowmere.models.fraud.network import Indices
+from fallowmere.models.fraud.sampling import NoisyRows
+from fallowmere.models.fraud.trusted import TrustedSample
+
+PENALTY = 0.3  # Without it, only the most precise source would keep any weight.
+UPLOAD_SCALE = 0.1  # Keeps a typical direction within the upload's norm limit.
+CATEGORY_PRIOR_COUNT = 2.0  # At a category value, the label model counts as this many fraud labels.
+
+
+def differentiate_uncorrected_loss(
+    noisy: NoisyRows, trusted: TrustedSample, logits: Vector, probabilities: Matrix, categories: Indices
+) -> Vector:
+    """Return the derivative by log w of the trusted loss of the head that takes the labels as true.
+
+    The last three arguments cover the fraud labels of `noisy`, then the rows of `trusted`. They are the
+    results of `Likelihood.predict_fraud_labels`, and the category values as [column, row].
+    """
+    count = len(logits) - len(trusted.rows)
+    indicators = noisy.outcomes[:count, None] == 1 + np.arange(len(noisy.sources))
+    probabilities = _add_category_residuals(probabilities.T, indicators, noisy.weights[:count], categories)
+    logit_gradient = trusted.compute_gradient(logits[count:], trusted.rows.label, precision=1)
+    gradient: Vector = logit_gradient @ (probabilities[count:] - noisy.shares)
+    return gradient
+
+
+def compute_weighting_direction(hypergradient: Vector, weights: Vector, shares: Vector) -> Vector:
+    """Return the direction, given the `hypergradient` by log w for one trusted fraud. `shares` is m."""
+    direction: Vector = hypergradient / shares + PENALTY * np.log(weights)
+    return np.float32(UPLOAD_SCALE) * (direction - shares @ direction)
+
+
+def _add_category_residuals(
+    probabilities: Matrix, indicators: Matrix, weights: Vector, categories: Indices
+) -> Matrix:
+    """Return `probabilities` [row, source] after one backfitting pass over the categorical columns.
+
+    The first rows have the source `indicators`. The label model's false-positive logits read no category
+    effects, so it takes the false labels that one source gives to a few merchants for frauds.
+    """
+    count = len(indicators)
+    for column in categories:
+        values, indices = np.unique(column, return_inverse=True)
+        residuals = np.zeros((len(values), probabilities.shape[1]), np.float32)
+        np.add.at(residuals, indices[:count], weights[:, None] * (indicators - probabilities[:count]))
+        masses = np.bincount(indices[:count], weights, len(values)) + CATEGORY_PRIOR_COUNT
+        probabilities = probabilities + (residuals / masses.astype(np.float32)[:, None])[indices]
+    return probabilities

@@ -1,0 +1,59 @@
+"""The weights that the default algorithm learns for the sources of fraud labels."""
+
+import numpy as np
+import pytest
+
+from fallowmere.bilevel.default import FallowmereOptions
+from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS
+from fallowmere.models.fraud.sampling import draw_training_rows
+from fallowmere.serving.explain import explain_labels
+from tests.support.synthetic_banks import SOURCES, open_local_bank, run_simulator, write_consortium
+
+# In each form, about 0%, 30% and 70% of the three sources' fraud labels are false.
+FALSE_POSITIVE_RATES = {
+    "uniform": lambda draw: np.array([0, 0.012, 0.065])[draw.sources],
+    "by_column": lambda draw: (draw.values[1] > 1) * np.array([0, 0.075, 0.4])[draw.sources],
+    "by_merchant": lambda draw: (draw.merchants < 20) * np.array([0, 0.12, 0.65])[draw.sources],
+}
+
+
+def train_consortium(directory, seed, form, trusted_count=3000, **settings):
+    row_counts = (15_000, trusted_count, 1)
+    write_consortium(directory, seed, [-6] * 3, row_counts, 2, FALSE_POSITIVE_RATES[form])
+    return run_simulator(directory, 25, seed=seed, **settings)
+
+
+def measure_applied_weights(simulator, fraud_rows=1300):
+    """Return the weight of a fraud label of each of SOURCES in a round of the first bank, with mean 1."""
+    model, options = simulator.get_model(), FallowmereOptions(fraud_rows=fraud_rows)
+    logits, offset_means = model.parameters[SOURCE_WEIGHTS], model.parameters[OFFSET_MEANS]
+    train = simulator.clients["bank-0"].open_bank(model.scaling).train
+    context = RoundContext("local", 1, options, {}, logits, offset_means, 1.0, {})
+    sample = draw_training_rows(train, context, np.random.default_rng(0))
+    row_counts = {stratum.source: stratum.row_count for stratum in train.strata if stratum.label}
+    shares = dict(zip(sample.sources.tolist(), np.exp(sample.log_masses), strict=True))
+    ranks = [model.scaling.get_source_rank(name) for name in SOURCES]
+    scale = train.positive_count / sum(shares.values())
+    return np.array([scale * shares[rank] / row_counts[rank] for rank in ranks])
+
+
+@pytest.mark.parametrize("form", FALSE_POSITIVE_RATES)
+@pytest.mark.parametrize(("seed", "head"), [(0, "local"), (1, "global"), (2, "local")])
+def test_weight_falls_with_the_share_of_false_labels(tmp_path, form, seed, head):
+    clean, mixed, noisy = measure_applied_weights(train_consortium(tmp_path / "data", seed, form, head=head))
+    assert noisy < mixed < clean
+    assert noisy < clean / 2
+
+
+def test_weights_stay_equal_without_trusted_rows(tmp_path):
+    simulator = train_consortium(tmp_path / "data", 0, "by_column", trusted_count=1)
+    np.testing.assert_allclose(measure_applied_weights(simulator), 1, atol=1e-3)
+
+
+def test_explain_reports_the_weights_of_a_bank_that_draws_part_of_its_fraud_labels(tmp_path):
+    simulator = train_consortium(tmp_path / "data", 0, "by_column", options={"fraud_rows": 200})
+    entries = explain_labels(simulator.get_model(), open_local_bank(tmp_path / "data"), 1).sources
+    weights = {entry.source: entry.weight for entry in entries if entry.label}
+    expected = measure_applied_weights(simulator, fraud_rows=200)
+    np.testing.assert_allclose([weights[name] for name in SOURCES], expected, rtol=0.01)
