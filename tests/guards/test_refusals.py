@@ -190,6 +190,14 @@ async def test_aggregator_may_ask_only_its_descendants_for_a_sum(open_round):
     await open_round.retry_and_commit()
 
 
+async def test_aggregator_cannot_revoke_a_certificate(open_round):
+    async with Bank(open_round.consortium, "leaf") as aggregator:
+        body = msgspec.json.encode(Revocation((1,)))
+        request = aggregator.send_request("POST", COORDINATOR, REVOCATIONS_PATH, data=body)
+        assert await get_reason(request) is Reason.WRONG_ROLE
+    await open_round.retry_and_commit()
+
+
 async def test_expired_certificate(open_round):
     consortium, name = open_round.consortium, open_round.bank.name
     renew_certificates(consortium.deployment.output_directory, [name], timedelta(hours=-1))

@@ -3,6 +3,9 @@
 import asyncio
 import shutil
 
+import pytest
+
+from fallowmere.protocol.refusals import Reason
 from fallowmere.provisioning.lifecycle import renew_certificates
 from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.transport.identity import load_certificate
@@ -28,3 +31,46 @@ async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_back
     )
     await cluster.wait_for_rounds(5)
     assert revoked not in {entry.bank for entry in cluster.list_contributions(first_round)}
+
+
+@pytest.mark.parametrize("informed_role", ["aggregator", "coordinator"])
+async def test_restore_keeps_a_revocation_that_one_server_knows(cluster, tmp_path, informed_role):
+    revoked, *others = cluster.banks
+    coordinators = cluster.coordinator_names
+    await cluster.kill_members(*cluster.banks, *cluster.server_roles)
+    for name in coordinators:
+        await asyncio.to_thread(
+            shutil.copytree,
+            cluster.get_state_directory(name),
+            tmp_path / "backup" / name,
+            ignore=shutil.ignore_patterns("etcd"),
+        )
+    cluster.start_members(*cluster.server_roles)
+    await cluster.revoke_member(revoked)
+    await cluster.wait_until(lambda: cluster.list_events("leaf", "revocations_learned"))
+    await cluster.stop_process("leaf")
+    await cluster.kill_members(*(name for name in cluster.server_roles if name != "leaf"))
+
+    informed = "leaf" if informed_role == "aggregator" else coordinators[0]
+    for name in cluster.server_roles:
+        if name != "leaf" or informed != "leaf":
+            await asyncio.to_thread(shutil.rmtree, cluster.get_state_directory(name))
+    for name in coordinators:
+        await asyncio.to_thread(
+            shutil.copytree, tmp_path / "backup" / name, cluster.get_state_directory(name)
+        )
+    term_count = sum(len(cluster.list_events(name, "term_started")) for name in coordinators)
+    cluster.start_members(*cluster.server_roles)
+    await cluster.wait_until(
+        lambda: sum(len(cluster.list_events(name, "term_started")) for name in coordinators) > term_count
+    )
+    await cluster.wait_until(cluster.are_replicas_serving)
+    if informed_role == "coordinator":
+        follower = cluster.list_coordinators_by_term()[-1]
+        await cluster.stop_process(follower)
+        cluster.copy_bundle(follower, "revoked.json")
+        cluster.start_members(follower)
+    await cluster.wait_until(lambda: cluster.list_events("root", "revocations_learned"))
+    assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
+    cluster.start_members(*others)
+    await cluster.wait_for_rounds(3)

@@ -8,6 +8,7 @@ import aiohttp
 from msgspec.structs import replace
 
 from fallowmere.aggregator.proofs import ProofCache
+from fallowmere.aggregator.revocations import RevocationReporter
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.concurrency import get_loop_time, open_task_group
 from fallowmere.config import NodeConfig, ServerConfig
@@ -73,6 +74,7 @@ async def follow_leaders(
     state: AggregatorState, node: NodeConfig, proofs: ProofCache, session: aiohttp.ClientSession
 ) -> None:
     """Report to whichever coordinator leads, and follow its directives, until cancelled."""
+    reporter = RevocationReporter(node)
 
     def receive_directive(coordinator: str, directive: Directive) -> None:
         # Both come before `state` wakes the banks' handlers.
@@ -80,10 +82,12 @@ async def follow_leaders(
         node.revocations.mark_current()
         if directive.proof:
             proofs.publish_proof(directive.proof)
+            reporter.receive_proof(directive.proof)
         state.receive_directive(coordinator, directive)
 
     async with open_task_group() as group:
         group.create_task(state.run())
+        group.create_task(reporter.report_revocations(session))
         for coordinator in node.run.coordinators:
             group.create_task(
                 _follow_coordinator(state, session, coordinator, partial(receive_directive, coordinator.name))

@@ -10,10 +10,10 @@ from fallowmere.coordinator.epoch import EpochRunner
 from fallowmere.events import log_event
 from fallowmere.protocol.messages import Report, Revocation
 from fallowmere.protocol.records import encode_record
-from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.replica import Replica
-from fallowmere.transport.identity import Role
+from fallowmere.transport.identity import Credentials, Role
 from fallowmere.transport.link import (
     CLOSE_TIMEOUT_SECONDS,
     LINK_TIMEOUT_SECONDS,
@@ -25,6 +25,7 @@ from fallowmere.transport.link import (
 )
 from fallowmere.transport.routes import MAX_SERVER_MESSAGE_BYTES
 from fallowmere.transport.server import get_peer, read_body, send_blob
+from fallowmere.transport.signatures import verify_signer
 
 
 async def handle_link(election: Election, request: web.Request) -> web.StreamResponse:
@@ -82,17 +83,33 @@ async def handle_commit_request(replica: Replica, request: web.Request) -> web.R
 
 async def handle_revocation(election: Election, request: web.Request) -> web.Response:
     """Answer once the revocation is durable."""
-    get_peer(request, Role.OPERATOR)
-    try:
-        revocation = msgspec.json.decode(await read_body(request, MAX_SERVER_MESSAGE_BYTES), type=Revocation)
-    except msgspec.DecodeError as error:
-        raise RefusalError(Reason.MALFORMED, f"invalid revocation: {error}") from error
+    peer = get_peer(request, Role.OPERATOR, Role.COORDINATOR, Role.AGGREGATOR)
+    node = election.node
+    if peer.role is Role.COORDINATOR and not node.revocations.is_current:
+        raise RefusalError(
+            Reason.UNAVAILABLE, f"{node.name} does not know yet whether {peer.name} is revoked"
+        )
+    serials = _decode_serials(await read_body(request, MAX_SERVER_MESSAGE_BYTES), peer.role, node.credentials)
     # A follower stops talking to a revoked leader, which would never tell it.
-    election.node.revocations.add(revocation.serials)
+    node.revocations.add(serials)
     if election.runner is None:
         raise RefusalError(Reason.NOT_LEADER, "this coordinator is not the leader")
     try:
-        await election.runner.revoke_certificates(revocation.serials)
+        # Servers repeat their revocations at each start, which must not unseal a round.
+        if peer.role is Role.OPERATOR or not serials.issubset(election.runner.leader.revoked_serials):
+            await election.runner.revoke_certificates(serials)
     except LeadershipLostError as error:
         raise RefusalError(Reason.NOT_LEADER, str(error)) from error
     return web.Response(status=web.HTTPNoContent.status_code)
+
+
+def _decode_serials(body: bytearray, sender_role: Role, credentials: Credentials) -> frozenset[int]:
+    """Return the serials in `body`. An aggregator can only return a proof that a coordinator has signed."""
+    try:
+        if sender_role is Role.AGGREGATOR:
+            return verify_signer(bytes(body), credentials).revoked_serials
+        return frozenset(msgspec.json.decode(body, type=Revocation).serials)
+    except ProtocolViolationError as error:
+        raise RefusalError(Reason.WRONG_ROLE, f"an aggregator cannot revoke certificates: {error}") from error
+    except msgspec.DecodeError as error:
+        raise RefusalError(Reason.MALFORMED, f"invalid revocation: {error}") from error

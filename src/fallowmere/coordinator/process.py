@@ -3,6 +3,7 @@
 from contextlib import AsyncExitStack
 from functools import partial
 
+import msgspec
 from aiohttp import web
 
 from fallowmere.arithmetic import describe_arithmetic
@@ -20,11 +21,13 @@ from fallowmere.coordinator.status import list_coordinator_metrics
 from fallowmere.events import log_event, open_event_log
 from fallowmere.files import lock_directory
 from fallowmere.memory import tune_server_memory
+from fallowmere.protocol.messages import Revocation
 from fallowmere.replication.environment import create_replica
 from fallowmere.replication.peer_http import add_peer_routes
 from fallowmere.training.state_deltas import compact_chain
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
+from fallowmere.transport.revocation_requests import send_revocations
 from fallowmere.transport.routes import BLOB_ROUTE, COMMIT_ROUTE, LINK_PATH, REVOCATIONS_PATH
 from fallowmere.transport.server import add_hello_route, serve
 from fallowmere.transport.telemetry import Telemetry
@@ -78,3 +81,12 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
             group.create_task(election.run())
             group.create_task(election.stored_run.check_when_serving())
             group.create_task(telemetry.watch_event_loop())
+            group.create_task(_report_revocations(node))
+
+
+async def _report_revocations(node: NodeConfig) -> None:
+    """Tell the leader the revocations in the bundle and state of `node`, which a restore may have lost."""
+    if serials := tuple(node.revocations.serials):
+        urls = {coordinator.name: coordinator.url for coordinator in node.run.coordinators}
+        async with create_session(node.credentials, Role.COORDINATOR) as session:
+            await send_revocations(session, urls, msgspec.json.encode(Revocation(serials)), {})
