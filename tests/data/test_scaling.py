@@ -5,7 +5,7 @@ import pytest
 
 from fallowmere.data.histograms import count_records, get_histogram_size
 from fallowmere.data.rows import create_record_dtype, hash_category
-from fallowmere.data.scaling import SCALED_LIMIT, Scaling, fit_scaling
+from fallowmere.data.scaling import SCALED_LIMIT, Scaling, fit_scaling, list_bank_codes
 from fallowmere.data.schema import Schema
 
 SCHEMA = Schema(numeric=("x",), categorical=(), label="y", source="source", segment="segment")
@@ -130,18 +130,34 @@ def test_sentinel_at_every_bank_does_not_squash_the_values():
 
 
 @pytest.mark.parametrize("code", [-999_999, -1, 0, 9999, 2**31 - 1])
-def test_code_that_one_bank_writes_for_null_is_null_everywhere(code):
+def test_code_for_null_is_null_at_the_banks_that_write_it(code):
     values = 50 + NORMAL
-    fitted = fit_banks(np.where(np.arange(len(values)) % 10, values, code), values, values)
-    scaled = Scaling.from_arrays(fitted.to_arrays()).scale_numbers(np.array([[code], [1e7]], np.float32))
-    assert scaled.tolist() == [[0, 1], [SCALED_LIMIT, 0]]
+    coded = np.where(np.arange(len(values)) % 10, values, code)
+
+    def scale_code(scaling):
+        return (
+            Scaling.from_arrays(scaling.to_arrays())
+            .scale_numbers(np.array([[code], [1e7]], np.float32))
+            .tolist()
+        )
+
+    def adopt_codes(scaling, column):
+        return scaling.adopt_null_codes(list_bank_codes(create_records(column)["numeric"]))
+
+    shared, unanimous = fit_banks(coded, values, values), fit_banks(coded, coded)
+    for scaling in (adopt_codes(shared, coded), adopt_codes(fit_banks(values), coded), unanimous):
+        assert scale_code(scaling) == [[0, 1], [SCALED_LIMIT, 0]]
+    for scaling in (shared, adopt_codes(shared, values), adopt_codes(unanimous, values)):
+        assert scale_code(scaling)[0] == [np.sign(code - 50) * SCALED_LIMIT, 0]
 
 
 @pytest.mark.parametrize(
     ("code", "others"), [(99, 5 + NORMAL), (9999, [np.nan, *(90 + NORMAL)])], ids=["ordinary", "beside nulls"]
 )
 def test_frequent_value_with_a_meaning_is_not_null(code, others):
-    scaling = fit_banks([code] * 2000 + list(others), *[90 + 10 * NORMAL] * 2)
+    values = [code] * 2000 + list(others)
+    scaling = fit_banks(values, *[90 + 10 * NORMAL] * 2)
+    scaling = scaling.adopt_null_codes(list_bank_codes(create_records(values)["numeric"]))
     assert scale_values([code], scaling)[0] > 0.5
 
 

@@ -129,6 +129,6 @@ def test_other_files_are_refused_as_a_model(tmp_path):
     export_model(create_random_model(), None, tmp_path)
     with pytest.raises(InputError, match=r"cannot read .*model\.onnx"):
         load_export(tmp_path / "model.onnx")
-    save_file({"weights": np.zeros(1)}, tmp_path / "model.safetensors", {"format_version": "3"})
-    with pytest.raises(InputError, match="format version 3"):
+    save_file({"weights": np.zeros(1)}, tmp_path / "model.safetensors", {"format_version": "4"})
+    with pytest.raises(InputError, match="format version 4"):
         load_export(tmp_path)

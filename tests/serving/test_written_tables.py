@@ -11,6 +11,7 @@ import pytest
 
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.serving.export import export_model, load_export
+from fallowmere.training.quality import evaluate_predictions
 from tests.support.commands import invoke_command, run_command
 from tests.support.tables import SCHEMA, create_table, write_bank
 
@@ -77,3 +78,5 @@ def test_csv_table_partitioned_by_its_label_is_evaluated():
         (directory / f"fraud={label}").mkdir(parents=True)
         pyarrow.csv.write_csv(part.drop_columns("fraud"), directory / f"fraud={label}" / "part.csv")
     assert "300 rows with 30 frauds" in run_command("evaluate", "model", "--table", directory)
+    run_command("predict", "model", directory, "--output", "predictions/bank.parquet")
+    assert evaluate_predictions(Path("data"), Path("predictions")).banks["bank"].fraud_rate == 0.1

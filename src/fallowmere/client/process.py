@@ -13,6 +13,7 @@ from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.meter import open_client_meter
 from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.own_run import check_final_model, read_own_progress
+from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.router import open_router
 from fallowmere.client.stable_table import read_stable_table
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile
@@ -103,6 +104,9 @@ async def _finish_run(
         os.nice(SCORING_NICENESS)
         worker.column_check.check_columns()
         write_held_out_quality(directory, indexer.get_complete_index(), model, parameters)
+        # The state directory has more files than at the start.
+        if worker.node.predictions_path is not None:
+            check_predictions_path(worker.node, output_path)
         read_stable_table(
             data_directory, TEST, partial(trainer.write_predictions, model, parameters, output_path)
         )

@@ -1,6 +1,7 @@
 """Stratified sampling from one bank's tables."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from typing import Self
 
@@ -13,7 +14,7 @@ from fallowmere.data.histograms import count_records
 from fallowmere.data.index import BankIndex, open_index
 from fallowmere.data.layout import TRAIN, VALIDATION
 from fallowmere.data.rows import Rows
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.scaling import Scaling, list_bank_codes
 from fallowmere.data.schema import Schema
 
 HISTOGRAM_ROW_COUNT = 50_000
@@ -58,11 +59,13 @@ class StratifiedRows:
     @property
     def strata(self) -> tuple[Stratum, ...]:
         """The strata that can be sampled, positives first."""
-        ranks = self.scaling.source_ranks
+        extents = [extent for extent in self.cache.extents if extent.record_count]
+        is_unified = self.scaling.unifies_spellings
+        hashes = [extent.source ^ (0 if is_unified else extent.source_mask) for extent in extents]
+        ranks = self.scaling.rank_sources(np.array(hashes, np.uint32)).tolist()
         return tuple(
-            Stratum(extent.label, int(ranks[extent.group]), extent.row_count, extent.record_count)
-            for extent in self.cache.extents
-            if extent.record_count
+            Stratum(extent.label, rank, extent.row_count, extent.record_count)
+            for extent, rank in zip(extents, ranks, strict=True)
         )
 
     def sample(self, rng: np.random.Generator, positive_count: int, negative_count: int) -> Rows:
@@ -108,15 +111,26 @@ class BankData:
         return bank
 
     def _attach_index(self, index: BankIndex, scaling: Scaling) -> None:
+        scaling = adapt_scaling(scaling, index)
         self.train = StratifiedRows(index.train, index.schema, scaling)
         self.trusted = StratifiedRows(index.validation.select_group(0), index.schema, scaling)
         self.held_out = StratifiedRows(index.validation.select_group(1), index.schema, scaling)
 
 
+def adapt_scaling(scaling: Scaling, index: BankIndex) -> Scaling:
+    """Return `scaling` with the codes that this bank's training table has instead of nulls."""
+    return scaling if scaling.encoding_version is None else scaling.adopt_null_codes(_list_codes(index.train))
+
+
+@lru_cache(maxsize=4096)
+def _list_codes(cache: TableCache) -> NDArray[np.bool_]:
+    return list_bank_codes(cache.read_records(COMPARISON_ROW_COUNT)["numeric"])
+
+
 def compute_index_histograms(index: BankIndex) -> NDArray[np.float32]:
     """Return the bank's term of the sum that `fit_scaling` takes. All values are in [0, 1]."""
-    source_buckets = [extent.group for extent in index.train.extents]
-    return count_records(index.train.read_records(HISTOGRAM_ROW_COUNT), index.schema, source_buckets)
+    source_hashes = [extent.source for extent in index.train.extents]
+    return count_records(index.train.read_records(HISTOGRAM_ROW_COUNT), index.schema, source_hashes)
 
 
 def compute_histograms(bank_directory: Path, schema: Schema, cache_directory: Path) -> NDArray[np.float32]:

@@ -28,8 +28,9 @@ class Extent(msgspec.Struct, frozen=True):
     """The shuffled records of one stratum, which stand for `row_count` rows of the table.
 
     Attributes:
-        group: The source's hash bucket in a training table. In a validation table, 1 for held-out rows.
+        group: An index of the source in a training table. In a validation table, 1 for held-out rows.
         start: The index of the first record in the file.
+        source: The field of that name in the records of a training table, as is `source_mask`.
     """
 
     label: int
@@ -37,6 +38,8 @@ class Extent(msgspec.Struct, frozen=True):
     start: int
     record_count: int
     row_count: int
+    source: int = 0
+    source_mask: int = 0
 
 
 class Footer(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import math
 import tempfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from fallowmere.data.cache import Extent, Footer, encode_footer
 from fallowmere.data.chunks import Chunk, ChunkedTable, select_chunks
-from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_categories
+from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_spellings
 from fallowmere.data.fingerprints import compute_table_digest
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.reader import encode_batch
@@ -48,6 +48,8 @@ class CacheBuilder:
         self._strata_names = [schema.label, *([schema.source] if with_source else [])]
         self._names = [*schema.feature_columns, *self._strata_names]
         self._table = ChunkedTable(table_path, schema, self._names)
+        self._groups: dict[tuple[int, int], int] = {}
+        self._sources: dict[int, tuple[int, int]] = {}
         self._is_held_out = None if with_source else find_held_out_rows(table_path, schema)
 
     def write_cache(self, file: BinaryIO, scratch_directory: Path, can_estimate: bool) -> Footer:
@@ -75,7 +77,9 @@ class CacheBuilder:
         record_counts = _shuffle_records(
             self._thin_rows(chunks, rates), file, record_size, bucket_count, scratch_directory
         )
-        footer = Footer(_list_extents(self._apply_declared_counts(row_counts), record_counts), digest)
+        footer = Footer(
+            _list_extents(self._apply_declared_counts(row_counts), record_counts, self._sources), digest
+        )
         file.write(encode_footer(footer))
         pa.default_memory_pool().release_unused()
         return footer
@@ -108,11 +112,27 @@ class CacheBuilder:
         for chunk, batch in self._table.read_chunks(chunks, names):
             strata = (convert_labels(batch, self._schema.label) == 0) * np.uint16(HASH_BUCKET_COUNT)
             if self._is_held_out is None:
-                strata += hash_categories(batch, self._schema.source, SOURCE_HASH_SEED) % HASH_BUCKET_COUNT
+                strata += self._group_sources(batch)
             else:
                 strata += self._is_held_out[position : position + len(strata)]
             position += len(strata)
             yield chunk, batch, strata
+
+    def _group_sources(self, batch: Batch) -> Strata:
+        """Return the group of each row. Sources share one only if there are more than HASH_BUCKET_COUNT."""
+        hashes, masks = hash_spellings(batch, self._schema.source, SOURCE_HASH_SEED)
+        encoded = pa.array(hashes.astype(np.uint64) << np.uint64(32) | masks).dictionary_encode()
+        groups = [self._assign_group(divmod(key, 2**32)) for key in encoded.dictionary.to_pylist()]
+        row_groups: Strata = np.array(groups, np.uint16).take(encoded.indices.to_numpy())
+        return row_groups
+
+    def _assign_group(self, source: tuple[int, int]) -> int:
+        group = source[0] % HASH_BUCKET_COUNT
+        if source not in self._groups and len(self._groups) < HASH_BUCKET_COUNT:
+            while group in self._sources:
+                group = (group + 1) % HASH_BUCKET_COUNT
+            self._groups[source], self._sources[group] = group, source
+        return self._groups.get(source, group)
 
     def _count_rows(self, chunks: Sequence[Chunk], names: Sequence[str]) -> tuple[Vector, Vector]:
         """Check the columns `names`; return the table's rows by stratum and each chunk's rows by class."""
@@ -188,7 +208,9 @@ def _shuffle_records(
     return record_counts
 
 
-def _list_extents(row_counts: Vector, record_counts: NDArray[np.int64]) -> tuple[Extent, ...]:
+def _list_extents(
+    row_counts: Vector, record_counts: NDArray[np.int64], sources: Mapping[int, tuple[int, int]]
+) -> tuple[Extent, ...]:
     starts = np.cumsum(record_counts) - record_counts
     # Rounding the cumulative counts preserves the total of each class.
     rounded = np.maximum(np.diff(np.cumsum(row_counts).round(), prepend=0), record_counts)
@@ -199,6 +221,8 @@ def _list_extents(row_counts: Vector, record_counts: NDArray[np.int64]) -> tuple
             start=int(starts[index]),
             record_count=int(record_counts[index]),
             row_count=int(rounded[index]),
+            source=sources.get(int(index % HASH_BUCKET_COUNT), (0, 0))[0],
+            source_mask=sources.get(int(index % HASH_BUCKET_COUNT), (0, 0))[1],
         )
         for index in np.flatnonzero(rounded)
     )

@@ -29,7 +29,7 @@ _SPREADSHEET_ROUNDING = re.compile(r"\d(\.\d{1,5})?E\+(1[1-9]|[2-9]\d)")
 _SIX_DIGIT_ROUNDING = re.compile(r"-?\d\.\d{5}[eE]\+(0[6-9]|[1-9]\d)")
 _SEVEN_DIGITS = r"^-?(\d{7,}(\.0*)?|\d[.,]\d{6,}[eE][-+]?\d+)$"
 _MAX_EXACT_FLOAT = 2**53
-_IPV4_ADDRESS = re.compile(r"(25[0-5]|2[0-4]\d|1?\d?\d)(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3}", re.ASCII)
+IPV4_ADDRESS = re.compile(r"(25[0-5]|2[0-4]\d|1?\d?\d)(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3}", re.ASCII)
 # Digits with thousands points that are no IPv4 address.
 _POINT_GROUPED_ID = (
     r"^-?[1-9]\d{0,2}((\.\d{3}){1,2}|(\.\d{3}){4,}|(\.\d{3})*\.(0\d\d|25[6-9]|2[6-9]\d|[3-9]\d\d)(\.\d{3})*)$"
@@ -151,5 +151,5 @@ def _has_thousands_separator(index: int, text: str, mark: str, name: str, marks:
         return False
     if file_mark is None and mark_count == 1:
         raise TextValueError(index, "a category without a thousands separator, since it could be a fraction")
-    is_address = _IPV4_ADDRESS.fullmatch(text) and not marks.has_value(name, _POINT_GROUPED_ID)
+    is_address = IPV4_ADDRESS.fullmatch(text) and not marks.has_value(name, _POINT_GROUPED_ID)
     return file_mark is not None and not is_address

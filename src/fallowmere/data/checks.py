@@ -7,8 +7,8 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
-from fallowmere.data.columns import ColumnError, convert_labels, convert_numbers, hash_categories
-from fallowmere.data.comparison import find_foreign_codes, fit_reference
+from fallowmere.data.columns import ColumnError, convert_labels, convert_precise_numbers, hash_categories
+from fallowmere.data.comparison import find_foreign_codes, find_merged_groups, fit_reference
 from fallowmere.data.disagreements import ALL_NULL, MIN_ROW_COUNT, find_disagreements
 from fallowmere.data.layout import TEST, TRAIN, VALIDATION, find_table, require_table
 from fallowmere.data.reader import has_labels
@@ -116,6 +116,8 @@ def _compare_tables(tables: Sequence[_CheckedTable], schema: Schema, scaling: Sc
     if scaling is None and not any(len(sample) >= MIN_ROW_COUNT for sample in samples):
         return
     scaling = scaling or fit_reference(samples, schema)
+    for index, column, message in find_merged_groups(samples, schema, scaling):
+        add_warning(training[index][0], column, message)
     for _, report, sample in tables:
         if sample is not None:
             for column, message in find_disagreements(sample, schema, scaling).items():
@@ -179,7 +181,9 @@ class _TableChecker:
                 self._report.findings.append(Finding("error", str(error.path), error.reason, name, error.row))
 
     def _count_numbers(self, batch: Batch, name: str) -> None:
-        summary, numbers = self._report.columns[name], convert_numbers(batch, name)
+        summary, precise = self._report.columns[name], convert_precise_numbers(batch, name)
+        with np.errstate(over="ignore"):
+            numbers = precise.astype(np.float32)
         summary.null_count += int(np.isnan(numbers).sum())
         summary.infinite_count += int(np.isinf(numbers).sum())
         finite = numbers[np.isfinite(numbers)]

@@ -7,13 +7,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fallowmere.data.categories import format_categories
+from fallowmere.data.categories import format_categories, is_uuid_type
 from fallowmere.data.rows import hash_category
+from fallowmere.data.spellings import unify_spellings
 from fallowmere.data.tables import Batch
 from fallowmere.data.text_numbers import TextValueError, parse_numbers
 from fallowmere.errors import InputError
 
 _FALSE_LABELS, _TRUE_LABELS = ("0", "false", "f", "no", "n"), ("1", "true", "t", "yes", "y")
+# float32 rounds the null codes 99,999,999 to 999,999,999,999 to these.
+_ROUNDED_NULL_CODES = 10.0 ** np.arange(8, 13)
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
@@ -32,8 +35,15 @@ class ColumnError(InputError):
 
 def convert_numbers(batch: Batch, name: str) -> NDArray[np.float32]:
     """Return the column `name` as float32 with NaN for null. Times become seconds since 1970."""
+    precise = convert_precise_numbers(batch, name)
     with np.errstate(over="ignore"):
-        return convert_precise_numbers(batch, name).astype(np.float32)
+        numbers = precise.astype(np.float32)
+    magnitudes = np.abs(precise)
+    if (magnitudes >= _ROUNDED_NULL_CODES[0]).any() and get_scalar_column(batch, name).type != pa.float32():
+        # The next float32 keeps a round amount apart from the code.
+        is_round = np.isin(magnitudes, _ROUNDED_NULL_CODES)
+        numbers[is_round] = np.nextafter(numbers[is_round], 2 * numbers[is_round])
+    return numbers
 
 
 def convert_precise_numbers(batch: Batch, name: str) -> NDArray[np.float64]:
@@ -72,31 +82,48 @@ def convert_labels(batch: Batch, name: str) -> NDArray[np.float32]:
 
 def hash_categories(batch: Batch, name: str, seed: int) -> NDArray[np.uint32]:
     """Return the hash of each value's text."""
+    return hash_spellings(batch, name, seed)[0]
+
+
+def hash_spellings(batch: Batch, name: str, seed: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
+    """Return the hash of each value's text, and its XOR with the hash before `unify_spellings`."""
     column = batch.columns[name]
     if _is_text_dictionary(column) and column.null_count == 0 and len(column.dictionary) < len(column):
         # An invalid entry may be unused. If not, the general path names its row.
         with suppress(TextValueError):
-            return _hash_texts(
-                format_categories(column.dictionary, name, batch.decimal_marks),
-                column.indices.to_numpy(),
-                seed,
-            )
-    return _hash_texts(*encode_categories(batch, name), seed)
+            texts = format_categories(column.dictionary, name, batch.decimal_marks)
+            unified = unify_spellings(texts, column.dictionary, name, batch.decimal_marks)
+            return _hash_texts(unified, texts, column.indices.to_numpy(), seed)
+    return _hash_texts(*_encode_spellings(batch, name), seed)
 
 
 def _is_text_dictionary(column: pa.Array) -> bool:
     return bool(pa.types.is_dictionary(column.type) and column.type.value_type == pa.string())
 
 
-def _hash_texts(values: list[str], indices: NDArray[np.int32], seed: int) -> NDArray[np.uint32]:
-    return np.array([hash_category(value, seed) for value in values], np.uint32).take(indices)
+def _hash_texts(
+    unified: list[str], texts: list[str], indices: NDArray[np.int32], seed: int
+) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
+    hashes = np.array([hash_category(text, seed) for text in unified], np.uint32)
+    if unified == texts:
+        return hashes.take(indices), np.zeros(len(indices), np.uint32)
+    masks = hashes ^ np.array([hash_category(text, seed) for text in texts], np.uint32)
+    return hashes.take(indices), masks.take(indices)
 
 
-def encode_categories(batch: Batch, name: str) -> tuple[list[str], NDArray[np.int32]]:
+def encode_categories(
+    batch: Batch, name: str, is_unified: bool = True
+) -> tuple[list[str], NDArray[np.int32]]:
     """Return the distinct values of the column `name` as text, and each row's index among them.
 
-    Null is the empty text, and 17, 17.0 and "17" are the same value.
+    Null is the empty text, and 17, 17.0 and "17" are the same value. With `is_unified`, the texts are those
+    of `unify_spellings`.
     """
+    unified, texts, indices = _encode_spellings(batch, name)
+    return unified if is_unified else texts, indices
+
+
+def _encode_spellings(batch: Batch, name: str) -> tuple[list[str], list[str], NDArray[np.int32]]:
     column = batch.columns[name]
     if _is_text_dictionary(column):
         encoded = pc.dictionary_encode(column.indices, null_encoding="encode")
@@ -106,11 +133,16 @@ def encode_categories(batch: Batch, name: str) -> tuple[list[str], NDArray[np.in
         values = encoded.dictionary
     indices = encoded.indices.to_numpy()
     try:
-        return format_categories(values, name, batch.decimal_marks), indices
+        texts = format_categories(values, name, batch.decimal_marks)
     except TextValueError as error:
         raise ColumnError(batch, name, int((indices == error.index).argmax()), error.expected) from None
     except pa.ArrowException as error:
         raise ColumnError(batch, name, 0, f"a value that can be written as text ({error})") from None
+    return (
+        unify_spellings(texts, values, name, batch.decimal_marks, is_uuid_type(column.type)),
+        texts,
+        indices,
+    )
 
 
 def get_scalar_column(batch: Batch, name: str) -> pa.Array:

@@ -6,8 +6,9 @@ from dataclasses import replace
 import numpy as np
 
 from fallowmere.data.disagreements import MIN_ROW_COUNT
+from fallowmere.data.group_ranks import GROUP_SLOT_COUNT
 from fallowmere.data.histograms import count_records, count_values, get_histogram_size
-from fallowmere.data.rows import Records
+from fallowmere.data.rows import Records, get_hashes
 from fallowmere.data.scaling import ColumnProfile, Scaling, compute_magnitude, fit_scaling
 from fallowmere.data.schema import Schema
 
@@ -29,6 +30,28 @@ def fit_reference(samples: Sequence[Records], schema: Schema) -> Scaling:
         ]
         profile[0] = np.quantile(list(filter(None, magnitudes)) or [0], 0.5, method="lower")
     return replace(scaling, profiles=profiles.ravel())
+
+
+def find_merged_groups(
+    samples: Sequence[Records], schema: Schema, scaling: Scaling
+) -> Iterator[tuple[int, str, str]]:
+    """Yield as `find_foreign_codes` does, for a segment or a source that has the rank of another one."""
+    is_unified = scaling.unifies_spellings
+    segments = [
+        get_hashes(records, "categorical", is_unified)[:, schema.segment_index] for records in samples
+    ]
+    sources = [get_hashes(records, "source", is_unified) for records in samples]
+    for name, columns, rank_hashes in (
+        (schema.segment, segments, scaling.rank_segments),
+        (schema.source, sources, scaling.rank_sources),
+    ):
+        hashes = np.unique(np.concatenate([np.empty(0, np.uint32), *columns]))
+        ranks = rank_hashes(hashes)
+        merged = hashes[np.bincount(ranks)[ranks] > 1]
+        # With more values than slots, some share parameters anyway.
+        for index, column in enumerate(columns if len(hashes) <= GROUP_SLOT_COUNT else ()):
+            if np.isin(merged, column).any():
+                yield index, name, "has a value whose hash gives it the parameters of another; rename one"
 
 
 def find_foreign_codes(samples: Sequence[Records], schema: Schema) -> Iterator[tuple[int, str, str]]:

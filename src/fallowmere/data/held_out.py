@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.reader import encode_batch
-from fallowmere.data.rows import Records
+from fallowmere.data.rows import Records, get_hashes
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import read_batches
 
@@ -35,7 +35,8 @@ def _hash_features(records: Records) -> Keys:
     # NaN and zero each have several bit patterns.
     numeric = np.where(np.isnan(records["numeric"]), np.float32(np.nan), records["numeric"] + np.float32(0))
     keys = np.zeros(len(records), np.uint64)
-    for column in (*numeric.view(np.uint32).T, *records["categorical"].T):
+    # Every model must hold out the same rows, whichever spellings it unifies.
+    for column in (*numeric.view(np.uint32).T, *get_hashes(records, "categorical", is_unified=False).T):
         keys = _mix_bits(keys + column)
     return keys
 

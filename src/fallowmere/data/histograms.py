@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.rows import HASH_BUCKET_COUNT, Records
+from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT, Records
 from fallowmere.data.schema import Schema
 
 Vector = NDArray[np.float64]
@@ -41,6 +41,10 @@ SUMMARY_WIDTH = 4 + len(NULL_CODES)
 MIN_BIN_ROW_COUNT = 10
 # The smallest spread within a bin that float32 moments resolve.
 MIN_BIN_DEVIATION = 3e-4
+# The offsets in a narrower bin are also summed as points on circles with these periods, which resolves their
+# mean and spread down to the precision of float32. A bin has a weight, then a cosine and a sine for each.
+NARROW_DEVIATION, NARROW_PERIODS = 2 * MIN_BIN_DEVIATION, np.array([2.0**-8, 2.0**-13])
+NARROW_WIDTH = 1 + 2 * len(NARROW_PERIODS)
 # A column is sparse if one value has this share of its weight.
 SPARSE_MODE_SHARE = 0.65
 
@@ -54,33 +58,39 @@ _MIN_SENTINEL_SHARE, _SENTINEL_GAP_FACTOR, _MIN_DISTINCT_COUNT = 0.005, 8, 8
 
 def get_histogram_size(schema: Schema) -> int:
     """Return the length of the vector that `count_records` returns."""
-    return len(schema.numeric) * (BIN_COUNT * BIN_WIDTH + SUMMARY_WIDTH) + 2 * HASH_BUCKET_COUNT
+    return sum(list_part_sizes(len(schema.numeric)))
 
 
-def count_records(
-    records: Records, schema: Schema, source_buckets: Sequence[int] = ()
-) -> NDArray[np.float32]:
-    """Return the statistics of `records`. `source_buckets` adds sources too rare to be among them."""
+def list_part_sizes(column_count: int) -> list[int]:
+    """Return the length of each part that `split_counts` returns."""
+    widths = BIN_COUNT * BIN_WIDTH, SUMMARY_WIDTH, BIN_COUNT * NARROW_WIDTH
+    return [*(column_count * width for width in widths), *[HASH_BUCKET_COUNT] * 2, *[FINE_BUCKET_COUNT] * 2]
+
+
+def count_records(records: Records, schema: Schema, source_hashes: Sequence[int] = ()) -> NDArray[np.float32]:
+    """Return the statistics of `records`. `source_hashes` adds sources too rare to be among them."""
     columns = [_count_column(column) for column in records["numeric"].T]
-    segments = records["categorical"][:, schema.segment_index] % HASH_BUCKET_COUNT
-    # Only presence: where chargebacks are a source, their share would be the fraud rate.
-    has_source = np.bincount(records["source"] % HASH_BUCKET_COUNT, minlength=HASH_BUCKET_COUNT) > 0
-    has_source[list(source_buckets)] = True
-    parts = [
-        *(bins.ravel() for bins, _ in columns),
-        *(summary for _, summary in columns),
-        _compute_shares(np.bincount(segments, minlength=HASH_BUCKET_COUNT)),
-        _compute_shares(has_source),
-    ]
-    return np.concatenate(parts).astype(np.float32)
+    parts = [part.ravel() for group in zip(*columns, strict=True) for part in group]
+    segments = records["categorical"][:, schema.segment_index]
+    sources = np.concatenate([records["source"], np.array(source_hashes, np.uint32)])
+    for bucket_count in (HASH_BUCKET_COUNT, FINE_BUCKET_COUNT):
+        for hashes, is_presence in ((segments, False), (sources, True)):
+            buckets, counts = np.unique(hashes % bucket_count, return_counts=True)
+            parts.append(np.zeros(bucket_count, np.float32))
+            # Only presence: where chargebacks are a source, their share would be the fraud rate.
+            parts[-1][buckets] = _compute_shares(counts > 0 if is_presence else counts)
+    return np.concatenate(parts, dtype=np.float32)
 
 
 def split_counts(histograms: NDArray[np.floating]) -> list[NDArray[Any]]:
-    """Return the bins, the summaries, the segment shares and the sources in a result of `count_records`."""
-    column_count = (len(histograms) - 2 * HASH_BUCKET_COUNT) // (BIN_COUNT * BIN_WIDTH + SUMMARY_WIDTH)
-    return np.split(
-        histograms, [column_count * BIN_COUNT * BIN_WIDTH, -2 * HASH_BUCKET_COUNT, -HASH_BUCKET_COUNT]
-    )
+    """Return the parts of a result of `count_records`.
+
+    They are the bins, the summaries and the narrow bins; then the segment shares and the sources, first in
+    coarse and then in fine buckets.
+    """
+    fixed_size = sum(list_part_sizes(0))
+    column_count = (len(histograms) - fixed_size) // (sum(list_part_sizes(1)) - fixed_size)
+    return np.split(histograms, np.cumsum(list_part_sizes(column_count))[:-1])
 
 
 def count_values(column: NDArray[np.float32]) -> ValueCounts:
@@ -103,23 +113,51 @@ def count_values(column: NDArray[np.float32]) -> ValueCounts:
     return values, counts, is_sentinel
 
 
-def _count_column(column: NDArray[np.float32]) -> tuple[Vector, Vector]:
-    """Return the bins and the summary of a numeric column."""
-    values, counts, is_sentinel = count_values(column)
+def find_null_codes(column: NDArray[np.float32], value_counts: ValueCounts) -> NDArray[np.bool_]:
+    """Return which of NULL_CODES `column` has instead of nulls, given its `count_values`."""
+    values, _, is_sentinel = value_counts
+    return np.isin(NULL_CODES, values[is_sentinel]) & ~np.isnan(column).any()
+
+
+def _count_column(column: NDArray[np.float32]) -> tuple[Vector, Vector, Vector]:
+    """Return the bins, the summary and the narrow bins of a numeric column."""
+    values, counts, is_sentinel = value_counts = count_values(column)
     null_share = np.round(32 * np.isnan(column).sum() / max(len(column), 1)) / 32
     is_varied = counts.max(initial=0) < 0.9 * counts.sum()
-    has_codes = np.isin(NULL_CODES, values[is_sentinel]) & ~np.isnan(column).any()
+    has_codes = find_null_codes(column, value_counts)
     summary = np.array([len(column) > 0, null_share, is_sentinel.any(), is_varied, *has_codes], np.float64)
-    return _fill_bins(values[~is_sentinel], counts[~is_sentinel]), summary
+    values, counts = values[~is_sentinel], counts[~is_sentinel]
+    bins = _fill_bins(values, counts)
+    return bins, summary, _fill_narrow_bins(values, counts, bins[:, 0])
 
 
-def _fill_bins(values: Vector, counts: NDArray[np.intp]) -> Vector:
+def _locate_values(values: Vector) -> tuple[NDArray[np.int64], Vector]:
+    """Return the bin of each of `values`, and its logarithmic offset in that bin."""
     smallest = 4.0**MIN_EXPONENT
     position = np.log2(np.maximum(np.abs(values), smallest)) / 2 - MIN_EXPONENT
     offset, index = np.modf(np.minimum(position, BINS_PER_SIGN - 1e-9))
-    bins = np.where(np.abs(values) < smallest, BIN_COUNT - 1, index + BINS_PER_SIGN * (values < 0)).astype(
-        int
-    )
+    bins = np.where(np.abs(values) < smallest, BIN_COUNT - 1, index + BINS_PER_SIGN * (values < 0))
+    return bins.astype(np.int64), offset
+
+
+def _fill_narrow_bins(values: Vector, counts: NDArray[np.intp], shares: Vector) -> Vector:
+    """Return the circular moments of the bin with the largest of `shares`, if it is narrow."""
+    narrow, index = np.zeros((BIN_COUNT, NARROW_WIDTH)), shares.argmax()
+    bins, offsets = _locate_values(values)
+    offsets, counts = offsets[bins == index], counts[bins == index]
+    is_varied = len(counts) >= _MIN_DISTINCT_COUNT and counts.max() < SPARSE_MODE_SHARE * counts.sum()
+    if (
+        is_varied
+        and counts.sum() >= _BULK_ROW_COUNT
+        and np.cov(offsets, fweights=counts) < NARROW_DEVIATION**2
+    ):
+        points = np.exp(2j * np.pi * offsets / NARROW_PERIODS[:, None]) @ counts / counts.sum()
+        narrow[index] = shares[index] * np.array([1, *(1 + points.real) / 2, *(1 + points.imag) / 2])
+    return narrow.clip(0, 1)
+
+
+def _fill_bins(values: Vector, counts: NDArray[np.intp]) -> Vector:
+    bins, offset = _locate_values(values)
     row_counts, weights = np.bincount(bins, counts, BIN_COUNT), _limit_modes(counts)
     mass, first, second = (np.bincount(bins, weights * offset**power, BIN_COUNT) for power in range(3))
     # The few rows of each tail count towards the last bin before them.

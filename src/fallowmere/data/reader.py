@@ -10,7 +10,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_categories
+from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_spellings
 from fallowmere.data.csv_output import format_csv_column
 from fallowmere.data.rows import SOURCE_HASH_SEED, Records, Rows, create_record_dtype
 from fallowmere.data.scaling import Scaling
@@ -33,9 +33,11 @@ def encode_batch(batch: Batch, schema: Schema) -> Records:
     for index, name in enumerate(schema.numeric):
         records["numeric"][:, index] = convert_numbers(batch, name)
     for index, name in enumerate(schema.categorical):
-        records["categorical"][:, index] = hash_categories(batch, name, seed=index)
+        records["categorical"][:, index], records["categorical_mask"][:, index] = hash_spellings(
+            batch, name, seed=index
+        )
     if schema.source in batch.columns.column_names:
-        records["source"] = hash_categories(batch, schema.source, SOURCE_HASH_SEED)
+        records["source"], records["source_mask"] = hash_spellings(batch, schema.source, SOURCE_HASH_SEED)
     if schema.label in batch.columns.column_names:
         records["label"] = convert_labels(batch, schema.label)
     return records

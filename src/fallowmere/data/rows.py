@@ -12,8 +12,9 @@ from fallowmere.data.schema import Schema
 Records = NDArray[np.void]
 
 SOURCE_HASH_SEED = 0
-# Sources and segments are identified by their hash modulo this number.
-HASH_BUCKET_COUNT = 1024
+# Sources and segments are identified by their hash modulo FINE_BUCKET_COUNT, or modulo HASH_BUCKET_COUNT in
+# a scaling that has no fine buckets.
+HASH_BUCKET_COUNT, FINE_BUCKET_COUNT = 1024, 2**18
 
 
 def hash_category(text: str, seed: int) -> int:
@@ -22,15 +23,28 @@ def hash_category(text: str, seed: int) -> int:
 
 
 def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
-    """Return the fixed-size form of one transaction: raw numbers (NaN for null) and hashed categories."""
+    """Return the fixed-size form of one transaction: raw numbers (NaN for null) and hashed categories.
+
+    Each hash XOR its mask is the hash of the text before `unify_spellings`.
+    """
     return np.dtype(
         [
             ("numeric", "<f4", (len(schema.numeric),)),
             ("categorical", "<u4", (len(schema.categorical),)),
             ("source", "<u4"),
             ("label", "<f4"),
+            ("categorical_mask", "<u4", (len(schema.categorical),)),
+            ("source_mask", "<u4"),
         ]
     )
+
+
+def get_hashes(records: Records, field: str, is_unified: bool) -> NDArray[np.uint32]:
+    """Return a copy of the `field` "categorical" or "source", after or before `unify_spellings`."""
+    hashes: NDArray[np.uint32] = (
+        records[field].copy() if is_unified else records[field] ^ records[f"{field}_mask"]
+    )
+    return hashes
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fallowmere.data.group_ranks import list_buckets, rank_hashes
 from fallowmere.data.histograms import (
     BIN_COUNT,
     BIN_WIDTH,
@@ -20,22 +21,31 @@ from fallowmere.data.histograms import (
     MIN_BIN_DEVIATION,
     MIN_EXPONENT,
     MOMENT_COUNT,
+    NARROW_DEVIATION,
+    NARROW_PERIODS,
+    NARROW_WIDTH,
     NULL_CODES,
     SPARSE_MODE_SHARE,
     SUMMARY_WIDTH,
     VOTE_SHARES,
     VOTE_WEIGHT,
     Vector,
+    count_values,
+    find_null_codes,
     split_counts,
 )
-from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, Rows, hash_category
+from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, Rows, get_hashes, hash_category
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import Vocabulary
 
 SCALED_LIMIT = 8.0
 PROFILES = "profiles"
+# The key of a bank's own `Scaling.null_codes` among the parameters that it has fitted.
+OWN_NULL_CODES = "own_null_codes"
+ENCODING_VERSION = "encoding_version"
 
-_OPTIONAL_ARRAYS = (PROFILES, "null_codes")
+_OPTIONAL_ARRAYS = (PROFILES, "null_codes", ENCODING_VERSION)
+_BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
 # The intermediate results for this many values fit in the processor's cache.
 _BLOCK_VALUE_COUNT = 32_768
@@ -45,7 +55,9 @@ _MIN_AGREED_SHARE = 0.3
 _MAX_SPARSE_VALUE = 6.0
 # A bank's code for null is adopted only if it is this far from the mean, so no ordinary value becomes null.
 _MIN_NULL_CODE_DEVIATIONS = 4
-_NULL_CODE_COUNT = 2
+_NULL_CODE_COUNT, _UNUSED_CODE = 2, np.finfo(np.float32).min
+# Below this length of the mean point on a circle, the values wrap around it.
+_MIN_RESULTANT = 0.3
 _NORMAL_QUANTILE = np.vectorize(NormalDist().inv_cdf, otypes=[np.float64])
 _BIN_NODES = _NORMAL_QUANTILE((np.arange(8) + 0.5) / 8)
 _WIDTH_FACTORS = 2.0 ** np.arange(4, -15, -1)
@@ -77,7 +89,10 @@ class Scaling:
 
     Attributes:
         null_codes: Flattened [code count, column_count]: the values that are read as null. An unused entry
-            is the lowest float32.
+            is the lowest float32. With `encoding_version`, a shared scaling has only those of all banks.
+        segment_buckets: See `rank_hashes`, as for `source_buckets`.
+        encoding_version: [2] if categories pass through `unify_spellings`, and each bank has its own
+            `null_codes`. None in the scaling of an earlier release, and of a warm start from one.
     """
 
     center: NDArray[np.float32]
@@ -89,17 +104,54 @@ class Scaling:
     vocabulary: Vocabulary | None = None
     profiles: NDArray[np.float32] | None = None
     null_codes: NDArray[np.float32] | None = None
+    segment_buckets: NDArray[np.int64] | None = None
+    source_buckets: NDArray[np.int64] | None = None
+    encoding_version: NDArray[np.float32] | None = None
+
+    @property
+    def unifies_spellings(self) -> bool:
+        """Whether categories pass through `unify_spellings`."""
+        return self.encoding_version is not None
 
     def transform_records(self, records: Records, schema: Schema) -> Rows:
         """Return `records` as model input."""
-        hashes = records["categorical"].copy()
+        hashes = get_hashes(records, "categorical", self.unifies_spellings)
         return Rows(
             numeric=self.scale_numbers(records["numeric"]),
             categorical=hashes if self.vocabulary is None else self.vocabulary.encode_hashes(hashes),
-            segment=self.segment_ranks.take(hashes[:, schema.segment_index] % HASH_BUCKET_COUNT),
-            source=self.source_ranks.take(records["source"] % HASH_BUCKET_COUNT),
+            segment=self.rank_segments(hashes[:, schema.segment_index]),
+            source=self.rank_sources(get_hashes(records, "source", self.unifies_spellings)),
             label=records["label"].copy(),
         )
+
+    def rank_segments(self, hashes: NDArray[np.uint32]) -> NDArray[np.int64]:
+        """Return `Rows.segment` for `hashes`."""
+        return rank_hashes(hashes, self.segment_buckets, self.segment_ranks)
+
+    def rank_sources(self, hashes: NDArray[np.uint32]) -> NDArray[np.int64]:
+        """Return `Rows.source` for `hashes`."""
+        return rank_hashes(hashes, self.source_buckets, self.source_ranks)
+
+    def adopt_null_codes(self, has_codes: NDArray[np.bool_]) -> "Scaling":
+        """Return the scaling of one bank, given its result of `list_bank_codes`."""
+        if self.encoding_version is None or not (has_codes.any() or self.has_null_codes):
+            return self
+        return replace(self, null_codes=_choose_null_codes(self, has_codes.astype(np.float64)))
+
+    def list_own_arrays(self, shared: "Scaling") -> dict[str, NDArray[np.float32]]:
+        """Return what `restore_null_codes` needs in order to turn `shared` into this bank's scaling."""
+        if self.null_codes is None or self.encoding_version is None:
+            return {}
+        return {OWN_NULL_CODES: self.null_codes} if self.has_null_codes or shared.has_null_codes else {}
+
+    def restore_null_codes(self, parameters: Mapping[str, NDArray[np.float32]]) -> "Scaling":
+        """Return the scaling under which a bank has fitted its own `parameters`."""
+        return replace(self, null_codes=parameters.get(OWN_NULL_CODES, self.null_codes))
+
+    @property
+    def has_null_codes(self) -> bool:
+        """Whether any number is read as null."""
+        return self.null_codes is not None and bool((self.null_codes != _UNUSED_CODE).any())
 
     def scale_numbers(self, numbers: NDArray[np.float32]) -> NDArray[np.float32]:
         """Return `Rows.numeric` for the raw `numbers`, which is [row_count, column_count]."""
@@ -141,17 +193,23 @@ class Scaling:
 
     def get_source_rank(self, source: str) -> int:
         """Return the `Rows.source` of rows whose source has the text `source`."""
-        return int(self.source_ranks[hash_category(source, SOURCE_HASH_SEED) % HASH_BUCKET_COUNT])
+        return int(self.rank_sources(np.array([hash_category(source, SOURCE_HASH_SEED)], np.uint32))[0])
 
     def to_arrays(self) -> dict[str, NDArray[Any]]:
         """Return float32 vectors, which hold the ranks exactly, and the vocabulary's uint32 vectors."""
-        names = (name for name in (*_REQUIRED_ARRAYS, *_OPTIONAL_ARRAYS) if getattr(self, name) is not None)
+        names = (
+            name
+            for name in (*_REQUIRED_ARRAYS, *_OPTIONAL_ARRAYS, *_BUCKET_ARRAYS)
+            if getattr(self, name) is not None
+        )
         arrays = {name: getattr(self, name).astype(np.float32) for name in names}
         return arrays if self.vocabulary is None else arrays | self.vocabulary.to_arrays()
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> "Scaling":
         """Invert `to_arrays`."""
+        optional: dict[str, Any] = {name: arrays[name].copy() for name in _OPTIONAL_ARRAYS if name in arrays}
+        optional |= {name: arrays[name].astype(np.int64) for name in _BUCKET_ARRAYS if name in arrays}
         return cls(
             center=arrays["center"].copy(),
             width=arrays["width"].copy(),
@@ -160,14 +218,19 @@ class Scaling:
             segment_ranks=arrays["segment_ranks"].astype(np.int64),
             source_ranks=arrays["source_ranks"].astype(np.int64),
             vocabulary=Vocabulary.from_arrays(arrays),
-            **{name: arrays[name].copy() for name in _OPTIONAL_ARRAYS if name in arrays},
+            **optional,
         )
 
 
 def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     """Fit the scaling to the sum of any number of results of `count_records`."""
-    bins, summaries, segment_shares, source_shares = split_counts(histograms.astype(np.float64))
-    columns = [_expand_bins(_limit_minorities(column.T)) for column in bins.reshape(-1, BIN_COUNT, BIN_WIDTH)]
+    bins, summaries, narrow_bins, segment_shares, source_shares, fine_segments, fine_sources = split_counts(
+        histograms.astype(np.float64)
+    )
+    column_bins = bins.reshape(-1, BIN_COUNT, BIN_WIDTH), narrow_bins.reshape(-1, BIN_COUNT, NARROW_WIDTH)
+    columns = [
+        _expand_bins(_limit_minorities(wide.T), narrow) for wide, narrow in zip(*column_bins, strict=True)
+    ]
     parameters = [_fit_column(*column) for column in columns]
     center, width, mean, deviation = np.array(parameters, np.float32).reshape(-1, 4).T.copy()
     bank_counts, shares, code_votes = np.hsplit(summaries.reshape(-1, SUMMARY_WIDTH), [1, -len(NULL_CODES)])
@@ -176,7 +239,20 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     )
     ranks = _rank_buckets(segment_shares), _rank_buckets(source_shares)
     scaling = Scaling(center, width, mean, deviation, *ranks, profiles=profiles.astype(np.float32).ravel())
-    return replace(scaling, null_codes=_choose_null_codes(scaling, code_votes.T))
+    return replace(
+        scaling,
+        # A code that some bank does not write may be a real value there.
+        null_codes=_choose_null_codes(scaling, (code_votes * (code_votes > bank_counts - 0.5)).T),
+        segment_buckets=list_buckets(fine_segments),
+        source_buckets=list_buckets(fine_sources),
+        encoding_version=np.array([2], np.float32),
+    )
+
+
+def list_bank_codes(numbers: NDArray[np.float32]) -> NDArray[np.bool_]:
+    """Return whether each of NULL_CODES stands for null in each column of one bank's `numbers`."""
+    has_codes = [find_null_codes(column, count_values(column)) for column in numbers.T]
+    return np.array(has_codes, np.bool_).reshape(-1, len(NULL_CODES)).T
 
 
 def create_identity_scaling(schema: Schema) -> Scaling:
@@ -195,11 +271,13 @@ def compute_magnitude(values: Vector, weights: Vector) -> float:
 
 def _choose_null_codes(scaling: Scaling, votes: Vector) -> NDArray[np.float32]:
     """Return the outliers among NULL_CODES that have the most `votes`, which is [code, column]."""
-    scaled = scaling.scale_numbers(np.broadcast_to(NULL_CODES[:, None], votes.shape))[:, : votes.shape[1]]
+    scaled = replace(scaling, null_codes=None).scale_numbers(
+        np.broadcast_to(NULL_CODES[:, None], votes.shape)
+    )[:, : votes.shape[1]]
     votes = votes * (np.abs(scaled) > _MIN_NULL_CODE_DEVIATIONS)
     best = np.argsort(-votes, axis=0, kind="stable")[:_NULL_CODE_COUNT]
     has_votes = np.take_along_axis(votes, best, axis=0) > 0.5
-    return np.where(has_votes, NULL_CODES[best], np.finfo(np.float32).min).ravel()
+    return np.where(has_votes, NULL_CODES[best], _UNUSED_CODE).ravel()
 
 
 def _limit_minorities(bins: Vector) -> Vector:
@@ -215,18 +293,37 @@ def _limit_minorities(bins: Vector) -> Vector:
     return limited
 
 
-def _expand_bins(moments: Vector) -> tuple[Vector, Vector]:
+def _expand_bins(moments: Vector, narrow_bins: Vector) -> tuple[Vector, Vector]:
     """Return sorted values and their weights that approximate the distribution with these `moments`."""
     bins = np.flatnonzero(moments[0] > 0)
     mass, first, second = moments[:, bins]
     variance = second / mass - (first / mass) ** 2
     deviation = np.sqrt(np.where(variance > MIN_BIN_DEVIATION**2, variance, 0))
-    offset = ((first / mass)[:, None] + deviation[:, None] * _BIN_NODES / _BIN_NODES.std()).clip(0, 1)
+    mean = first / mass
+    for index in np.flatnonzero((narrow_bins[bins, 0] > mass / 2) & (variance < NARROW_DEVIATION**2)):
+        mean[index], deviation[index] = _resolve_narrow_bin(
+            mean[index], deviation[index], narrow_bins[bins[index]]
+        )
+    offset = (mean[:, None] + deviation[:, None] * _BIN_NODES / _BIN_NODES.std()).clip(0, 1)
     sign = np.array([1, -1, 0])[bins // BINS_PER_SIGN]
     values = sign[:, None] * 4.0 ** (offset + (bins % BINS_PER_SIGN + MIN_EXPONENT)[:, None])
     unique_values, inverse = np.unique(values.ravel(), return_inverse=True)
     weights = np.bincount(inverse, np.repeat(mass, len(_BIN_NODES)))
     return unique_values, weights / weights.sum()
+
+
+def _resolve_narrow_bin(mean: float, deviation: float, sums: Vector) -> tuple[float, float]:
+    """Refine the `mean` and the `deviation` of a bin's offsets, on each circle that they do not fill."""
+    cosines, sines = (2 * sums[1:] / sums[0] - 1).reshape(2, -1)
+    for period, point in zip(NARROW_PERIODS, cosines + 1j * sines, strict=True):
+        if abs(point) < _MIN_RESULTANT:
+            break
+        radius = period / (2 * np.pi)
+        mean += radius * float(np.angle(point * np.exp(-1j * mean / radius)))
+        deviation = radius * float(np.sqrt(-2 * np.log(min(abs(point), 1))))
+        if deviation > NARROW_PERIODS[-1] / 4:
+            break
+    return mean, deviation
 
 
 def _fit_column(values: Vector, weights: Vector) -> tuple[float, float, float, float]:

@@ -82,10 +82,10 @@ class DecimalMarks:
             return self._get_scan(self._numeric_names, _NUMBER_PATTERNS).has_match([name], *patterns)
         return self._get_scan((name,), patterns).has_match([name], *patterns)
 
-    def is_proved(self, mark: str) -> bool:
-        """Return whether a value of any numeric column proves the decimal mark `mark`."""
+    def is_proved(self, mark: str, excluded_name: str | None = None) -> bool:
+        """Return whether a value of any numeric column but `excluded_name` proves the decimal mark `mark`."""
         scan = self._get_scan(self._numeric_names, _NUMBER_PATTERNS)
-        return scan.has_match(self._numeric_names, _PROOFS[mark])
+        return scan.has_match([name for name in self._numeric_names if name != excluded_name], _PROOFS[mark])
 
     def find_file_mark(self) -> str | None:
         """Return the decimal mark of a column that proves none, or None if the file leaves it open."""

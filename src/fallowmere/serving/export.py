@@ -19,7 +19,7 @@ from fallowmere.training.blobs import ModelHeader, SharedModel
 from fallowmere.training.settings import upgrade_settings
 from fallowmere.training.warm_start import PARAMETERS_PREFIX, SCALING_PREFIX
 
-EXPORT_FORMAT_VERSION = "2"
+EXPORT_FORMAT_VERSION = "3"
 SAFETENSORS_FILE_NAME = "model.safetensors"
 ONNX_FILE_NAME = "model.onnx"
 
@@ -35,11 +35,12 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
             check_outside_tables(path, bank.data_directory)
     header = model.header
     parameters = model.parameters if bank is None else bank.personalize_model(model)
+    scaling = model.scaling.restore_null_codes(parameters)
     blocks = model.parameters | parameters
     if WEIGHTING in model.parameters:  # Only a warm start reads it.
         blocks[WEIGHTING] = model.parameters[WEIGHTING]
     tensors = {PARAMETERS_PREFIX + name: blocks[name] for name in EXPORTED_BLOCKS if name in blocks}
-    tensors |= {SCALING_PREFIX + name: array for name, array in model.scaling.to_arrays().items()}
+    tensors |= {SCALING_PREFIX + name: array for name, array in scaling.to_arrays().items()}
     metadata = {
         name: msgspec.json.encode(value).decode() for name, value in msgspec.structs.asdict(header).items()
     }
@@ -50,9 +51,9 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
         )
     }
     architecture = model.restore_architecture()
-    vocabulary = model.scaling.vocabulary
+    vocabulary = scaling.vocabulary
     if isinstance(architecture, FraudModel) and not (vocabulary and vocabulary.is_encrypted):
-        graph = build_onnx_model(architecture.network, parameters, header.schema, model.scaling, metadata)
+        graph = build_onnx_model(architecture.network, parameters, header.schema, scaling, metadata)
         files[ONNX_FILE_NAME] = graph.SerializeToString()
     output_directory.mkdir(parents=True, exist_ok=True)
     resolve_output_path(output_directory / ONNX_FILE_NAME).unlink(missing_ok=True)
@@ -68,9 +69,9 @@ def load_export(path: Path) -> SharedModel:
         with safe_open(path, "numpy") as file:
             metadata, names = file.metadata() or {}, file.keys()
             tensors = {name: file.get_tensor(name) for name in names}
-        if (version := metadata.get("format_version")) not in ("1", EXPORT_FORMAT_VERSION):
+        if (version := metadata.get("format_version")) not in ("1", "2", EXPORT_FORMAT_VERSION):
             raise InputError(
-                f"{path} has export format version {version}, expected 1 or {EXPORT_FORMAT_VERSION}"
+                f"{path} has export format version {version}, expected 1 to {EXPORT_FORMAT_VERSION}"
             )
         fields = metadata.keys() & ModelHeader.__struct_fields__
         header = msgspec.convert({name: msgspec.json.decode(metadata[name]) for name in fields}, ModelHeader)

@@ -13,8 +13,9 @@ from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, HEAD, Arrays
-from fallowmere.data.rows import HASH_BUCKET_COUNT
-from fallowmere.data.scaling import SCALED_LIMIT, Scaling
+from fallowmere.data.group_ranks import count_spare_ranks
+from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
+from fallowmere.data.scaling import ENCODING_VERSION, SCALED_LIMIT, Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 
@@ -84,7 +85,7 @@ def build_onnx_model(
         ir_version=_IR_VERSION,
         producer_name="fallowmere",
     )
-    helper.set_model_props(model, dict(metadata))
+    helper.set_model_props(model, {**metadata, ENCODING_VERSION: "2" if scaling.unifies_spellings else "1"})
     return model
 
 
@@ -152,6 +153,27 @@ def _add_activation(graph: _GraphBuilder, value: str) -> str:
     return graph.add_node("Mul", graph.add_node("Mul", value, gate), 0.5)
 
 
+def _add_ranks(graph: _GraphBuilder, segment_hashes: str, scaling: Scaling) -> str:
+    """Return the result of `Scaling.rank_segments`."""
+    if (buckets := scaling.segment_buckets) is None:
+        return graph.add_node(
+            "Gather", scaling.segment_ranks, graph.add_node("Mod", segment_hashes, HASH_BUCKET_COUNT)
+        )
+    bucket = graph.add_node("Mod", segment_hashes, FINE_BUCKET_COUNT)
+    rank = graph.add_node(
+        "LabelEncoder",
+        bucket,
+        domain=_ML_DOMAIN,
+        keys_int64s=buckets.tolist(),
+        values_int64s=list(range(len(buckets))),
+        default_int64=-1,
+    )
+    spare_rank = graph.add_node(
+        "Add", graph.add_node("Mod", bucket, count_spare_ranks(buckets)), len(buckets)
+    )
+    return graph.add_node("Where", graph.add_node("Less", rank, 0), spare_rank, rank)
+
+
 def _add_head(
     graph: _GraphBuilder,
     network: Network,
@@ -162,8 +184,7 @@ def _add_head(
 ) -> str:
     head = parameters[HEAD].reshape(-1, network.head_width)
     segment_heads = network.head_scales[0] * head[0] + network.head_scales[1] * head[1:]
-    bucket = graph.add_node("Mod", segment_hashes, HASH_BUCKET_COUNT)
-    index = graph.add_node("Gather", scaling.segment_ranks % network.dimensions.segment_rows, bucket)
+    index = graph.add_node("Mod", _add_ranks(graph, segment_hashes, scaling), network.dimensions.segment_rows)
     products = graph.add_node("Mul", features, graph.add_node("Gather", segment_heads[:, :-1], index))
     logits = graph.add_node("ReduceSum", products, [1], keepdims=0)
     return graph.add_node("Add", logits, graph.add_node("Gather", segment_heads[:, -1], index))

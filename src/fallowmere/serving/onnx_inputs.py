@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.columns import convert_numbers, encode_categories
+from fallowmere.data.scaling import ENCODING_VERSION
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import read_batches
 
@@ -19,12 +20,13 @@ def read_onnx_inputs(
 ) -> Iterator[dict[str, NDArray[Any]]]:
     """Yield the inputs for consecutive nonempty batches of a table, given the model's custom `metadata`."""
     schema = msgspec.json.decode(metadata["schema"], type=Schema)
+    is_unified = metadata.get(ENCODING_VERSION, "1") != "1"
     for batch in read_batches(Path(table_path), schema.feature_columns, schema=schema):
         numeric = np.empty((len(batch.columns), len(schema.numeric)), np.float32)
         categorical = np.empty((len(batch.columns), len(schema.categorical)), object)
         for index, name in enumerate(schema.numeric):
             numeric[:, index] = convert_numbers(batch, name)
         for index, name in enumerate(schema.categorical):
-            texts, text_indices = encode_categories(batch, name)
+            texts, text_indices = encode_categories(batch, name, is_unified)
             categorical[:, index] = np.array(texts, object)[text_indices]
         yield {"numeric": numeric, "categorical": categorical}

@@ -113,11 +113,13 @@ class ClientTrainer:
         """
         model = model.decrypt_vocabulary(self._category_key)
         learner = self._learner.resize(model.header.dimensions)
-        problem = learner.model.create_problem(self.open_bank(model.scaling))
+        bank = self.open_bank(model.scaling)
+        problem = learner.model.create_problem(bank)
         private = self.read_private_arrays(private_state)
         rng = create_rng(self._settings.seed, "personalize", self._bank_id)
         with learner.limit_threads():
-            return problem.calibrate(learner.algorithm.personalize(model.parameters, private, problem, rng))
+            own = problem.calibrate(learner.algorithm.personalize(model.parameters, private, problem, rng))
+        return own | bank.train.scaling.list_own_arrays(model.scaling)
 
     def write_predictions(self, model: SharedModel, parameters: Arrays, output_path: Path) -> None:
         """Score the bank's test table, if it has one, with the result of `personalize_model`."""
@@ -128,7 +130,8 @@ class ClientTrainer:
         if test_path is None:
             return
         learner = self._learner.resize(model.header.dimensions)
-        batches = iterate_rows(test_path, self._schema, decrypt_scaling(model.scaling, self._category_key))
+        scaling = decrypt_scaling(model.scaling, self._category_key).restore_null_codes(parameters)
+        batches = iterate_rows(test_path, self._schema, scaling)
         output_path.parent.mkdir(parents=True, exist_ok=True)
         with learner.limit_threads():
             write_scores(output_path, (learner.model.score(parameters, rows) for rows in batches))
@@ -141,7 +144,9 @@ class ClientTrainer:
         self, view: View, private: Arrays, rng: np.random.Generator, work_share: float
     ) -> tuple[Segments, Arrays]:
         if is_first_round(view.scaling):
-            return compute_first_upload(self._get_index(), view.scaling, self._category_key), private
+            upload = compute_first_upload(self._get_index(), view.scaling, self._category_key)
+            # A round 0 that an earlier release has stored has fewer histograms.
+            return {segment.name: upload[segment.name] for segment in view.header.layout.segments}, private
         learner = self._learner.resize(view.header.dimensions)
         arrays, scaling = decrypt_model(view.arrays, Scaling.from_arrays(view.scaling), self._category_key)
         problem = learner.model.create_problem(self.open_bank(scaling))

@@ -12,7 +12,8 @@ from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.layout import Segment
 from fallowmere.data.bank import compute_index_histograms
 from fallowmere.data.index import BankIndex
-from fallowmere.data.scaling import create_identity_scaling, fit_scaling
+from fallowmere.data.rows import get_hashes
+from fallowmere.data.scaling import ENCODING_VERSION, create_identity_scaling, fit_scaling
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
@@ -55,7 +56,8 @@ def create_first_round_segments(schema: Schema, scaling: Arrays) -> tuple[Segmen
 
 def compute_first_upload(index: BankIndex, scaling: Arrays, key: CategoryKey | None) -> Segments:
     """Return the census of one bank and, unless a warm start makes them needless, its histograms."""
-    category_hashes = index.train.read_records(CENSUS_ROW_COUNT)["categorical"]
+    is_unified = _needs_histograms(scaling) or ENCODING_VERSION in scaling
+    category_hashes = get_hashes(index.train.read_records(CENSUS_ROW_COUNT), "categorical", is_unified)
     upload: Segments = {
         **create_census(category_hashes, _get_vocabulary(scaling), key, _get_token_capacity(scaling))
     }

@@ -9,15 +9,25 @@ import numpy as np
 
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
-from fallowmere.data.histograms import BIN_COUNT, BIN_WIDTH, SUMMARY_WIDTH, split_counts
-from fallowmere.data.rows import HASH_BUCKET_COUNT
+from fallowmere.data.histograms import (
+    BIN_COUNT,
+    BIN_WIDTH,
+    NARROW_WIDTH,
+    SUMMARY_WIDTH,
+    list_part_sizes,
+    split_counts,
+)
+from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
 from fallowmere.data.schema import Schema
 
-_NAMES = _NUMERIC, _SUMMARY, _SEGMENT, _SOURCE = (
+_NAMES = _NUMERIC, _SUMMARY, _NARROW, _SEGMENT, _SOURCE, _FINE_SEGMENT, _FINE_SOURCE = (
     "numeric_histograms",
     "numeric_summaries",
+    "narrow_histograms",
     "segment_histogram",
     "source_histogram",
+    "fine_segment_histogram",
+    "fine_source_histogram",
 )
 # The columns share their capacity. The spare bins are for a schema with a few columns of a wide range.
 _BINS_PER_COLUMN, _SPARE_BIN_COUNT = 20, 24
@@ -37,8 +47,11 @@ def create_histogram_segments(schema: Schema) -> tuple[Segment, ...]:
     return (
         create_segment(_NUMERIC, column_count, (BIN_COUNT, BIN_WIDTH), bin_capacity),
         create_segment(_SUMMARY, column_count, (1, SUMMARY_WIDTH), max(column_count, 1)),
+        create_segment(_NARROW, column_count, (BIN_COUNT, NARROW_WIDTH), max(column_count, 1)),
         create_segment(_SEGMENT, 1, (HASH_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
         create_segment(_SOURCE, 1, (HASH_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
+        create_segment(_FINE_SEGMENT, 1, (FINE_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
+        create_segment(_FINE_SOURCE, 1, (FINE_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
     )
 
 
@@ -48,5 +61,9 @@ def split_histograms(histograms: Vector) -> Arrays:
 
 
 def join_histograms(sums: Arrays) -> Vector:
-    """Return the argument of `fit_scaling` for the sum of the uploads."""
-    return np.concatenate([sums[name] for name in _NAMES]).clip(0)
+    """Return the argument of `fit_scaling` for the sum of the uploads.
+
+    A stored round 0 may have a layout without the narrow and the fine histograms, which are then zero.
+    """
+    sizes = zip(_NAMES, list_part_sizes(len(sums[_SUMMARY]) // SUMMARY_WIDTH), strict=True)
+    return np.concatenate([sums.get(name, np.zeros(size, np.float32)) for name, size in sizes]).clip(0)

@@ -104,7 +104,7 @@ def evaluate_predictions(data_directory: Path, predictions_directory: Path) -> Q
         scores_path = predictions_directory / f"{bank_id}.parquet"
         if test_path is None or not scores_path.exists() or not has_labels(test_path, schema):
             continue
-        batches = read_batches(test_path, [schema.label])
+        batches = read_batches(test_path, [schema.label], schema=schema)
         labels = np.concatenate([convert_labels(batch, schema.label) for batch in batches]) > 0
         # Arrow would take a path with a colon for a URI.
         with scores_path.open("rb") as file:

@@ -153,6 +153,7 @@ class Simulator:
     def _get_test_rows(self, bank_id: str, scaling: Scaling) -> list[Rows]:
         if bank_id not in self._test_rows:
             path = find_table(self._data_directory / bank_id, TEST)
+            scaling = self.clients[bank_id].open_bank(scaling).train.scaling
             self._test_rows[bank_id] = (
                 list(iterate_rows(path, self.schema, scaling, with_label=True))
                 if path is not None and has_labels(path, self.schema)

@@ -1,0 +1,18 @@
+# A real amount was read as null
+
+Found by the independent tester of scaling (a model).
+
+**Symptom.** One bank wrote 9999 for null. At another, 9998 and 10000 scored 0.98, and 9999 scored 0.02. A frequent limit of
+100,000,000 became null at every bank, though none had a null code.
+
+**Cause.** One bank's vote made a code null for the consortium. In float32, 100,000,000 equals the code 99,999,999.
+
+**Fix.** Each bank takes its codes from its own training table. They are stored with its fitted parameters, so that its predictions and
+exports agree even if the table changes. The shared scaling has only the codes of all banks. A power of ten from 1e8 to 1e12 is read as
+the next float32, which keeps it apart from the code. A scaling of 9d71605 keeps its shared codes, because the model was trained on them.
+
+**Cost.** A bank that has a code only in the rows that it scores gets a number for it. In a column that is stored as float32, the
+round amount and the code cannot be told apart.
+
+**Tests.** `test_null_code_is_null_only_at_its_bank` and `test_round_limit_is_no_null_code` in `tests/training/test_encodings.py`.
+`test_code_for_null_is_null_at_the_banks_that_write_it` replaces a test that required the old behaviour.

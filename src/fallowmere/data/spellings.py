@@ -1,0 +1,67 @@
+"""Makes one category of the spellings that exports and keyboards give to the same value.
+
+Models whose scaling has no `encoding_version` were trained without this step, and are read without it.
+"""
+
+import re
+import unicodedata
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fallowmere.data.categories import IPV4_ADDRESS, format_uuid, is_binary_type, trim_fraction
+from fallowmere.data.text_numbers import DecimalMarks
+
+# Matches at least the texts that `unify_spellings` changes.
+_IRREGULAR_TEXT = r"[^ -~]|  |^[-\d]+[.,][\d.]+$|\d\d:\d\d:\d\d"
+_REPLACEMENTS = str.maketrans(
+    dict.fromkeys("\u00ad\u200b\u200e\u200f\u2060\ufeff", "")
+    | dict.fromkeys("\u2018\u2019\u02bc\u00b4", "'")
+    | dict.fromkeys("\u201c\u201d\u201e", '"')
+    | dict.fromkeys("\u2010\u2011\u2012\u2013\u2014\u2212", "-")
+    # The upper case of the dotless i is I.
+    | {"\u0131": "i", "\u0130": "I"}
+)
+_POINT_GROUPS = re.compile(r"-?[1-9]\d{0,2}(\.\d{3}){2,}", re.ASCII)
+_DECIMAL_COMMA = re.compile(r"-?\d+,\d+", re.ASCII)
+_TIME = re.compile(
+    r"(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d:\d\d:\d\d(?:\.\d+)?)(?:Z| UTC| ?\+00(?::?00)?)?", re.ASCII
+)
+
+
+def unify_spellings(
+    texts: list[str], values: pa.Array, name: str, marks: DecimalMarks, is_uuid: bool = False
+) -> list[str]:
+    """Return `texts`, which `format_categories` gave for `values`, in their common spelling."""
+    unified = texts.copy()
+    if is_binary_type(values.type):
+        unified = [
+            (value and format_uuid(value, is_uuid)) or text
+            for value, text in zip(values.to_pylist(), texts, strict=True)
+        ]
+    elif pa.types.is_integer(values.type):
+        return unified
+    is_irregular = pc.match_substring_regex(pa.array(unified, pa.string()), _IRREGULAR_TEXT)
+    for index in pc.indices_nonzero(is_irregular).to_pylist():
+        text = unify_spelling(unified[index])
+        is_fraction = (
+            _DECIMAL_COMMA.fullmatch(text) and not marks.is_proved(".") and marks.is_proved(",", name)
+        )
+        unified[index] = trim_fraction(text.replace(",", ".")) if is_fraction else text
+    return unified
+
+
+def unify_spelling(text: str) -> str:
+    """Return `text` with plain spaces and punctuation. If it is not ASCII, it is also case-folded."""
+    if not text.isascii():
+        text = unicodedata.normalize("NFKC", text.translate(_REPLACEMENTS))
+        text = text if text.isascii() else unicodedata.normalize("NFKC", text.casefold())
+        # This is the lower case of the dotted capital I outside Turkey.
+        text = text.replace("i\u0307", "i")
+    text = " ".join(text.split())
+    if _POINT_GROUPS.fullmatch(text) and not IPV4_ADDRESS.fullmatch(text):
+        return text.replace(".", "")
+    if match := _TIME.fullmatch(text):
+        time = match[2].rstrip("0").removesuffix(".") if "." in match[2] else match[2]
+        return f"{match[1]} {time}" if match[1] else time
+    return text

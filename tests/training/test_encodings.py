@@ -1,0 +1,181 @@
+"""What round 1 fixes: null codes, ranks, narrow columns and spellings, from the tables to an export."""
+
+from dataclasses import replace
+from itertools import count
+from uuid import UUID
+
+import numpy as np
+import onnxruntime
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fallowmere.data.reader import iterate_rows
+from fallowmere.data.rows import FINE_BUCKET_COUNT, SOURCE_HASH_SEED, hash_category
+from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.onnx_inputs import read_onnx_inputs
+from fallowmere.serving.predict import predict_table
+from fallowmere.training import first_round
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.simulator import Simulator
+from tests.support.commands import run_command
+from tests.support.tables import SCHEMA, create_table, write_bank
+
+ROW_COUNT = 2000
+
+
+def create_rows(row_count=ROW_COUNT, seed=0, **columns):
+    """Return a table in which each of `columns` repeats its values. `segment` is the column `card type`."""
+    table = create_table(row_count, row_count // 20, seed)
+    for name, values in columns.items():
+        name = {"segment": SCHEMA.segment}.get(name, name)
+        table = table.drop_columns(name).append_column(
+            name, pa.array(values).take(np.arange(row_count) % len(values))
+        )
+    return table
+
+
+def train_banks(tmp_path, *tables, round_count=3):
+    for index, table in enumerate(tables):
+        write_bank(tmp_path / "data" / f"bank-{index}", table, table)
+    simulator = Simulator(TrainingSettings(), tmp_path / "data", tmp_path / "cache")
+    for _ in range(round_count):
+        simulator.run_round(simulator.bank_ids)
+    return simulator
+
+
+def score_rows(tmp_path, model, bank_name, **columns):
+    """Return the scores of a bank's export for rows that differ only in `columns`. ONNX must agree."""
+    row_count = max(map(len, columns.values()))
+    table = create_rows(
+        row_count, **{"amount": [20], "row_id": [5], "merchant": [1], "segment": ["debit"]} | columns
+    )
+    pq.write_table(table, path := tmp_path / "table.parquet")
+    bank = LocalBank(bank_name, tmp_path / "data" / bank_name, tmp_path / "state" / bank_name)
+    export_model(model, bank, tmp_path / "model")
+    predict_table(load_export(tmp_path / "model"), path, tmp_path / "scores.parquet")
+    scores = pq.read_table(tmp_path / "scores.parquet")["score"].to_numpy()
+    session = onnxruntime.InferenceSession(tmp_path / "model" / "model.onnx")
+    [inputs] = read_onnx_inputs(path, session.get_modelmeta().custom_metadata_map)
+    np.testing.assert_allclose(session.run(["score"], inputs)[0], scores, rtol=1e-4)
+    return scores
+
+
+def find_collision(seed, bucket_count):
+    names = {}
+    for name in map("name-{}".format, count()):
+        if (other := names.setdefault(hash_category(name, seed) % bucket_count, name)) != name:
+            break
+    return [other, name]
+
+
+AMOUNTS = np.random.default_rng(0).lognormal(3, 0.5, 99).tolist()
+
+
+@pytest.mark.parametrize("code", [9999, 99_999_999])
+def test_null_code_is_null_only_at_its_bank(tmp_path, code):
+    tables = (create_rows(amount=[*AMOUNTS, *[missing] * 10]) for missing in (code, None, None))
+    simulator = train_banks(tmp_path, *tables)
+    amounts = [code, None, code + 1, code + 100]
+    for bank_name, is_null in (("bank-0", True), ("bank-1", False), ("bank-0", True)):
+        coded, null, round_amount, large = score_rows(
+            tmp_path, simulator.get_model(), bank_name, amount=amounts
+        )
+        assert coded == pytest.approx(null if is_null else large, rel=1e-5)
+        assert round_amount == pytest.approx(large, rel=1e-5) != null
+
+
+def test_round_limit_is_no_null_code(tmp_path):
+    simulator = train_banks(tmp_path, *[create_rows(amount=[*AMOUNTS, 1e8])] * 2)
+    limit, large = score_rows(tmp_path, simulator.get_model(), "bank-0", amount=[1e8, 1.1e8])
+    assert limit == pytest.approx(large, rel=1e-5)
+
+
+def test_values_in_one_coarse_bucket_have_their_own_ranks_and_strata(tmp_path):
+    segments, sources = find_collision(SCHEMA.segment_index, 1024), find_collision(SOURCE_HASH_SEED, 1024)
+    simulator = train_banks(
+        tmp_path, create_rows(segment=segments, origin=sources), create_rows(), round_count=1
+    )
+    train = simulator.clients["bank-0"].open_bank(simulator.get_model().scaling).train
+    rows = train.sample_strata(np.random.default_rng(0), [1] * len(train.strata))
+    assert [stratum.source for stratum in train.strata] == rows.source.tolist()
+    assert len(set(rows.segment)) == len(set(rows.source)) == 2
+
+
+def test_remaining_collision_is_reported(tmp_path):
+    write_bank(tmp_path / "bank", create_rows(origin=find_collision(SOURCE_HASH_SEED, FINE_BUCKET_COUNT)))
+    assert "'origin': has a value whose hash" in run_command("check-data", tmp_path)
+
+
+def test_unseen_segments_get_no_trained_head(tmp_path):
+    model = train_banks(tmp_path, create_rows(), create_rows(seed=1)).get_model()
+    scores = score_rows(tmp_path, model, "bank-0", segment=[f"new-{index}" for index in range(300)])
+    [trained], [unseen] = (
+        iterate_rows(tmp_path / path, SCHEMA, model.scaling)
+        for path in ("data/bank-0/train.parquet", "table.parquet")
+    )
+    assert set(trained.segment).isdisjoint(unseen.segment)
+    # The quantization noise of the uploads reaches the unused heads.
+    np.testing.assert_allclose(scores, scores[0], rtol=0.01)
+
+
+@pytest.mark.parametrize("span_seconds", [3600, 86_400, 7 * 86_400, 30 * 86_400])
+@pytest.mark.parametrize("unit", [1, -1000])
+def test_narrow_column_is_standardized(tmp_path, span_seconds, unit):
+    times = unit * np.linspace(1.709e9, 1.709e9 + span_seconds, 2 * ROW_COUNT)
+    simulator = train_banks(
+        tmp_path, *(create_rows(amount=part) for part in np.split(times, 2)), round_count=1
+    )
+    scaled = simulator.get_model().scaling.scale_numbers(np.column_stack([times, times]).astype(np.float32))[
+        :, 0
+    ]
+    assert (scaled.mean(), scaled.std()) == pytest.approx((0, 1), abs=0.25)
+
+
+KEY = UUID("8f14e45f-ceea-467f-a0e6-1b2c3d4e5f60")
+
+
+@pytest.mark.parametrize(
+    ("trained", "other"),
+    [
+        (pa.array(["CAFÉ  Straße"]), pa.array(["café\u00a0STRASSE"])),
+        (pa.array([KEY.bytes], pa.uuid()), pa.array([str(KEY).upper()])),
+    ],
+    ids=["text", "uuid"],
+)
+@pytest.mark.parametrize("is_released_scaling", [False, True])
+def test_model_reads_the_spellings_that_it_was_trained_on(
+    tmp_path, monkeypatch, trained, other, is_released_scaling
+):
+    if is_released_scaling:
+        fit_scaling, get_hashes = first_round.fit_scaling, first_round.get_hashes
+        monkeypatch.setattr(
+            first_round, "fit_scaling", lambda sums: replace(fit_scaling(sums), encoding_version=None)
+        )
+        monkeypatch.setattr(
+            first_round, "get_hashes", lambda records, field, _: get_hashes(records, field, False)
+        )
+    merchants = pa.concat_arrays([trained, pa.nulls(1, trained.type)])
+    model = train_banks(
+        tmp_path, *(create_rows(seed=seed, merchant=merchants) for seed in (0, 1))
+    ).get_model()
+    known, respelled, unknown = (
+        score_rows(tmp_path, model, "bank-0", merchant=values)[0] for values in (trained, other, ["unknown"])
+    )
+    assert known != unknown
+    assert respelled == (unknown if is_released_scaling else known)
+
+
+def test_stored_round_0_without_the_fine_histograms_is_merged(tmp_path, monkeypatch):
+    create_segments = first_round.create_histogram_segments
+    monkeypatch.setattr(
+        first_round,
+        "create_histogram_segments",
+        lambda schema: [
+            part for part in create_segments(schema) if not part.name.startswith(("fine", "narrow"))
+        ],
+    )
+    scaling = train_banks(tmp_path, create_rows(), create_rows(seed=1)).get_model().scaling
+    [rows] = iterate_rows(tmp_path / "data" / "bank-0" / "train.parquet", SCHEMA, scaling)
+    assert set(rows.segment) == {0, 1, 2}
