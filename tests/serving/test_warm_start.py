@@ -1,9 +1,11 @@
 import msgspec
 import numpy as np
+import pytest
 
 from fallowmere.bilevel.problem import SOURCE_WEIGHTS
 from fallowmere.data.generator import generate_data
 from fallowmere.data.generator.truth import load_truth
+from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -42,3 +44,10 @@ def test_warm_start_begins_with_the_scores_and_source_weights_of_the_export(
     np.testing.assert_allclose(*scores, rtol=1e-3)
     assert weights[0].any()
     np.testing.assert_array_equal(*weights)
+
+
+def test_warm_start_of_another_model_size_is_refused(simulator, data_directory, tmp_path):
+    export_path, _ = export_model(simulator.get_model(), None, tmp_path)
+    settings = TrainingSettings(model="full", warm_start=str(export_path))
+    with pytest.raises(InputError, match=r"has model = 'small', but training\.model is 'full'"):
+        Simulator(settings, data_directory, tmp_path / "cache")

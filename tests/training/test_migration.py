@@ -7,24 +7,25 @@ and that release's scores for bank-a with the shared export. It has no keys, cac
 import json
 import subprocess
 import sys
-import tarfile
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
+from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.row_values import RowValues
 from tests.support.commands import run_command
-
-FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "run_v1.tar.xz"
+from tests.support.stored_runs import extract_fixture
 
 
 @pytest.fixture(autouse=True)
 def extract_run(tmp_path, monkeypatch):
-    with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_fixture("run_v1", tmp_path)
     monkeypatch.chdir(tmp_path)
 
 
@@ -76,3 +77,23 @@ def test_stored_run_resumes_after_one_round_of_conversion():
         scores = compute_exported_scores("--round", round_number)
         np.testing.assert_allclose(scores, read_scores("shared_scores.parquet"), rtol=1e-2)
     assert read_average_precision() > 0.8 * stored_precision
+
+
+def test_bank_exports_the_scores_that_it_stored():
+    expected = read_scores("run/predictions/bank-a.parquet")
+    np.testing.assert_allclose(compute_exported_scores("--bank", "bank-a"), expected, rtol=1e-3)
+
+
+def test_uploads_of_a_resumed_run_have_no_row_of_a_category_table():
+    records = resume_run("--rounds", "5")
+    for base, record in pairwise(records[3:]):
+        for entry in record.contributions:
+            total = IntegerSum(base.layout)
+            total.add_payload(Path("run/clients", entry.bank, "payloads", entry.digest).read_bytes())
+            tables = [
+                values for name, values in total.decode().items() if name.endswith((EMBEDDING, EFFECTS))
+            ]
+            assert tables
+            for values in tables:
+                assert isinstance(values, RowValues)
+                assert not len(values.indices)

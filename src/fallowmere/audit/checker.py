@@ -13,6 +13,8 @@ from collections.abc import Mapping, Sequence
 from itertools import product
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fallowmere.audit import budget, durability, rounds
 from fallowmere.audit.chain import Chain, read_chain
 from fallowmere.audit.contributions import ContributionChecker
@@ -27,7 +29,8 @@ from fallowmere.config import RUN_FILE_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.run_layout import RunLayout
-from fallowmere.training.blobs import JobDigests
+from fallowmere.training.blobs import JobDigests, find_stored_settings
+from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.transport.identity import Role
 
 # A promise is inconclusive if there is not one item of this kind to check.
@@ -70,14 +73,7 @@ class _Audit:
             logs.values(), RoundLimits(configured_budget, self._policy.staleness_limit, self._run.retention)
         )
         chain = read_chain(self._replicas, findings[Promise.DURABILITY])
-        jobs = JobDigests(self._run.training, self._run.schema)
-        if any(
-            record.job != (jobs.version_one if record.format_version == 1 else jobs.current)
-            for record in chain.records
-        ):
-            raise InputError(
-                f"the commit log has other training settings or another schema than {RUN_FILE_NAME}"
-            )
+        self._resolve_training_settings(chain.records)
         self._check_replica_count(chain, logs)
         self._check_configured_limits(settings)
         durability.check_commits(chain, leaders, findings[Promise.DURABILITY])
@@ -96,6 +92,20 @@ class _Audit:
             committed_rounds=len(chain.records[1:]),
             promises=promises,
         )
+
+    def _resolve_training_settings(self, records: Sequence[CommitRecord]) -> None:
+        """Add what `provision` fills in, and raise `InputError` unless the result is the job of `records`."""
+        training = find_stored_settings(self._run.training, self._run.schema, records)
+        self._run = replace(self._run, training=training)
+        jobs = JobDigests(training, self._run.schema)
+        for record in records:
+            if record.job != (jobs.version_one if record.format_version == 1 else jobs.current):
+                stored, configured = records[0].settings, describe_settings(training, self._run.schema)
+                differences = describe_differences(stored or configured, configured)
+                raise InputError(
+                    f"the commit log has other training settings or another schema than {RUN_FILE_NAME}: "
+                    f"{differences or jobs.describe_differences(record.job) or f'see round {record.round}'}"
+                )
 
     def _check_replica_count(self, chain: Chain, logs: Mapping[str, NodeLog]) -> None:
         """Name the replicas that lack some kind of evidence, which is essential for a majority."""

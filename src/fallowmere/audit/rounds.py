@@ -3,17 +3,12 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
 from fallowmere.audit.settings_history import SettingsHistory
 from fallowmere.config import RunConfig
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.settings import resolve_cohort
-
-# The default cohort size of the release that wrote records of version 1.
-_VERSION_1_COHORT_SIZE = 30
+from fallowmere.protocol.settings import apply_version_one_cohort, resolve_cohort
 
 
 def check_contribution_lists(
@@ -37,10 +32,11 @@ def check_quorum(
     records: Sequence[CommitRecord], leaders: LeaderEvidence, run: RunConfig, findings: Findings
 ) -> None:
     """Check that every merged round has its quorum of banks' updates, and that no aborted attempt merged."""
-    earlier_size = run.rounds.cohort_size or max(_VERSION_1_COHORT_SIZE, run.rounds.quorum or 0)
+    settings = run.rounds
+    if records and records[0].format_version == 1:
+        settings = apply_version_one_cohort(settings, len(run.banks))
+    _, quorum = resolve_cohort(settings, len(run.banks))
     for record in records[1:]:
-        settings = replace(run.rounds, cohort_size=earlier_size) if record.format_version == 1 else run.rounds
-        _, quorum = resolve_cohort(settings, len(run.banks))
         findings.checked["merged rounds"] += 1
         # Records of version 1 list abstentions as contributions. Later sums cannot hold one.
         abstention_count = int(record.metrics.get("abstention_count", 0))

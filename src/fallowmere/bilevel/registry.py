@@ -49,6 +49,7 @@ SMALL_CONSORTIUM_DEFAULTS = {
     "finetuning_embedding_step": 0.0005,
     "server_scale": 3.0,
 }
+SIZE_DEPENDENT_OPTIONS = frozenset({"pretraining_rounds", *SMALL_CONSORTIUM_DEFAULTS})
 
 
 def complete_options(

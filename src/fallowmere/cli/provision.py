@@ -54,17 +54,21 @@ def create_bundles(
 ) -> None:
     """Create or update a bundle for each node and bank in CONFIG. No member's key is ever replaced."""
     # The import compiles kernels, which must not delay a revocation or a signing request.
+    from fallowmere.provisioning.implicit_settings import complete_run
     from fallowmere.training.job import create_learner
 
     run = load_run(config)
     # Rejects an unknown model, algorithm or option before any bundle is handed out.
     create_learner(run.training, run.schema)
     signing_requests = lifecycle.find_signing_requests(requests) if requests else None
+    run, note = complete_run(run, output)
     result = provision(run, output, signing_requests, lifetime, new_category_key)
     click.echo(
         f"Issued {format_count(len(result.issued), 'certificate')} and kept {len(result.unchanged)}. "
         f"The bundles are in {output / BUNDLES_DIRECTORY_NAME}."
     )
+    if note:
+        click.echo(note, err=True)
     if result.has_replaced_category_key:
         click.echo(
             "The banks' bundles have a new category.key, for a new run. Every bank must install it, "

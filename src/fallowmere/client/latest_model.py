@@ -119,6 +119,11 @@ async def _request_model(node: NodeConfig, progress: Progress, job: str, channel
     views = ViewCache()
     views.update(get_signed_blob(blobs, statement.view), blobs)
     view = views.get_view()
+    if view.header.needs_conversion:
+        raise FallowmereError(
+            f"round {statement.round} was committed by release 0.1.0, which gave banks only a final model; "
+            "try again once the next round is committed"
+        )
     if not view.arrays:
         raise InputError(f"the latest committed round, {statement.round}, has no model yet")
     run, directory = node.run, node.state_directory

@@ -64,7 +64,7 @@ class CommitHistory:
             offset = self._offsets.get(state_directory, 0)
             try:
                 appended, self._offsets[state_directory] = read_commits(state_directory, offset)
-            except msgspec.DecodeError:
+            except (msgspec.DecodeError, UnicodeDecodeError):
                 # The coordinator repairs its log when it starts.
                 continue
             records |= {record.round: record for record in appended}

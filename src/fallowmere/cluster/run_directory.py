@@ -1,5 +1,6 @@
 """The manifest of a local run, and the rules for resuming one."""
 
+import os
 from pathlib import Path
 from typing import Literal
 
@@ -13,7 +14,10 @@ from fallowmere.data.schema import SCHEMA_FILE_NAME, Schema, load_schema
 from fallowmere.data.versions import DataVersion, has_changed, identify_data
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
+from fallowmere.monitoring.page import REPORT_FILE_NAME
 from fallowmere.protocol.settings import DEFAULT_ROUND_COUNT
+from fallowmere.protocol.window import get_request_bound
+from fallowmere.provisioning.provision import AUTHORITY_DIRECTORY_NAME, BUNDLES_DIRECTORY_NAME
 from fallowmere.run_layout import RunLayout
 from fallowmere.toml_files import convert_table
 from fallowmere.transport.identity import Role
@@ -46,9 +50,8 @@ class RunDirectory(RunLayout):
     def read_manifest(self) -> Manifest | None:
         """Return the manifest of the run to resume, or None if no server has ever started here."""
         if not self.manifest_path.exists():
-            outputs = (self.config_path, self.summary_path, self.predictions_directory)
-            for path in (*outputs, self.get_role_directory(Role.COORDINATOR)):
-                if path.exists():
+            for path in self._list_outputs():
+                if any(path.iterdir()) if path.is_dir() else os.path.lexists(path):
                     raise InputError(f"{self.path} is not a run directory, but {path} exists already")
             return None
         try:
@@ -56,6 +59,21 @@ class RunDirectory(RunLayout):
         except msgspec.DecodeError as error:
             raise InputError(f"cannot read {self.manifest_path}: {error}") from error
         return manifest if self.get_role_directory(Role.COORDINATOR).exists() else None
+
+    def _list_outputs(self) -> list[Path]:
+        """Return all that a run writes to after its manifest."""
+        return [
+            self.config_path,
+            self.summary_path,
+            self.predictions_directory,
+            self.log_directory,
+            self.faults_directory,
+            *(self.get_role_directory(role) for role in (Role.COORDINATOR, Role.AGGREGATOR, Role.CLIENT)),
+            *(
+                self.path / name
+                for name in (AUTHORITY_DIRECTORY_NAME, BUNDLES_DIRECTORY_NAME, REPORT_FILE_NAME)
+            ),
+        ]
 
     def write_manifest(self, manifest: Manifest) -> None:
         """Durably replace the manifest."""
@@ -100,9 +118,17 @@ def _measure_tables(bank_directory: Path) -> tuple[int, ...]:
     return tuple(sum(path.stat().st_size for path in list_files(table)) for table in tables)
 
 
-def list_conflicts(stored: Manifest, requested: Manifest, min_round_count: int) -> list[str]:
-    """Return the reasons why `requested` cannot continue the run of `stored`."""
+def list_conflicts(
+    stored: Manifest, requested: Manifest, min_round_count: int, payload_size: int = 0
+) -> list[str]:
+    """Return the reasons why `requested` cannot continue the run of `stored`.
+
+    A budget that barely fits the next upload, of `payload_size` bytes, may be raised.
+    """
     differences = list_differences(stored.settings, requested.settings)
+    limit_bytes = stored.settings.budget.get_limit()
+    if limit_bytes < min(2 * get_request_bound(payload_size), requested.settings.budget.get_limit()):
+        del differences["budget.limit_bytes"]
     conflicts = [
         f"it has {key} = {old!r}, not {new!r}"
         for key, (old, new) in differences.items()

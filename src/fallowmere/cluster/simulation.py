@@ -44,6 +44,8 @@ async def run_simulation(
     listener = listener or ProgressListener()
     directory = RunDirectory(Path(output_directory))
     manifest = create_manifest(Path(data_directory), settings or SimulationSettings())
+    # Refuses a foreign directory before the lock writes to it.
+    directory.read_manifest()
     _load_model(manifest, listener)
     _raise_descriptor_limit()
     with lock_directory(directory.path), PortReservations() as reservations:
@@ -89,7 +91,9 @@ def _check_resumption(directory: RunDirectory, stored: Manifest, requested: Mani
     """Return the number of committed rounds, or raise if `requested` cannot continue them."""
     history = CommitHistory(directory)
     history.read_new_records()
-    if conflicts := list_conflicts(stored, requested, history.min_round_count):
+    if conflicts := list_conflicts(
+        stored, requested, history.min_round_count, history.head.layout.payload_size if history.head else 0
+    ):
         raise InputError(
             f"cannot resume the run in {directory.path}: {'; '.join(conflicts)}. "
             "Choose another output directory for a new run."

@@ -43,6 +43,7 @@ class Election:
         self._fetch_total = partial(collect_total, session, node.run.aggregator_urls)
         self._signer = RoundSigner(node.credentials, policy.job)
         self._trainer = ServerTrainer(node.run.training, node.run.schema)
+        self._trainer.conversion_budget_bytes = policy.budget_bytes
         self._epoch_starts = Signal()
 
     async def run(self) -> None:
@@ -82,10 +83,11 @@ class Election:
         return CoordinatorStatus(self._replica.get_status(), leader, metrics, self.stored_run.conflict)
 
     async def _create_runner(self, leadership: Leadership) -> EpochRunner:
-        committer = Committer(self._policy, self._trainer, self._replica, leadership, secrets.token_hex(16))
+        policy = self.stored_run.policy
+        committer = Committer(policy, self._trainer, self._replica, leadership, secrets.token_hex(16))
         revocations = self.node.revocations
         leader = await create_leader(
-            self._policy, self.node.run.parents, leadership, committer, revocations.serials, random.Random()
+            policy, self.node.run.parents, leadership, committer, revocations.serials, random.Random()
         )
         revocations.add(leader.revoked_serials)
         # Event format 1 calls an epoch a term.

@@ -3,12 +3,15 @@
 import asyncio
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from fallowmere.config import RUN_FILE_NAME, NodeConfig
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.files import write_atomically
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.settings import apply_version_one_cohort
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
 from fallowmere.replication.replica import Replica
 from fallowmere.training.blobs import JobDigests, describe_model_differences
@@ -31,10 +34,12 @@ class StoredRunCheck:
 
     Attributes:
         conflict: Why this coordinator must not lead, once that is known.
+        policy: That of the bundle, with the default cohort size that the stored run began with.
     """
 
     def __init__(self, node: NodeConfig, replica: Replica) -> None:
         self.conflict: str | None = None
+        self.policy = node.run.get_policy()
         self._node = node
         self._replica = replica
         log_path = node.state_directory / COMMIT_FILE_NAME
@@ -52,7 +57,12 @@ class StoredRunCheck:
         """Set `conflict`, or raise `InputError`, if the committed `head` belongs to another run."""
         if head is None or self._is_checked:
             return
-        if difference := await self._find_difference(head):
+        first_record, run = await self._replica.get_record(0), self._node.run
+        if first_record.format_version == 1:
+            self.policy = replace(
+                run, rounds=apply_version_one_cohort(run.rounds, len(run.banks))
+            ).get_policy()
+        if difference := await self._find_difference(first_record, head):
             self.conflict = (
                 f"the stored run, at round {head.round}, has other settings than {RUN_FILE_NAME}: "
                 f"{difference}. To resume it, restore them. To start the next run, stop all servers, empty "
@@ -63,9 +73,9 @@ class StoredRunCheck:
                 raise InputError(f"{self._node.state_directory}: {self.conflict}")
         self._is_checked = True
 
-    async def _find_difference(self, head: CommitRecord) -> str:
+    async def _find_difference(self, first_record: CommitRecord, head: CommitRecord) -> str:
         training, schema = self._node.run.training, self._node.run.schema
-        if stored := (await self._replica.get_record(0)).settings:
+        if stored := first_record.settings:
             difference = describe_differences(stored, describe_settings(training, schema))
             if difference or training.warm_start is None:
                 return difference

@@ -68,6 +68,11 @@ def create_census(
     }
 
 
+def create_empty_census() -> dict[str, RowValues]:
+    """Return the segments of a bank that lists no value and has no key."""
+    return {name: _create_indicators(np.zeros(0, np.uint32)) for name in (TOKEN_SEGMENT, FINGERPRINT_SEGMENT)}
+
+
 def extend_vocabulary(vocabulary: Vocabulary, sums: Mapping[str, RowValues], bank_count: int) -> Vocabulary:
     """Append the shared tokens in `sums`, the sum of `bank_count` censuses, to the encrypted `vocabulary`.
 
@@ -91,6 +96,8 @@ def decrypt_scaling(scaling: Scaling, key: CategoryKey | None) -> Scaling:
     vocabulary = scaling.vocabulary
     if vocabulary is None or not vocabulary.is_encrypted:
         return scaling
+    if vocabulary.key_fingerprint is None and not len(vocabulary.values):
+        return replace(scaling, vocabulary=Vocabulary(vocabulary.values))
     key, salt = _check_key(vocabulary, key)
     return replace(scaling, vocabulary=_decrypt_vocabulary(vocabulary.values.tobytes(), key, salt))
 

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from fallowmere.codec.layout import MAX_CONTRIBUTORS
 from fallowmere.errors import InputError
@@ -19,6 +20,7 @@ PositiveSeconds = Annotated[float, Meta(gt=0, le=1e7)]
 
 FULL_BUDGET_BYTES = 40_000_000
 DEFAULT_COHORT_SIZE = 60
+VERSION_ONE_COHORT_SIZE = 30
 # Leaves room for 30% dropout plus its sampling variation.
 DEFAULT_QUORUM_FRACTION = 0.6
 MAX_TIMEOUT_DOUBLINGS = 4
@@ -152,6 +154,12 @@ def resolve_cohort(rounds: RoundSettings, bank_count: int) -> tuple[int, int]:
             f"rounds.cohort_size ({cohort_size}) and the number of banks ({bank_count})"
         )
     return cohort_size, quorum
+
+
+def apply_version_one_cohort(rounds: RoundSettings, bank_count: int) -> RoundSettings:
+    """Return `rounds` with the default cohort size of a run that began with format version 1."""
+    default_size = min(max(VERSION_ONE_COHORT_SIZE, rounds.quorum or 0), bank_count)
+    return replace(rounds, cohort_size=rounds.cohort_size or default_size)
 
 
 def resolve_policy(rounds: RoundSettings, budget: BudgetSettings, *, job: str, bank_count: int) -> Policy:

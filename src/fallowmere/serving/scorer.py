@@ -2,10 +2,9 @@
 
 import numpy as np
 
-from fallowmere.bilevel.problem import SCORED_BLOCKS, Vector
+from fallowmere.bilevel.problem import Vector
 from fallowmere.data.reader import encode_batch, split_records
 from fallowmere.data.tables import Batch
-from fallowmere.errors import InputError
 from fallowmere.training.blobs import SharedModel
 
 
@@ -15,13 +14,6 @@ class Scorer:
     def __init__(self, model: SharedModel) -> None:
         self._model = model
         self._architecture = model.restore_architecture()
-        for name in SCORED_BLOCKS:
-            size, expected_size = model.parameters[name].size, self._architecture.block_sizes[name]
-            if size != expected_size:
-                raise InputError(
-                    f"the export has {size} {name} parameters, but model {model.header.settings.model!r} "
-                    f"of this release has {expected_size}"
-                )
 
     def score_batch(self, batch: Batch) -> Vector:
         """Return the score of each row of the nonempty `batch`."""

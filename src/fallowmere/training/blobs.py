@@ -1,6 +1,6 @@
 """The model and a bank's private state as containers of `codec.container`, and their job digest."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 from typing import get_args
@@ -9,7 +9,9 @@ import msgspec
 import numpy as np
 
 from fallowmere.bilevel.algorithm import VersionOneConversions
-from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.default.version_one import extract_version_one_model
+from fallowmere.bilevel.problem import OFFSETS, WEIGHTING, Arrays
+from fallowmere.bilevel.registry import SIZE_DEPENDENT_OPTIONS
 from fallowmere.codec.container import has_version_one, pack_container, unpack_container
 from fallowmere.codec.downloads import (
     CompressedArray,
@@ -28,14 +30,22 @@ from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.keys import CategoryKey
+from fallowmere.protocol.records import CommitRecord
 from fallowmere.training.descriptions import describe_differences, describe_settings
-from fallowmere.training.job import Learner, create_learner, restore_model
-from fallowmere.training.settings import HeadMode, TrainingSettings, compute_job_digest, upgrade_settings
+from fallowmere.training.job import Learner, check_block_sizes, create_learner, restore_model
+from fallowmere.training.settings import (
+    HeadMode,
+    TrainingSettings,
+    compute_job_digest,
+    list_version_one_variants,
+    upgrade_settings,
+)
 
 _VERSION_ONE_PAYLOAD_FORMAT = 6
 _VERSION_ONE_SETTINGS = (
     "algorithm head model seed local_steps upload_bits small_upload_bits download_bits options"
 )
+_VERSION_ONE_FIT_ARRAYS = (WEIGHTING, OFFSETS, "round", "first_valid_round", "curvature")
 _VERSION_ONE_SCHEMA = "numeric categorical label source segment"
 
 
@@ -61,19 +71,27 @@ class PrivateHeader(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class SharedModel:
-    """What a bank needs from the consortium in order to score rows."""
+    """What a bank needs from the consortium in order to score rows.
+
+    Attributes:
+        version_one_arrays: For a round of format version 1, what its model had besides `parameters`.
+    """
 
     header: ModelHeader
     parameters: Arrays
     scaling: Scaling
+    version_one_arrays: Arrays | None = None
 
     def decrypt_vocabulary(self, key: CategoryKey | None) -> "SharedModel":
         """Return this model in the form that can encode rows."""
-        return SharedModel(self.header, *decrypt_model(self.parameters, self.scaling, key))
+        parameters, scaling = decrypt_model(self.parameters, self.scaling, key)
+        return SharedModel(self.header, parameters, scaling, self.version_one_arrays)
 
     def restore_architecture(self) -> Model:
-        """Return the model that `parameters` belong to."""
-        return restore_model(self.header.settings, self.header.schema, self.header.dimensions)
+        """Return the model that `parameters` belong to, or raise `InputError` if they no longer fit it."""
+        model = restore_model(self.header.settings, self.header.schema, self.header.dimensions)
+        check_block_sizes(self.header.settings, model, self.parameters)
+        return model
 
 
 class JobDigests:
@@ -116,15 +134,38 @@ class JobDigests:
         return "the schema or a key of [training] has changed"
 
 
+def find_stored_settings(
+    settings: TrainingSettings, schema: Schema, records: Sequence[CommitRecord]
+) -> TrainingSettings:
+    """Return the operator's `settings` with what `provision` filled in for the run of `records`."""
+    if not records:
+        return settings
+    options = {
+        name: msgspec.json.decode(text)
+        for name in SIZE_DEPENDENT_OPTIONS
+        if (text := records[0].settings.get(f"training.options.{name}"))
+    }
+    settings = msgspec.structs.replace(settings, options=options | settings.options)
+    variants = list_version_one_variants(settings) if records[0].format_version == 1 else []
+    return next((item for item in variants if compute_job_digest(item, schema) == records[-1].job), settings)
+
+
 def is_finite(arrays: Arrays) -> bool:
     """Return whether no value in `arrays` is NaN or infinite."""
     return all(np.isfinite(array).all() for array in arrays.values())
 
 
 def pack_model(
-    header: ModelHeader, parameters: Arrays, scaling: Arrays, table_widths: Mapping[str, int]
+    header: ModelHeader,
+    parameters: Arrays,
+    scaling: Arrays,
+    table_widths: Mapping[str, int],
+    version_one_state: Arrays | None = None,
 ) -> Buffer:
-    """Serialize a model. Only the arrays in `table_widths` are rounded."""
+    """Serialize a model. Only the arrays in `table_widths` are rounded.
+
+    `version_one_state` is the unconverted state of a round of format version 1.
+    """
     compressed = _CompressedGroups(
         {
             name: compress_table(array, table_widths[name])
@@ -135,7 +176,16 @@ def pack_model(
     )
     dense = {name: array for name, array in parameters.items() if name not in table_widths}
     encoded = np.frombuffer(msgspec.msgpack.encode(compressed), np.uint8)
-    return pack_container(header, parameters=dense, compressed={"groups": encoded})
+    groups = {} if version_one_state is None else {"version_one": _select_fit_arrays(version_one_state)}
+    return pack_container(header, parameters=dense, compressed={"groups": encoded}, **groups)
+
+
+def _select_fit_arrays(arrays: Arrays) -> Arrays:
+    """Return what `training.version_one_heads` reads of a version 1 model or state, besides its blocks."""
+    fit_arrays = {name: arrays[name] for name in _VERSION_ONE_FIT_ARRAYS if name in arrays}
+    if "positive_counts" in arrays:  # The default algorithm's state, whose model is a moving average.
+        fit_arrays[WEIGHTING] = extract_version_one_model(arrays)[WEIGHTING]
+    return fit_arrays
 
 
 def read_model_blob(blob: Buffer) -> SharedModel:
@@ -147,11 +197,12 @@ def read_model_blob(blob: Buffer) -> SharedModel:
         algorithm = create_learner(header.settings, header.schema).resize(None).algorithm
         if isinstance(algorithm, VersionOneConversions):
             parameters = algorithm.convert_model(parameters)
-        return SharedModel(header, parameters, Scaling.from_arrays(groups["scaling"]))
+        fit_arrays = _select_fit_arrays(groups["parameters"])
+        return SharedModel(header, parameters, Scaling.from_arrays(groups["scaling"]), fit_arrays)
     compressed = msgspec.msgpack.decode(groups["compressed"]["groups"].data, type=_CompressedGroups)
     parameters |= {name: decompress_table(table) for name, table in compressed.tables.items()}
     scaling = {name: decompress_array(array) for name, array in compressed.scaling.items()}
-    return SharedModel(header, parameters, Scaling.from_arrays(scaling))
+    return SharedModel(header, parameters, Scaling.from_arrays(scaling), groups.get("version_one"))
 
 
 def read_model_header(blob: Buffer) -> ModelHeader:
@@ -173,6 +224,11 @@ def describe_model_differences(blob: Buffer, settings: TrainingSettings, schema:
 def pack_private_state(job: JobDigests, arrays: Arrays) -> bytes:
     """Serialize a bank's private state."""
     return bytes(pack_container(PrivateHeader(job.current), private=arrays))
+
+
+def read_version_one_private_state(blob: Buffer | None) -> Arrays:
+    """Return the unconverted arrays of a private state, or none if it has a later format."""
+    return unpack_container(blob, PrivateHeader)[1]["private"] if blob and has_version_one(blob) else {}
 
 
 def read_private_state(job: JobDigests, learner: Learner, blob: Buffer | None) -> Arrays:

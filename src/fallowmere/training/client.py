@@ -1,12 +1,13 @@
 """Turns a view and one bank's data into an upload, and a model into predictions."""
 
+import logging
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import WORK_SHARE, Segments, ViewConversion
+from fallowmere.bilevel.algorithm import WORK_SHARE, Algorithm, Segments, ViewConversion
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
@@ -21,6 +22,7 @@ from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.census import decrypt_scaling
+from fallowmere.privacy.frozen_tables import remove_table_updates
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.training.blobs import (
     JobDigests,
@@ -30,11 +32,15 @@ from fallowmere.training.blobs import (
     pack_model,
     pack_private_state,
     read_private_state,
+    read_version_one_private_state,
 )
-from fallowmere.training.first_round import compute_first_upload, is_first_round
-from fallowmere.training.job import NUMERICAL_ERRORS, Learner, create_learner, create_rng
+from fallowmere.training.first_round import compute_first_upload, is_first_round, is_key_optional
+from fallowmere.training.job import NUMERICAL_ERRORS, Learner, check_block_sizes, create_learner, create_rng
 from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.version_one_heads import calibrate_on_all_rows, personalize_default_model
 from fallowmere.training.views import View
+
+_logger = logging.getLogger(__name__)
 
 
 class ClientTrainer:
@@ -101,10 +107,7 @@ class ClientTrainer:
         """Return a model blob with the parameters of `view`, whose `arrays` must not be empty."""
         header = ModelHeader(self._settings, self._schema, view.header.round, view.header.dimensions)
         algorithm = self._learner.resize(header.dimensions).algorithm
-        arrays = (
-            algorithm.get_view_model(view.arrays) if isinstance(algorithm, ViewConversion) else view.arrays
-        )
-        return pack_model(header, arrays, view.scaling, view.table_widths)
+        return pack_model(header, _get_view_model(algorithm, view.arrays), view.scaling, view.table_widths)
 
     def personalize_model(self, model: SharedModel, private_state: bytes | None) -> Arrays:
         """Return the parameters with which this bank scores: its own head, calibrated to its fraud rate.
@@ -113,12 +116,28 @@ class ClientTrainer:
         """
         model = model.decrypt_vocabulary(self._category_key)
         learner = self._learner.resize(model.header.dimensions)
+        check_block_sizes(self._settings, learner.model, model.parameters)
         bank = self.open_bank(model.scaling)
         problem = learner.model.create_problem(bank)
         private = self.read_private_arrays(private_state)
         rng = create_rng(self._settings.seed, "personalize", self._bank_id)
         with learner.limit_threads():
-            own = problem.calibrate(learner.algorithm.personalize(model.parameters, private, problem, rng))
+            if model.version_one_arrays is not None and self._settings.algorithm == "default":
+                parameters = personalize_default_model(
+                    model.parameters | model.version_one_arrays,
+                    read_version_one_private_state(private_state),
+                    self._settings.head_mode == "local",
+                    problem,
+                    rng,
+                )
+            else:
+                parameters = learner.algorithm.personalize(model.parameters, private, problem, rng)
+            is_version_one = model.version_one_arrays is not None
+            own = (
+                calibrate_on_all_rows(parameters, problem)
+                if is_version_one
+                else problem.calibrate(parameters)
+            )
         return own | bank.train.scaling.list_own_arrays(model.scaling)
 
     def write_predictions(self, model: SharedModel, parameters: Arrays, output_path: Path) -> None:
@@ -130,6 +149,7 @@ class ClientTrainer:
         if test_path is None:
             return
         learner = self._learner.resize(model.header.dimensions)
+        check_block_sizes(self._settings, learner.model, parameters)
         scaling = decrypt_scaling(model.scaling, self._category_key).restore_null_codes(parameters)
         batches = iterate_rows(test_path, self._schema, scaling)
         output_path.parent.mkdir(parents=True, exist_ok=True)
@@ -144,13 +164,36 @@ class ClientTrainer:
         self, view: View, private: Arrays, rng: np.random.Generator, work_share: float
     ) -> tuple[Segments, Arrays]:
         if is_first_round(view.scaling):
+            if self._category_key is None and is_key_optional(view.scaling):
+                _warn_once(
+                    "this bank has no category key, so the run learns no category but the segment. For "
+                    "that, run `fallowmere provision`, copy category.key to each bank, and start a new run."
+                )
             upload = compute_first_upload(self._get_index(), view.scaling, self._category_key)
             # A round 0 that an earlier release has stored has fewer histograms.
             return {segment.name: upload[segment.name] for segment in view.header.layout.segments}, private
         learner = self._learner.resize(view.header.dimensions)
         arrays, scaling = decrypt_model(view.arrays, Scaling.from_arrays(view.scaling), self._category_key)
+        if learner.dimensions is None:
+            check_block_sizes(self._settings, learner.model, _get_view_model(learner.algorithm, view.arrays))
         problem = learner.model.create_problem(self.open_bank(scaling))
         if work_share < 1:
             arrays = arrays | {WORK_SHARE: create_scalar(work_share)}
         with learner.limit_threads(), np.errstate(all="ignore"):
-            return learner.algorithm.update_client(arrays, private, problem, rng)
+            upload, private = learner.algorithm.update_client(arrays, private, problem, rng)
+        if scaling.vocabulary is None:
+            _warn_once(
+                "this run has no vocabulary, because its model began with release 0.1.0. Its category tables "
+                "are not trained further: their updates would reveal labels. A cold start trains them."
+            )
+            upload = remove_table_updates(upload)
+        return upload, private
+
+
+def _get_view_model(algorithm: Algorithm, arrays: Arrays) -> Arrays:
+    return algorithm.get_view_model(arrays) if isinstance(algorithm, ViewConversion) else arrays
+
+
+@cache
+def _warn_once(message: str) -> None:
+    _logger.warning(message)

@@ -17,21 +17,32 @@ from fallowmere.data.scaling import ENCODING_VERSION, create_identity_scaling, f
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
-from fallowmere.privacy.census import CENSUS_ROW_COUNT, create_census, declare_census, extend_vocabulary
+from fallowmere.privacy.census import (
+    CENSUS_ROW_COUNT,
+    FINGERPRINT_SEGMENT,
+    create_census,
+    create_empty_census,
+    declare_census,
+    extend_vocabulary,
+)
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.training.histograms import create_histogram_segments, join_histograms, split_histograms
 from fallowmere.training.upload_layouts import create_segment
 
 # The marker. It holds 1 if the round also fits the numeric part, and then the census's token capacity.
+# A third value means that the banks may lack a category key.
 _FIRST_ROUND = "first_round"
 
 
-def start_first_round(scaling: Arrays, job: str, token_capacity: int) -> Arrays:
+def start_first_round(scaling: Arrays, job: str, token_capacity: int, requires_key: bool = True) -> Arrays:
     """Return the scaling of round 0, given that of a warm start or an empty one.
 
     A plain vocabulary is discarded, and the salt changes, because the coordinator has seen its values.
+    Without `requires_key`, the vocabulary stays empty unless every contributor has a category key.
     """
-    marker = {_FIRST_ROUND: np.array([not scaling, token_capacity], np.float32)}
+    marker = {
+        _FIRST_ROUND: np.array([not scaling, token_capacity, *([] if requires_key else [1])], np.float32)
+    }
     if has_encrypted_vocabulary(scaling):
         return scaling | marker
     salt = compute_digest(job.encode(), *(scaling[name].tobytes() for name in sorted(scaling)))
@@ -43,6 +54,11 @@ def start_first_round(scaling: Arrays, job: str, token_capacity: int) -> Arrays:
 def is_first_round(scaling: Arrays) -> bool:
     """Return whether round 1 is next or is repeated. In format version 1, `scaling` is empty."""
     return _FIRST_ROUND in scaling or not scaling
+
+
+def is_key_optional(scaling: Arrays) -> bool:
+    """Return whether round 1 is that of a run which began with format version 1, and so without a key."""
+    return len(scaling[_FIRST_ROUND]) > 2
 
 
 def create_first_round_segments(schema: Schema, scaling: Arrays) -> tuple[Segment, ...]:
@@ -58,9 +74,9 @@ def compute_first_upload(index: BankIndex, scaling: Arrays, key: CategoryKey | N
     """Return the census of one bank and, unless a warm start makes them needless, its histograms."""
     is_unified = _needs_histograms(scaling) or ENCODING_VERSION in scaling
     category_hashes = get_hashes(index.train.read_records(CENSUS_ROW_COUNT), "categorical", is_unified)
-    upload: Segments = {
-        **create_census(category_hashes, _get_vocabulary(scaling), key, _get_token_capacity(scaling))
-    }
+    upload: Segments = dict(create_empty_census())
+    if key is not None or not is_key_optional(scaling):
+        upload |= create_census(category_hashes, _get_vocabulary(scaling), key, _get_token_capacity(scaling))
     if _needs_histograms(scaling):
         upload |= split_histograms(compute_index_histograms(index))
     return upload
@@ -74,6 +90,8 @@ def complete_scaling(schema: Schema, scaling: Arrays) -> Arrays:
 def merge_first_round(scaling: Arrays, sums: Segments, bank_count: int) -> Arrays:
     """Return the scaling of the run, given the sum of `bank_count` results of `compute_first_upload`."""
     tables = {name: rows for name, rows in sums.items() if isinstance(rows, RowValues)}
+    if is_key_optional(scaling) and round(float(tables[FINGERPRINT_SEGMENT].values.sum())) < bank_count:
+        tables = create_empty_census()
     vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count)
     numeric = fit_scaling(join_histograms(sums)).to_arrays() if _needs_histograms(scaling) else scaling
     return {name: array for name, array in numeric.items() if name != _FIRST_ROUND} | vocabulary.to_arrays()

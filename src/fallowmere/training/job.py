@@ -13,7 +13,7 @@ from threadpoolctl import ThreadpoolController
 
 from fallowmere.bilevel.algorithm import Algorithm
 from fallowmere.bilevel.default.structure import Structure
-from fallowmere.bilevel.problem import ENCODER
+from fallowmere.bilevel.problem import ENCODER, SCORED_BLOCKS, Arrays
 from fallowmere.bilevel.registry import create_algorithm, list_ignored_options
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.data.schema import Schema
@@ -79,6 +79,19 @@ def restore_model(settings: TrainingSettings, schema: Schema, dimensions: Dimens
     if settings.model in get_args(ModelSize):
         return restore_fraud_model(cast(ModelSize, settings.model), schema, dimensions)
     return create_model(settings, schema)
+
+
+def check_block_sizes(settings: TrainingSettings, model: Model, parameters: Arrays) -> None:
+    """Raise `InputError` unless those SCORED_BLOCKS that `parameters` has fit `model`.
+
+    The job digest has only the name of a custom model, whose code may be edited.
+    """
+    for name in SCORED_BLOCKS:
+        if name in parameters and (size := parameters[name].size) != model.block_sizes[name]:
+            raise InputError(
+                f"the stored model has {size} {name} parameters, but model {settings.model!r} "
+                f"of this release has {model.block_sizes[name]}; use the code that it was trained with"
+            )
 
 
 def create_learner(settings: TrainingSettings, schema: Schema) -> Learner:

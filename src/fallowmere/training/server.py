@@ -33,7 +33,7 @@ from fallowmere.training.first_round import (
     merge_first_round,
     start_first_round,
 )
-from fallowmere.training.job import NUMERICAL_ERRORS, Learner, create_learner, create_rng
+from fallowmere.training.job import NUMERICAL_ERRORS, Learner, check_block_sizes, create_learner, create_rng
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.state import RoundResult, ServerState
 from fallowmere.training.state_deltas import (
@@ -44,19 +44,22 @@ from fallowmere.training.state_deltas import (
 )
 from fallowmere.training.upload_layouts import assess_sum, create_segments
 from fallowmere.training.views import View, ViewHeader
-from fallowmere.training.warm_start import load_warm_start, read_warm_start_dimensions
-
-# For a run of format version 1 that stopped before round 1, whose budget a merge does not know.
-_CONVERSION_TOKEN_CAPACITY = 4096
+from fallowmere.training.warm_start import keeps_plain_table, load_warm_start, read_warm_start_dimensions
 
 _Metrics = dict[str, float]
 
 
 class ServerTrainer:
-    """The coordinator's side of training. No method changes a `ServerState` that it is given."""
+    """The coordinator's side of training. No method changes a `ServerState` that it is given.
+
+    Attributes:
+        conversion_budget_bytes: The budget that uploads must fit after a state of format version 1, which
+            has none, is converted.
+    """
 
     def __init__(self, settings: TrainingSettings, schema: Schema, learner: Learner | None = None) -> None:
         """Train `learner`, or by default the model and the algorithm that `settings` names."""
+        self.conversion_budget_bytes = FULL_BUDGET_BYTES
         self._settings = settings
         self._schema = schema
         self._job = JobDigests(settings, schema)
@@ -69,7 +72,11 @@ class ServerTrainer:
     def create_initial_round(self, budget_bytes: int = FULL_BUDGET_BYTES) -> RoundResult:
         """Return round 0. The uploads of round 1 fit a bank's `budget_bytes`."""
         path = self._settings.warm_start
-        learner = self._learner if path is None else self._learner.resize(read_warm_start_dimensions(path))
+        learner = (
+            self._learner
+            if path is None
+            else self._learner.resize(read_warm_start_dimensions(path, self._settings.model))
+        )
         with learner.limit_threads():
             parameters = learner.model.initialize(create_rng(self._settings.seed, "initialize"))
             scaling: Arrays = {}
@@ -77,7 +84,8 @@ class ServerTrainer:
             if path is not None:
                 parameters, scaling = load_warm_start(path, parameters, self._schema)
                 settings[WARM_START_DIGEST_KEY] = compute_warm_start_digest(path)
-            scaling = start_first_round(scaling, self._job.current, choose_token_capacity(budget_bytes))
+            if not keeps_plain_table(parameters, scaling):
+                scaling = start_first_round(scaling, self._job.current, choose_token_capacity(budget_bytes))
             state = ServerState()
             header = replace(
                 self._create_next_header(state), dimensions=learner.dimensions, budget_bytes=budget_bytes
@@ -95,6 +103,9 @@ class ServerTrainer:
         state = ServerState()
         state.apply_chain(chain, view_blob, parts or {})
         self._job.check_digest("committed state", state.header.job)
+        if self._learner.dimensions is None:
+            arrays = self._convert_arrays(state.header, state.get_arrays())
+            check_block_sizes(self._settings, self._learner.model, self._learner.algorithm.get_model(arrays))
         return state
 
     def merge_round(self, state: ServerState, total: IntegerSum, contributor_count: int) -> RoundResult:
@@ -111,9 +122,12 @@ class ServerTrainer:
                 )
             if state.header.needs_conversion:
                 arrays = self._convert_arrays(state.header, state.get_arrays())
-                header = replace(self._create_next_header(state), norm_limits={}, row_counts={})
+                budget_bytes = self.conversion_budget_bytes
+                header = replace(
+                    self._create_next_header(state), norm_limits={}, row_counts={}, budget_bytes=budget_bytes
+                )
                 scaling = state.scaling or start_first_round(
-                    {}, self._job.current, _CONVERSION_TOKEN_CAPACITY
+                    {}, self._job.current, choose_token_capacity(budget_bytes), requires_key=False
                 )
                 return self._create_result(state, _create_snapshot(header, arrays, scaling), {"skipped": 1.0})
             merge_sum = self._merge_first_round if is_first_round(state.scaling) else self._merge_updates
@@ -138,6 +152,7 @@ class ServerTrainer:
         return arrays
 
     def _pack_model(self, header: StateHeader, arrays: Arrays, scaling: Arrays) -> Buffer:
+        version_one_state = arrays if header.needs_conversion else None
         algorithm, arrays = self._get_algorithm(header), self._convert_arrays(header, arrays)
         # Version 1 gave the banks exact tables, so its rounds are exported exactly.
         declarations = {} if header.needs_conversion else _get_download_segments(algorithm, arrays)
@@ -146,6 +161,7 @@ class ServerTrainer:
             algorithm.get_model(arrays),
             complete_scaling(self._schema, scaling),
             {name: entry.width for name, entry in declarations.items() if isinstance(entry, SparseRows)},
+            version_one_state,
         )
 
     def _create_next_header(self, state: ServerState) -> StateHeader:

@@ -70,6 +70,16 @@ def upgrade_settings(settings: TrainingSettings) -> TrainingSettings:
     return msgspec.structs.replace(settings, options={}) if settings.algorithm == "default" else settings
 
 
+def list_version_one_variants(settings: TrainingSettings) -> list[TrainingSettings]:
+    """Return `settings`, and the same with the defaults of format version 1 for its unset keys."""
+    heads = (settings.head, "global") if settings.head == "auto" else (settings.head,)
+    return [
+        msgspec.structs.replace(settings, head=head, local_steps=local_steps)
+        for head in heads
+        for local_steps in (settings.local_steps, settings.local_steps or 20)
+    ]
+
+
 def compute_job_digest(settings: TrainingSettings, schema: "Schema") -> str:
     """Return a digest of everything that two processes must agree on to exchange updates.
 

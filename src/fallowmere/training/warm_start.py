@@ -1,5 +1,7 @@
 """Starts a run from an exported model."""
 
+from typing import get_args
+
 import msgspec
 import numpy as np
 from safetensors import SafetensorError, safe_open
@@ -7,27 +9,48 @@ from safetensors import SafetensorError, safe_open
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, EXPORTED_BLOCKS, SCORED_BLOCKS, WARM_START, Arrays
 from fallowmere.data.scaling import Scaling, create_identity_scaling
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import has_encrypted_vocabulary
+from fallowmere.data.vocabulary import HASHES, Vocabulary
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
+from fallowmere.models.fraud import ModelSize
 from fallowmere.privacy.base_tables import detach_tables
 from fallowmere.training.blobs import is_finite
 
 PARAMETERS_PREFIX = "parameters."
 SCALING_PREFIX = "scaling."
 SCHEMA_KEY = "schema"
+SETTINGS_KEY = "settings"
 DIMENSIONS_KEY = "dimensions"
 
 
-def read_warm_start_dimensions(path: str) -> Dimensions | None:
-    """Return the dimensions that the exported model at `path` was stored with."""
+def read_warm_start_dimensions(path: str, model_name: str) -> Dimensions | None:
+    """Return the dimensions of the export at `path`, which must be able to start the model `model_name`."""
     try:
         with safe_open(path, framework="numpy") as file:
-            text = (file.metadata() or {}).get(DIMENSIONS_KEY, "null")
+            metadata = file.metadata() or {}
+        text = metadata.get(DIMENSIONS_KEY, "null")
         dimensions: Dimensions | None = msgspec.json.decode(text, type=Dimensions | None)
+        exported_name = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict).get(
+            "model", model_name
+        )
     except (OSError, SafetensorError, msgspec.DecodeError) as error:
         raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
+    # A custom model may have moved to another module. `load_warm_start` compares its sizes.
+    if exported_name != model_name and {exported_name, model_name} & set(get_args(ModelSize)):
+        raise InputError(
+            f"warm_start {path} has model = {exported_name!r}, but training.model is {model_name!r}; "
+            "a warm start cannot change the model"
+        )
     return dimensions
+
+
+def keeps_plain_table(parameters: Arrays, scaling: Arrays) -> bool:
+    """Return whether these are a custom model's warm start with a table that is indexed by plain hashes.
+
+    Only the model's code knows which rows a value has, so they cannot be moved to the ids of a vocabulary.
+    """
+    is_plain = bool(scaling) and Vocabulary.from_arrays(scaling) is None
+    return is_plain and EFFECTS not in parameters and parameters[EMBEDDING].size > 0
 
 
 def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arrays, Arrays]:
@@ -62,9 +85,7 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
     scaling = Scaling.from_arrays(scaling | read_group(SCALING_PREFIX, required)).to_arrays()
     if EFFECTS in parameters:
         return detach_tables(parameters | blocks, scaling, len(schema.categorical), parameters[EFFECTS].size)
-    if not has_encrypted_vocabulary(
-        scaling
-    ):  # The categories get new ids, which a custom table cannot follow.
+    if HASHES in scaling:  # The categories get new ids, which a custom table cannot follow.
         del blocks[EMBEDDING]
     return parameters | blocks, scaling
 

@@ -1,0 +1,14 @@
+# A resumed run of 8a9433c went on revealing labels
+
+Found by the project lead's review of the journal (a model).
+
+**Symptom.** Its uploads still had a gradient for each card's and merchant's table row, which tells an aggregator whether that value had a
+fraud (journal/label-privacy.md).
+
+**Cause.** Such a run has no vocabulary, so anyone can compute a value's row.
+
+**Fix.** In a run without a vocabulary, banks upload empty tables and print a warning once. Encrypting the run instead needs a key that its bundles do not have.
+
+**Cost.** The category tables of such a run get no new gradients. The loss of quality was not measured. A warm start of a built-in model trains them again, encrypted.
+
+**Test.** `test_uploads_of_a_resumed_run_have_no_row_of_a_category_table` in `tests/training/test_migration.py`.

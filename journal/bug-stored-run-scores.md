@@ -1,0 +1,15 @@
+# A stored run of 8a9433c exported other scores
+
+Found by the independent tester of the operator's tools (a model); the private heads by the project lead's checks (a model).
+
+**Symptom.** After the upgrade, a bank's export of the same round scored 6 to 11% higher with a global head. With private heads, one of
+three banks fell from an average precision of 0.226 to 0.159.
+
+**Cause.** 8a9433c stored no fitted head, so the export fitted one with the present methods. Their calibration leaves out the rows that
+are now held out, and their fit ignores the bank's stored residual.
+
+**Fix.** A round of format version 1 is personalized and calibrated as that release did it (`training/version_one_heads.py`).
+
+**Limits.** The fit uses that release's default options, whatever the run had set. A head that 9d71605 has fitted and stored stays in use.
+
+**Test.** `test_bank_exports_the_scores_that_it_stored` in `tests/training/test_migration.py`.

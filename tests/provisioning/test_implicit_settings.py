@@ -1,0 +1,39 @@
+"""`provision` fills in the same options as `simulate`, and keeps them while the run lasts."""
+
+import pytest
+
+from fallowmere.cluster.run_directory import create_manifest
+from fallowmere.cluster.settings import SimulationSettings
+from fallowmere.config import load_node
+from fallowmere.protocol.settings import RoundSettings
+from fallowmere.toml_files import encode_toml
+from fallowmere.training.settings import TrainingSettings
+from tests.support.bundles import create_run
+from tests.support.commands import run_command
+from tests.support.stored_runs import extract_fixture
+
+
+def provision_run(directory, round_count, **training):
+    """Return the training settings of a bank's bundle."""
+    run = create_run(training=TrainingSettings(**training), rounds=RoundSettings(count=round_count))
+    (directory / "run.toml").write_bytes(encode_toml(run))
+    run_command("provision", directory / "run.toml", "--output", directory / "consortium")
+    return load_node(directory / "consortium" / "bundles" / "bank-a").run.training
+
+
+@pytest.mark.parametrize("algorithm", ["fedadam", "fedadam-finetune", "simfbo"])
+def test_deployed_baseline_has_the_options_of_simulate(tmp_path, algorithm):
+    extract_fixture("run_v1", tmp_path)
+    settings = SimulationSettings(
+        training=TrainingSettings(algorithm=algorithm), rounds=RoundSettings(count=60)
+    )
+    expected = create_manifest(tmp_path / "data", settings).settings.training
+    assert expected.options
+    assert provision_run(tmp_path, 60, algorithm=algorithm) == expected
+
+
+def test_extended_run_keeps_its_options_and_the_next_run_gets_its_own(tmp_path):
+    first = provision_run(tmp_path, 60, algorithm="fedadam-finetune")
+    assert provision_run(tmp_path, 100, algorithm="fedadam-finetune") == first
+    next_run = provision_run(tmp_path, 100, algorithm="fedadam-finetune", seed=1)
+    assert (first.options["pretraining_rounds"], next_run.options["pretraining_rounds"]) == (40, 80)

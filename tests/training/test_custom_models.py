@@ -1,0 +1,42 @@
+"""Stored parameters of a custom model are read as they were trained, or refused."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from fallowmere.data.reader import iterate_rows
+from fallowmere.errors import InputError
+from fallowmere.training.server import ServerTrainer
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.simulator import Simulator
+from tests.support import table_model
+from tests.support.stored_runs import FIXTURE_DIRECTORY, extract_fixture
+
+MODEL_NAME = "tests.support.table_model:create_model"
+EXPORT_DIRECTORY = FIXTURE_DIRECTORY / "custom_export_v1"
+
+
+@pytest.fixture
+def data_directory(tmp_path):
+    extract_fixture("run_v1", tmp_path)
+    return tmp_path / "data"
+
+
+def test_warm_start_from_format_version_one_keeps_the_embedding_table(data_directory, tmp_path):
+    settings = TrainingSettings(model=MODEL_NAME, warm_start=str(EXPORT_DIRECTORY / "model.safetensors"))
+    simulator = Simulator(settings, data_directory, tmp_path / "cache")
+    if not simulator.get_view().arrays:
+        simulator.run_round(simulator.bank_ids)
+    model = simulator.get_model()
+    [rows] = iterate_rows(data_directory / "bank-a" / "test.parquet", simulator.schema, model.scaling)
+    expected = pq.read_table(EXPORT_DIRECTORY / "scores.parquet")["score"].to_numpy()
+    np.testing.assert_allclose(simulator.learner.model.score(model.parameters, rows), expected, rtol=1e-2)
+    assert simulator.run_round(simulator.bank_ids)["skipped"] == 0
+
+
+def test_state_of_a_model_with_another_size_is_refused(data_directory, tmp_path, monkeypatch):
+    settings = TrainingSettings(model=MODEL_NAME)
+    simulator = Simulator(settings, data_directory, tmp_path / "cache")
+    monkeypatch.setattr(table_model, "TABLE_SIZE", 32)
+    with pytest.raises(InputError, match="has 128 embedding parameters"):
+        ServerTrainer(settings, simulator.schema).load_state([simulator.result.state])
