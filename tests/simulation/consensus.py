@@ -50,8 +50,9 @@ class ByteState:
 class ByteTrainer:
     """The part of `ServerTrainer` that `Committer` calls. Every twentieth round or so is a snapshot."""
 
-    def __init__(self, rng):
+    def __init__(self, rng, has_whole_states):
         self._rng = rng
+        self._has_whole_states = has_whole_states
 
     def check_job(self, job):
         assert job == _POLICY.job
@@ -63,6 +64,8 @@ class ByteTrainer:
         return ByteState(b"".join(chain))
 
     def merge_round(self, state, total, contributor_count):
+        if self._has_whole_states:
+            return self._create_result(state.content[-8:] + self._rng.randbytes(8), is_snapshot=True)
         is_snapshot = self._rng.random() < 0.05
         return self._create_result(state.content * is_snapshot + self._rng.randbytes(8), is_snapshot)
 
@@ -86,12 +89,19 @@ class Workload:
     Attributes:
         acknowledgements: Notified at the instant at which a write or commit returns.
         damaged_names: The replicas that have lost data and have not caught up since.
+        foreign_names: The replicas that may have the directory of an abandoned history.
+        is_paused: Leaders write keys, and commit no further round.
+        needs_all_replicas: Whether a recovery includes every other replica, or only a majority.
     """
 
     def __init__(self, rng, pause_seconds):
         self.outcome = Outcome()
         self.acknowledgements = Signal()
         self.damaged_names = set()
+        self.foreign_names = set()
+        self.has_whole_states = False
+        self.is_paused = False
+        self.needs_all_replicas = True
         self.replicas = None
         self.last_round = -1
         self._rng = rng
@@ -103,6 +113,13 @@ class Workload:
         self._leaders = {}
         self._marks_by_epoch = {}
         self._served_rounds = {}
+        self._acknowledged_states = {}
+
+    def abandon_history(self):
+        """Expect nothing of what was acknowledged so far. All replicas must be stopped."""
+        self.last_round = -1
+        for expectations in (self._digests, self._values, self._leaders, self._marks_by_epoch):
+            expectations.clear()
 
     def check_property(self, name, holds, description):
         if not holds:
@@ -130,6 +147,13 @@ class Workload:
                         self._check_record(head)
             await asyncio.sleep(0.05)
 
+    async def observe_permanent_states(self):
+        """Check that the states of the latest acknowledged rounds stay on a majority."""
+        while True:
+            for round_number, state in list(self._acknowledged_states.items())[-4:]:
+                self._check_holders(round_number, {state})
+            await asyncio.sleep(0.05)
+
     def _check_record(self, record):
         digest = compute_record_digest(record)
         is_same = self._digests.setdefault(record.round, digest) == digest
@@ -139,14 +163,14 @@ class Workload:
         process = current_process.get()
         is_only_leader = self._leaders.setdefault(leadership.epoch, process) is process
         self.check_property("single_leader", is_only_leader, f"epoch {leadership.epoch} has two leaders")
-        committer = Committer(_POLICY, ByteTrainer(self._rng), replica, leadership)
+        committer = Committer(_POLICY, ByteTrainer(self._rng, self.has_whole_states), replica, leadership)
         head = await committer.load_head()
         index = self._check_takeover(leadership.epoch, head, committer, await leadership.read_prefix("key/"))
         while True:
             index += 1
             puts = {f"key/{index:06d}": self._rng.randbytes(4)}
             deletes = [f"key/{index - KEY_WINDOW:06d}"]
-            if self._rng.random() < 0.25:
+            if self._rng.random() < 0.25 or self.is_paused:
                 await leadership.write(puts, deletes)
             else:
                 merged = await committer.merge_round(head, _SEAL, None)
@@ -200,19 +224,21 @@ class Workload:
         self.last_round = max(self.last_round, record.round)
         self.outcome.coverage["commit"] += 1
         self.outcome.commit_times.append(get_loop_time())
+        self._acknowledged_states[record.round] = record.state
+        self._check_holders(record.round, self._chains[record.state])
+
+    def _check_holders(self, round_number, chain):
         machines = self.replicas.machines.values()
-        holders = [
-            machine.name for machine in machines if self._may_count(machine, self._chains[record.state])
-        ]
+        holders = [machine.name for machine in machines if self._may_count(machine, chain)]
         self.check_property(
-            "majority", 2 * len(holders) > len(machines), f"only {holders} have round {record.round}"
+            "majority", 2 * len(holders) > len(machines), f"only {holders} have round {round_number}"
         )
 
     def _may_count(self, machine, chain):
         """Return whether the disk of `machine` has all of `chain`, or may have lost it in a fault."""
         if machine.is_running and machine.replica.get_status().report.is_trusted:
             self.damaged_names.discard(machine.name)
-        if machine.name in self.damaged_names:
+        if machine.name in self.damaged_names | self.foreign_names:
             return True
         missing = chain
         with suppress(FileNotFoundError, DataUnavailableError):
@@ -222,12 +248,14 @@ class Workload:
             )
         return not missing
 
-    async def wait_for_recovery(self):
-        """Wait until every replica serves a round that was committed after this call."""
-        target_round, deadline = self.last_round + 1, get_loop_time() + RECOVERY_TIMEOUT_SECONDS
+    async def wait_for_recovery(self, names=None, round_count=1):
+        """Wait until `names`, or all that are not foreign, serve `round_count` further rounds."""
+        names = names or [name for name in self.replicas.machines if name not in self.foreign_names]
+        required_count = len(names) if self.needs_all_replicas else len(names) // 2 + 1
+        target_round, deadline = self.last_round + round_count, get_loop_time() + RECOVERY_TIMEOUT_SECONDS
         while get_loop_time() < deadline and not (self.outcome.violations or self.replicas.failures):
-            statuses = [machine.replica.get_status() for machine in self.replicas.machines.values()]
-            if all(
+            statuses = [self.replicas.machines[name].replica.get_status() for name in names]
+            if required_count <= sum(
                 item.report.phase is Phase.SERVING and item.report.head_round >= target_round
                 for item in statuses
             ):
@@ -239,9 +267,9 @@ class Workload:
             )
 
 
-async def _run_faults(rng):
+async def _run_faults(rng, inject_faults, replica_count):
     workload = Workload(rng, rng.choice((0.1, 0.3)))
-    names = [f"replica-{index}" for index in range(rng.choice((3, 3, 3, 3, 3, 3, 3, 5)))]
+    names = [f"replica-{index}" for index in range(replica_count or rng.choice((3, 3, 3, 3, 3, 3, 3, 5)))]
     loop, retention = asyncio.get_running_loop(), RetentionSettings(recent_rounds=2)
     async with run_replica_set(names, rng, workload.run_coordinator, b"".join, retention) as replicas:
         loop.set_exception_handler(
@@ -249,7 +277,7 @@ async def _run_faults(rng):
         )
         workload.replicas = replicas
         observer = asyncio.create_task(workload.observe_replicas())
-        await FaultScript(replicas, workload, rng).inject_faults()
+        await inject_faults(replicas, workload, rng)
         await workload.wait_for_recovery()
         observer.cancel()
     for failure in replicas.failures:
@@ -263,8 +291,23 @@ async def _run_faults(rng):
     return workload.outcome
 
 
-def run_consensus_schedule(seed):
-    """Return the outcome of the schedule `seed`. Limits are scaled down so that small states reach them."""
+def run_consensus_schedule(seed, script_type=FaultScript, replica_count=None):
+    """Return the outcome of the schedule `seed` of `script_type`."""
+    return run_scenario(lambda *arguments: script_type(*arguments).inject_faults(), seed, replica_count)
+
+
+def check_scenario(inject_faults, seed_count=3, replica_count=3):
+    """Assert that `run_scenario` finds no violation with any of the first `seed_count` seeds."""
+    for seed in range(seed_count):
+        violations = run_scenario(inject_faults, seed, replica_count).violations
+        assert not violations, f"seed {seed}: {violations}"
+
+
+def run_scenario(inject_faults, seed, replica_count):
+    """Return the outcome of `inject_faults(replicas, workload, rng)`, after which the replicas must recover.
+
+    Limits are scaled down so that small states reach them.
+    """
     with (
         mock.patch.object(committer_module, "time", SimpleNamespace(time=get_loop_time)),
         mock.patch.object(leadership_module, "MAX_STAGED_BLOB_BYTES", 64),
@@ -275,4 +318,4 @@ def run_consensus_schedule(seed):
             MAX_DELTA_BYTES_IN_MEMORY=32,
         ),
     ):
-        return run_virtually(_run_faults(random.Random(seed)), seed)
+        return run_virtually(_run_faults(random.Random(seed), inject_faults, replica_count), seed)

@@ -8,7 +8,9 @@ from tests.simulation.replicas import is_writing
 
 
 class FaultScript:
-    """Draws the conditions of one schedule, and then one to four faults."""
+    """Draws the conditions of one schedule, and then one to four faults of `fault_names`, or of all."""
+
+    fault_names = None
 
     def __init__(self, replicas, workload, rng):
         self._replicas = replicas
@@ -27,6 +29,7 @@ class FaultScript:
     async def inject_faults(self):
         """Return when every fault has ended."""
         faults = [getattr(self, name) for name in sorted(vars(FaultScript)) if name.startswith("_inject_")]
+        faults = [getattr(self, f"_inject_{name}") for name in self.fault_names or ()] or faults
         if self._rng.random() < 0.85:
             await self._workload.wait_for_recovery()
         async with open_task_group() as tasks:

@@ -111,6 +111,7 @@ class EtcdModel:
         running: The running member of each replica.
         swaps_lost_until: Until then, every compare-and-swap is lost.
         watches_held_until: Until then, no watch delivers anything.
+        batches_held_watches: A held watch then delivers all revisions in one batch.
         watch_gap_rate: The share of revisions that a watch skips, as etcd does in known defects.
     """
 
@@ -120,6 +121,7 @@ class EtcdModel:
         self.running = {}
         self.members = {}
         self.swaps_lost_until = self.watches_held_until = self.watch_gap_rate = 0.0
+        self.batches_held_watches = False
         self._ids = itertools.count(1)
 
     def add_member(self, name, cluster, is_learner):
@@ -232,6 +234,8 @@ class _ModelClient:
             batch = list(enumerate(cluster.transactions[revision - 1 :], revision + 1))
             await asyncio.sleep(self._links.draw_delay(leader.name, member.name))
             await asyncio.sleep(model.watches_held_until - get_loop_time())
+            if model.batches_held_watches and cluster.find_leader(member):
+                batch = list(enumerate(cluster.transactions[revision - 1 :], revision + 1))
             revision += len(batch)
             yield [item for item in batch[:-1] if model.rng.random() >= model.watch_gap_rate] + batch[-1:]
 

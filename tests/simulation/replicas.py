@@ -62,8 +62,15 @@ class Machine:
         shutil.rmtree(self.state_directory)
         self.state_directory.mkdir()
         for path, content in backup.items():
-            path.parent.mkdir(exist_ok=True)
+            path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(content)
+
+    def read_relative_files(self):
+        """Return a backup for `restore_relative_files` of any machine."""
+        return {path.relative_to(self.state_directory): item for path, item in self.read_files().items()}
+
+    def restore_relative_files(self, backup):
+        self.restore_files({self.state_directory / path: content for path, content in backup.items()})
 
 
 class ReplicaSet:
@@ -85,7 +92,7 @@ class ReplicaSet:
         self._compact_chain = compact_chain
         self._retention = retention
 
-    def start_replica(self, name):
+    def start_replica(self, name, force_recovery=False):
         """Start `name`, unless it is running."""
         machine = self.machines[name]
         if machine.is_running:
@@ -99,7 +106,8 @@ class ReplicaSet:
         machine.state_directory.mkdir(exist_ok=True)
         machine.process = asyncio.get_running_loop().create_process(name)
         machine.process.draw_thread_seconds = draw_thread_seconds
-        machine.replica, machine.storage = Replica(name, partial(self._open_environment, machine)), None
+        machine.replica = Replica(name, partial(self._open_environment, machine), force_recovery)
+        machine.storage = None
         machine.task = machine.process.spawn(self._run_process(machine.replica, machine.task))
 
     def kill_replica(self, name, loses_power=False):

@@ -29,7 +29,9 @@ class Assembly:
             environment, self.history, self.blobs, self.peers, signal, self.get_report
         )
         self.campaign = Campaign(self.peers, self.monitor, signal, self.get_report, self._create_leadership)
-        self.service = PeerService(self.history, self.blobs, self.monitor, signal, self.get_report)
+        self.service = PeerService(
+            self.history, self.blobs, self.peers, self.monitor, signal, self.get_report
+        )
 
     async def run(self) -> None:
         """Run every background task until one fails."""
@@ -41,6 +43,7 @@ class Assembly:
                 self.monitor.sample_health(self._is_leading),
                 self.monitor.answer_probes(),
                 self.supervisor.run(),
+                self.supervisor.skip_idle_seeds(),
                 self.campaign.run(),
                 self.campaign.track_stability(),
                 self.history.follow_commits(),
@@ -59,13 +62,20 @@ class Assembly:
             name=self._environment.name,
             phase=self.supervisor.phase,
             is_trusted=self.supervisor.is_trusted,
+            is_forced=self.history.is_forced,
+            is_damaged=self.supervisor.is_damaged,
+            unjoinable_generation=self.supervisor.unjoinable_generation,
+            followed_name=self.supervisor.find_followed_name(),
             lineage=storage.lineage,
             promised_generation=state.promised_generation,
             watermark=state.watermark,
             has_staged_write=state.has_staged_write,
-            origin=tail.origin,
+            summary=state.summary,
+            origin=self.history.origin,
             head_round=tail.round,
             head_digest=tail.digest,
+            verified_head=self.history.verified_head,
+            forked_names=self.history.list_forked_names(),
             epoch=self.history.position.epoch,
             is_leading=is_leading,
             sees_leader=is_leading or any(report.is_leading for report in self.peers.reports.values()),

@@ -127,6 +127,11 @@ class Blobs:
             record = Head(encoded).record
             await self._ensure_files([item for item in record.blobs if item not in write.blobs], record.round)
 
+    async def store_staged_blobs(self) -> None:
+        """Give files to the blobs of the staged write, which the mirror drops when it moves on."""
+        if (staged := self._storage.staged_write) is not None and HEAD_KEY in staged.changes:
+            await self._ensure_files(list(staged.blobs), self._storage.state.summary.head.round)
+
     async def verify_blobs(self, record: CommitRecord) -> None:
         """Return once this replica has an intact copy of each blob of `record`."""
         await _run_concurrently(self._read_or_repair, record.blobs)

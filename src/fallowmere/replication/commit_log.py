@@ -93,5 +93,8 @@ class CommitLog:
             log_event("commit_log_truncated", record_count=len(index.entries), discarded_bytes=len(discarded))
             with self._path.with_name(DISCARDED_FILE_NAME).open("ab") as discarded_file:
                 discarded_file.write(discarded)
+                discarded_file.flush()
+                os.fsync(discarded_file.fileno())
+            sync_directory(self._path.parent)
             self._file.truncate(index.byte_count)
         self.synchronize()

@@ -116,7 +116,9 @@ def select_serving(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[R
     return [
         report
         for report in (own, *peers)
-        if report.phase is Phase.SERVING and report.promised_generation == own.promised_generation
+        if report.phase is Phase.SERVING
+        and report.promised_generation == own.promised_generation
+        and report.watermark.generation == own.watermark.generation
     ]
 
 

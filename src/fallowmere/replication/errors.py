@@ -11,6 +11,14 @@ class SupersededError(FallowmereError):
     """This replica has promised a later generation than that of the write."""
 
 
+class UnjoinableError(SupersededError):
+    """A generation has no serving majority, because replicas fail to join its etcd cluster."""
+
+
+class HistoryConflictError(FallowmereError):
+    """This replica has acknowledged rounds that the generation lacks, and no override abandons them."""
+
+
 class DataUnavailableError(FallowmereError):
     """A blob or commit record is missing, or its content does not have its digest."""
 

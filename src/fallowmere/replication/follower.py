@@ -10,12 +10,21 @@ from contextlib import aclosing
 
 from fallowmere.events import log_event
 from fallowmere.replication.blobs import Blobs
-from fallowmere.replication.errors import DataUnavailableError, EtcdError, WatchGapError
+from fallowmere.replication.errors import DataUnavailableError, EtcdError, SupersededError, WatchGapError
 from fallowmere.replication.history import History, Position
 from fallowmere.replication.peers import RETRY_SECONDS
 from fallowmere.replication.ports import EtcdApi
-from fallowmere.replication.reports import Watermark
-from fallowmere.replication.writes import BARRIER_KEY, EPOCH_KEY, GENERATION_KEY, HEAD_KEY, Changes, Head
+from fallowmere.replication.reports import Ancestor, Watermark
+from fallowmere.replication.writes import (
+    ANCESTRY_KEY,
+    BARRIER_KEY,
+    EPOCH_KEY,
+    GENERATION_KEY,
+    HEAD_KEY,
+    Changes,
+    Head,
+    decode_ancestry,
+)
 
 BARRIER_TIMEOUT_SECONDS = 2.0
 
@@ -68,15 +77,19 @@ class Follower:
             revision, entries = await self._client.read_all()
             if (generation := entries.get(GENERATION_KEY)) != b"%d" % self._generation:
                 raise EtcdError(f"etcd has generation {generation!r}, expected {self._generation}")
+            ancestry = decode_ancestry(entries.get(ANCESTRY_KEY))
+            await self._check_generation_number(ancestry)
             watermark = Watermark(self._generation, revision)
             if watermark < (mirrored := self._history.storage.state.watermark):
                 raise EtcdError(f"etcd answered a read at {watermark}, and the mirror is at {mirrored}")
             head = Head(entries[HEAD_KEY]) if HEAD_KEY in entries else None
+            is_overridden = is_first_load and self._history.is_overridden(ancestry)
             if is_first_load:
-                await self._history.discard_abandoned_records(head)
+                await self._history.discard_abandoned_records(head, is_overridden)
             try:
                 if head is not None:
-                    await self._history.log_ancestors(head, await self._history.read_mirrored_head())
+                    previous = await self._history.read_mirrored_head()
+                    await self._history.log_ancestors(head, previous, is_overridden)
                     await self._blobs.ensure_chain(head.record, known_round=-1)
                     await self._blobs.verify_blobs(head.record)
             except DataUnavailableError as error:
@@ -84,11 +97,20 @@ class Follower:
                 self._on_delay(str(error))
                 await asyncio.sleep(RETRY_SECONDS)
             else:
+                await self._history.archive_abandoned_writes(head, ancestry)
+                await self._blobs.store_staged_blobs()
                 await self._history.replace_entries(
                     Position(watermark, int(entries[EPOCH_KEY]), head), entries
                 )
                 self.is_blocked = False
                 return
+
+    async def _check_generation_number(self, ancestry: tuple[Ancestor, ...]) -> None:
+        """Make the replicas start the next generation if the mirror has another one with the same number."""
+        state = self._history.storage.state
+        if state.watermark.generation == self._generation and state.summary.ancestry != ancestry:
+            await self._history.promise_generation(max(self._generation + 1, state.promised_generation))
+            raise SupersededError(f"the mirror has generation {self._generation} of another history")
 
     async def _apply_batch(self, batch: Sequence[tuple[int, Changes]]) -> None:
         watermark, epoch, head = self._history.position
@@ -106,6 +128,7 @@ class Follower:
         if head is not None and HEAD_KEY in final_values:
             await self._blobs.wait_for_leader_transfer(head.record)
             await self._blobs.ensure_chain(head.record, known_round)
+        await self._blobs.store_staged_blobs()
         epoch = int(final_values.get(EPOCH_KEY) or epoch)
         position = Position(Watermark(self._generation, revision), epoch, head)
         await self._history.apply_changes(position, final_values)

@@ -5,22 +5,45 @@ disk was wiped or rolled back meanwhile, so its report is not trusted until it h
 a minority loses data, a *recovery quorum* still includes an intact copy of every acknowledged write and
 of every promise: a majority, plus one replica for each untrusted report, up to all replicas.
 A restarted replica counts as trusted if its witness vouches for its disk and its peers confirm the witness.
+A disk that is known to be damaged, or to hold another history than a majority, counts as a wiped one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from fallowmere.plurals import format_count
+from fallowmere.replication.divergence import (
+    are_different_runs,
+    has_new_override,
+    have_diverged,
+    lacks_rounds,
+    list_foreign_names,
+)
 from fallowmere.replication.election import count_more_central
-from fallowmere.replication.reports import Lineage, PeerIncarnation, Phase, ReplicaReport, get_majority
+from fallowmere.replication.reports import (
+    Lineage,
+    PeerIncarnation,
+    Phase,
+    ReplicaReport,
+    Watermark,
+    get_majority,
+)
+
+_BACKUP_ADVICE = "restore a backup that has all files of one moment, including mirror.sqlite-wal"
 
 
 class Wait(Struct, frozen=True):
-    """Start nothing, and leave a running member alone."""
+    """Start nothing, and leave a running member alone unless `stops_member`.
+
+    Attributes:
+        seed_name: The replica that should start the next generation now, if that is the reason.
+    """
 
     reason: str
+    seed_name: str | None = None
+    stops_member: bool = False
 
 
 class Join(Struct, frozen=True):
@@ -31,25 +54,43 @@ class Join(Struct, frozen=True):
 
 
 class Seed(Struct, frozen=True):
-    """Start `generation` from this replica's copy of the data, if `confirm_seed` agrees."""
+    """Start `generation` from this replica's copy of the data, if `confirm_seed` agrees.
+
+    Attributes:
+        skipped_names: The replicas that count as unreachable if their disks are newer.
+    """
 
     generation: int
+    skipped_names: Set[str] = frozenset()
 
 
 Decision = Wait | Join | Seed
 
 
-def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], names: Sequence[str]) -> Decision:
+def decide_start(
+    own: ReplicaReport,
+    peers: Sequence[ReplicaReport],
+    names: Sequence[str],
+    skipped_names: Set[str] = frozenset(),
+) -> Decision:
     """Return what the replica `own` does next.
 
     Args:
         peers: The reports of the other reachable replicas, all received since this process started.
         names: All configured replicas.
+        skipped_names: The peers that were chosen to start a generation, and did not.
     """
-    reports = [own, *peers]
-    if wait := _check_origins(reports):
+    foreign_names = list_foreign_names([own, *peers], len(names))
+    waits = {
+        report.name: _check_foreign_disk(report, [own, *peers])
+        for report in (own, *peers)
+        if report.name in foreign_names
+    }
+    if wait := waits.get(own.name):
         return wait
-    generation = max(report.promised_generation for report in reports)
+    own, *peers = reports = _discount_disks([own, *peers], foreign_names, len(names))
+    # A foreign disk that will not join is no reason to end a generation.
+    generation = max(report.promised_generation for report in reports if not waits.get(report.name))
     phases = {report.name: report.phase for report in reports if report.promised_generation == generation}
     if phases.get(own.name) is Phase.SERVING:
         return Wait("the member is serving")
@@ -58,18 +99,32 @@ def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], names: Sequ
     if serving_names := tuple(name for name, phase in phases.items() if phase is Phase.SERVING):
         if own.phase is Phase.BLOCKED and own.promised_generation == generation:
             return Wait(f"waiting for the latest round from {', '.join(serving_names)}")
-        return Join(generation, serving_names)
+        serving = [item for item in reports if item.name in serving_names and own.name not in foreign_names]
+        return _check_divergence(own, serving) or Join(generation, serving_names)
     if Phase.SEEDING in phases.values():
         return Wait(f"generation {generation} is starting")
+    for peer in peers:
+        is_unseen = peer.followed_name is not None and all(
+            item.name != peer.followed_name for item in reports
+        )
+        if is_unseen and peer.name in phases and peer.name not in foreign_names:
+            return Wait(
+                f"{peer.followed_name} is unreachable, and runs generation {generation} with {peer.name}"
+            )
     if wait := _check_disks(reports, names):
         return wait
     # The seed serves first and hosts the first Raft leader, so among equals it is the one that should lead.
     ranked = sorted(reports, key=lambda report: (count_more_central(report, reports), report.name))
-    newest = max(ranked, key=lambda report: report.position)
+    candidates = [report for report in ranked if report.name not in skipped_names]
+    newest = max(candidates, key=lambda report: report.position)
+    if wait := _check_seed_history(newest, reports, foreign_names):
+        return wait
     if newest.name != own.name:
-        return Wait(f"{newest.name} has the newest data and starts the next generation")
+        return Wait(f"{newest.name} has the newest data and starts the next generation", newest.name)
     # No two replicas can choose the same number.
-    return Seed((generation // len(names) + 1) * len(names) + sorted(names).index(own.name))
+    cycle = max(report.promised_generation for report in reports) // len(names) + 1
+    seed = Seed(cycle * len(names) + sorted(names).index(own.name), frozenset(skipped_names))
+    return check_recovery_quorum(own, _omit_skipped(seed, own, peers), names) or seed
 
 
 def confirm_seed(
@@ -82,10 +137,24 @@ def confirm_seed(
     """
     if own.promised_generation != seed.generation:
         return Wait(f"generation {own.promised_generation} supersedes generation {seed.generation}")
-    promised = [peer for peer in peers if peer.promised_generation == seed.generation]
+    foreign_names = list_foreign_names([own, *peers], len(names))
+    if own.name in foreign_names:
+        return Wait("a majority has another history")
+    own, *peers = _discount_disks([own, *peers], foreign_names, len(names))
+    if wait := _check_seed_history(own, [own, *peers], foreign_names):
+        return wait
+    promised = [
+        peer for peer in _omit_skipped(seed, own, peers) if peer.promised_generation == seed.generation
+    ]
     if any(report.position > own.position for report in promised):
         return Wait("another replica has newer data")
     return check_recovery_quorum(own, promised, names) or seed
+
+
+def is_overridden(reports: Sequence[ReplicaReport], names: Sequence[str]) -> bool:
+    """Return whether a generation that is seeded with `reports` relies on the operator's override."""
+    foreign_names = list_foreign_names(reports, len(names))
+    return any(report.is_forced and report.name not in foreign_names for report in reports)
 
 
 def check_recovery_quorum(
@@ -127,12 +196,98 @@ def _has_current_disk(report: ReplicaReport, reports: Sequence[ReplicaReport], r
     return sum(other.is_trusted for other in confirming) + max(witnessed_count - minority + 1, 0) >= minority
 
 
-def _check_origins(reports: Sequence[ReplicaReport]) -> Wait | None:
-    origins = {report.name: report.origin for report in reports if report.origin is not None}
-    if len(set(origins.values())) <= 1:
-        return None
-    descriptions = ", ".join(f"{name}: {origin[:8]}" for name, origin in sorted(origins.items()))
-    return Wait(f"the state directories belong to different runs ({descriptions}); empty the foreign one")
+def _omit_skipped(seed: Seed, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[ReplicaReport]:
+    return [peer for peer in peers if peer.name not in seed.skipped_names or peer.position <= own.position]
+
+
+def _discount_disks(
+    reports: Sequence[ReplicaReport], foreign_names: Sequence[str], replica_count: int
+) -> list[ReplicaReport]:
+    """Return `reports`, with each foreign or damaged disk as a wiped one that has kept its promise."""
+    # Another seed would need the same data if that belongs to a logged round.
+    damaged_names = {
+        report.name
+        for report in reports
+        if report.is_damaged
+        and any(_has_round(other, report.head_round) for other in reports if other is not report)
+    }
+    empty_names = {item.name for item in reports if not item.watermark.generation and not item.is_trusted}
+    if len({*foreign_names, *damaged_names, *empty_names}) >= get_majority(replica_count):
+        damaged_names = set()
+    return [
+        replace(
+            report,
+            phase=Phase.WAITING,
+            is_trusted=False,
+            lineage=replace(report.lineage, predecessors=()),
+            watermark=Watermark(),
+            has_staged_write=False,
+            summary=None,
+        )
+        if report.name in (*foreign_names, *damaged_names)
+        else report
+        for report in reports
+    ]
+
+
+def _has_round(report: ReplicaReport, round_number: int) -> bool:
+    return report.summary is None or report.summary.head.round >= round_number
+
+
+def _check_foreign_disk(own: ReplicaReport, reports: Sequence[ReplicaReport]) -> Wait | None:
+    """Return why `own`, whose history a majority does not have, must keep it."""
+    for peer in reports:
+        if peer is own or not (have_diverged(own, peer) and lacks_rounds(peer, own)):
+            continue
+        if are_different_runs(own, peer):
+            return _describe_divergence(own, peer)
+        if not own.is_forced and not (
+            own.summary and peer.summary and has_new_override(peer.summary.ancestry, own.summary)
+        ):
+            return Wait(
+                f"this replica's rounds up to {own.head_round} are from a history that a majority has "
+                "abandoned; move its state directory away, or abandon its rounds with --force-recovery",
+                stops_member=True,
+            )
+    return None
+
+
+def _check_divergence(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> Wait | None:
+    others = (other for other in reports if other is not report and have_diverged(report, other))
+    return next((replace(_describe_divergence(report, other), stops_member=False) for other in others), None)
+
+
+def _describe_divergence(first: ReplicaReport, second: ReplicaReport) -> Wait:
+    if are_different_runs(first, second):
+        descriptions = ", ".join(
+            sorted(f"{item.name}: {(item.origin or '')[:8]}" for item in (first, second))
+        )
+        reason = f"the state directories belong to different runs ({descriptions}); empty the foreign one"
+    else:
+        descriptions = ", ".join(sorted(f"{item.name}: round {item.head_round}" for item in (first, second)))
+        reason = (
+            f"the state directories have different histories ({descriptions}); move the abandoned one away"
+        )
+    return Wait(reason, stops_member=True)
+
+
+def _check_seed_history(
+    seed: ReplicaReport, reports: Sequence[ReplicaReport], foreign_names: Sequence[str]
+) -> Wait | None:
+    """Return why a generation from the disk of `seed` would lack something that `reports` have committed."""
+    reports = [report for report in reports if report.name not in foreign_names]
+    if wait := _check_divergence(seed, reports):
+        return wait
+    for report in reports:
+        round_number = report.head_round
+        if report.summary and (report.is_forced or report.summary.is_log_ahead):
+            round_number = min(round_number, report.summary.head.round)
+        if seed.summary and seed.summary.head.round < round_number:
+            return Wait(
+                f"{report.name} has committed round {round_number}, but the newest usable mirror, of "
+                f"{seed.name}, ends at round {seed.summary.head.round}; {_BACKUP_ADVICE}"
+            )
+    return None
 
 
 def _check_quorum(reports: Sequence[ReplicaReport], names: Sequence[str]) -> Wait | None:
@@ -153,7 +308,7 @@ def _check_quorum(reports: Sequence[ReplicaReport], names: Sequence[str]) -> Wai
 def _check_disks(reports: Sequence[ReplicaReport], names: Sequence[str]) -> Wait | None:
     if not any(report.watermark.generation for report in reports):
         if any(report.head_round >= 0 for report in reports):
-            return Wait("rounds were committed, but no replica has an intact mirror; restore a backup")
+            return Wait(f"rounds were committed, but no replica has an intact mirror; {_BACKUP_ADVICE}")
         return None
     empty_names = sorted(
         report.name for report in reports if not report.promised_generation and not report.is_trusted

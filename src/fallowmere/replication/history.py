@@ -3,21 +3,27 @@
 etcd holds only the latest commit record. Before the mirror moves on to the record of round N, the commit log
 has every round before N. Whoever acknowledges a write therefore has the whole history. Round N itself enters
 the log only once it is known to be on a majority, so the log never shows a round that could still be lost.
+A verified record leaves the log only under the operator's override, and after the disk has been archived.
 """
 
-from collections.abc import Iterator
+import secrets
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
+
+import msgspec
 
 from fallowmere.concurrency import Signal, open_task_group
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.records import CommitRecord, decode_record
-from fallowmere.replication.errors import DataUnavailableError, PeerError
+from fallowmere.replication.divergence import extend_ancestry, has_new_override, lacks_led_generation
+from fallowmere.replication.errors import DataUnavailableError, HistoryConflictError, PeerError
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import Environment, EtcdApi
 from fallowmere.replication.record_index import LogTail
-from fallowmere.replication.reports import Watermark
+from fallowmere.replication.reports import Ancestor, RecordId, Watermark
 from fallowmere.replication.writes import (
+    ANCESTRY_KEY,
     DATA_PREFIX,
     EPOCH_KEY,
     GENERATION_KEY,
@@ -44,11 +50,18 @@ class Position(NamedTuple):
 
 
 class History:
-    """The replicated state of one replica, apart from the blobs."""
+    """The replicated state of one replica, apart from the blobs.
+
+    Attributes:
+        is_forced: The operator's override applies, until the replica serves.
+    """
 
     def __init__(self, environment: Environment, peers: Peers, signal: Signal) -> None:
         self.storage = environment.storage
         self.position = Position(Watermark(), 0, None)
+        self.is_forced = False
+        self._unverified_digest: str | None = None
+        self._is_archived = False
         self._revocations = environment.revocations
         self._peers = peers
         self._signal = signal
@@ -57,6 +70,39 @@ class History:
     def tail(self) -> LogTail:
         """The end of the commit log."""
         return self.storage.index.tail
+
+    @property
+    def verified_head(self) -> RecordId:
+        """The last record of the log that cannot be a damaged line, and that the mirror has reached."""
+        index, summary = self.storage.index, self.storage.state.summary
+        tail = index.tail
+        round_number = tail.round - (tail.digest == self._unverified_digest)
+        if summary.is_log_ahead:
+            round_number = min(round_number, summary.head.round)
+        return RecordId(round_number, index.entries[round_number].digest) if round_number >= 0 else RecordId()
+
+    @property
+    def origin(self) -> str | None:
+        """The digest of round 0, if the log has verified it."""
+        entries = self.storage.index.entries
+        return entries[0].digest if entries and self.verified_head.round >= 0 else None
+
+    def list_forked_names(self) -> tuple[str, ...]:
+        """Return the peers whose verified head differs from this replica's verified record of that round."""
+        verified_round = self.verified_head.round
+        return tuple(
+            name
+            for name, report in self._peers.reports.items()
+            if report.verified_head.round <= verified_round
+            and not self.storage.index.has_record(*report.verified_head)
+        )
+
+    async def verify_tail(self) -> None:
+        """Check the last line of the log against the mirror. Its successor verifies every other line."""
+        digests = [self.storage.state.summary.head.digest]
+        if (head := await self.read_mirrored_head()) is not None:
+            digests += [head.digest, head.record.parent]
+        self._unverified_digest = None if self.tail.digest in digests else self.tail.digest
 
     async def load_revocations(self) -> None:
         """Refuse the certificates that this disk lists as revoked."""
@@ -96,13 +142,16 @@ class History:
         count = min(last_round + 1 - first_round, RECORD_PAGE_COUNT)
         return await self.storage.read_records(first_round, count)
 
-    async def export_mirror(self, client: EtcdApi, generation: int) -> None:
+    async def export_mirror(self, client: EtcdApi, generation: int, is_forced: bool) -> None:
         """Copy the mirror and its staged write, which may have been acknowledged, into an empty cluster."""
         await self.storage.verify_entries()
         entries: dict[str, bytes | None] = {EPOCH_KEY: b"0", **await self.storage.read_entries("")}
         if (staged := self.storage.staged_write) is not None:
             entries.update(staged.changes)
         entries.pop(GENERATION_KEY, None)
+        summary = self.storage.state.summary
+        ancestor = Ancestor(generation, secrets.token_hex(8), summary.epoch, is_forced)
+        entries[ANCESTRY_KEY] = msgspec.json.encode(extend_ancestry(summary.ancestry, ancestor))
         batches = _split_entries(entries)
 
         async def write_batches() -> None:
@@ -124,6 +173,7 @@ class History:
         """Replace the mirror by `entries`, the content of etcd at `position`, after `log_ancestors`."""
         self._revocations.add(parse_revoked_serials(entries))
         await self.storage.replace_entries(position.watermark, entries)
+        self._unverified_digest, self._is_archived = None, False
         self.position = position
         self._signal.notify()
 
@@ -155,18 +205,40 @@ class History:
             assert self.position.head is not None
             await self.log_head(self.position.head)
 
-    async def discard_abandoned_records(self, head: Head | None) -> None:
-        """Discard the records beyond `head`, which only a damaged line or a forced recovery leaves."""
-        is_logged = head is not None and self.storage.index.has_record(head.record.round, head.digest)
-        await self.storage.truncate_records(0 if head is None else head.record.round + is_logged)
+    def is_overridden(self, ancestry: Sequence[Ancestor]) -> bool:
+        """Return whether the operator has chosen the generation with `ancestry` over this disk's history."""
+        return self.is_forced or has_new_override(ancestry, self.storage.state.summary)
 
-    async def log_ancestors(self, head: Head, previous: Head | None) -> None:
+    async def discard_abandoned_records(self, head: Head | None, is_overridden: bool) -> None:
+        """Discard the records beyond `head`, which only a damaged line or another history leaves."""
+        if head is None or self.tail.round > head.record.round:
+            await self._abandon_rounds(0 if head is None else head.record.round + 1, is_overridden)
+        if head is not None and not self.storage.index.has_record(head.record.round, head.digest):
+            await self._truncate_log(head.record.round, is_overridden)
+
+    async def archive_abandoned_writes(self, head: Head | None, ancestry: Sequence[Ancestor]) -> None:
+        """Archive the disk if the generation with `head` and `ancestry` may lack acknowledged writes of it.
+
+        The log must have the ancestors of `head`.
+        """
+        summary = self.storage.state.summary
+        is_head_kept = self.storage.index.has_record(*summary.head) or (
+            head is not None and head.digest == summary.head.digest
+        )
+        if lacks_led_generation(ancestry, summary) or (self.is_overridden(ancestry) and not is_head_kept):
+            await self._write_archive()
+
+    async def log_ancestors(self, head: Head, previous: Head | None, is_overridden: bool = False) -> None:
         """Complete the log up to the parent of `head`. A leader builds only on committed rounds."""
         last_round, digest = head.record.round - 1, head.record.parent
         if digest is None or self.storage.index.has_record(last_round, digest):
             return
+        summary = self.storage.state.summary
+        if self.tail.round <= summary.head.round < last_round and not summary.is_log_ahead:
+            # A backup of this moment is complete, unlike one whose mirror is older than its other files.
+            await self.storage.mark_log_ahead()
         if previous is not None and previous.digest == digest:
-            await self.log_ancestors(previous, None)
+            await self.log_ancestors(previous, None, is_overridden)
             await self.log_head(previous)
         while not self.storage.index.has_record(last_round, digest):
             tail = self.tail
@@ -175,7 +247,28 @@ class History:
             is_appended = await self.storage.append_records(records)
             if not is_appended and not self.storage.index.has_record(first_round, compute_digest(records[0])):
                 # They contradict the last record, which is therefore fetched too.
-                await self.storage.truncate_records(max(tail.round, 0))
+                await self._truncate_log(max(tail.round, 0), is_overridden)
+
+    async def _truncate_log(self, record_count: int, is_overridden: bool) -> None:
+        is_unverified = (record_count, self._unverified_digest) == (self.tail.round, self.tail.digest)
+        await self._abandon_rounds(record_count, is_overridden or is_unverified)
+
+    async def _abandon_rounds(self, first_round: int, is_overridden: bool) -> None:
+        if first_round > self.tail.round:
+            return
+        summary = self.storage.state.summary
+        if not is_overridden and not (summary.is_log_ahead and first_round > summary.head.round):
+            raise HistoryConflictError(
+                f"this replica has committed round {self.tail.round}, which is not in the generation's "
+                "history; move its state directory away, or abandon its rounds with --force-recovery"
+            )
+        await self._write_archive()
+        await self.storage.truncate_records(first_round)
+
+    async def _write_archive(self) -> None:
+        if not self._is_archived:
+            await self.storage.write_archive()
+            self._is_archived = True
 
     async def _fetch_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
         for name in self._peers.list_sources():

@@ -2,7 +2,7 @@
 
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -16,8 +16,18 @@ from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.replication.disk import overwrite_file
 from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.mirror_state import MirrorState
-from fallowmere.replication.reports import Watermark
-from fallowmere.replication.writes import TOKEN_KEY, Changes, StagedWrite, decode_write
+from fallowmere.replication.reports import MirrorSummary, RecordId, Watermark
+from fallowmere.replication.writes import (
+    ANCESTRY_KEY,
+    EPOCH_KEY,
+    HEAD_KEY,
+    TOKEN_KEY,
+    Changes,
+    Head,
+    StagedWrite,
+    decode_ancestry,
+    decode_write,
+)
 
 MIRROR_FILE_NAME = "mirror.sqlite"
 STAGED_FILE_NAME = "staged.bin"
@@ -42,6 +52,7 @@ class _Metadata(Struct, frozen=True):
     format_version: int
     promised_generation: int
     watermark: Watermark
+    is_log_ahead: bool = False
 
 
 class Mirror:
@@ -70,6 +81,7 @@ class Mirror:
             Path(f"{self._path}-wal").unlink(missing_ok=True)
             self._open_database()
         self._load_staged_write()
+        self.state = self._add_summary(self.state)
         # A killed process may have left a change in the page cache only, and this one is about to report it.
         for path in (self._staged_path, *directory.glob(f"{MIRROR_FILE_NAME}-wal")):
             overwrite_file(path, b"")
@@ -89,6 +101,11 @@ class Mirror:
         query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key"
         return dict(self._connection.execute(query, (prefix, prefix + _MAX_CHARACTER)))
 
+    def copy_database(self, path: Path) -> None:
+        """Durably write a copy of the database to `path`."""
+        with closing(sqlite3.connect(path)) as connection:
+            self._connection.backup(connection)
+
     def verify_entries(self) -> None:
         """Raise `sqlite3.DatabaseError` if the entries were damaged after the database was opened."""
         if (
@@ -100,6 +117,12 @@ class Mirror:
     def promise_generation(self, generation: int) -> None:
         """Durably refuse the writes of every generation before `generation`."""
         with self._write_transaction(self.state.promise_generation(generation)):
+            pass
+
+    def mark_log_ahead(self) -> None:
+        """Durably record that the commit log may be ahead of the mirror, until the watermark advances."""
+        summary = replace(self.state.summary, is_log_ahead=True)
+        with self._write_transaction(replace(self.state, summary=summary)):
             pass
 
     def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
@@ -134,7 +157,9 @@ class Mirror:
 
     @contextmanager
     def _write_transaction(self, state: MirrorState) -> Iterator[None]:
-        metadata = _Metadata(MIRROR_FORMAT_VERSION, state.promised_generation, state.watermark)
+        metadata = _Metadata(
+            MIRROR_FORMAT_VERSION, state.promised_generation, state.watermark, state.summary.is_log_ahead
+        )
         encoded_state = msgspec.json.encode(metadata)
         with self._connection:
             yield
@@ -142,7 +167,20 @@ class Mirror:
             self._connection.execute("REPLACE INTO metadata VALUES (0, ?, ?)", (encoded_state, checksum))
         self._publish_state(state)
 
+    def _add_summary(self, state: MirrorState) -> MirrorState:
+        staged = self.staged_write.changes if self.staged_write and state.has_staged_write else {}
+        encoded = staged.get(HEAD_KEY) or self.read_value(HEAD_KEY)
+        head = None if encoded is None else Head(encoded)
+        summary = MirrorSummary(
+            decode_ancestry(self.read_value(ANCESTRY_KEY)),
+            int(self.read_value(EPOCH_KEY) or 0),
+            RecordId() if head is None else RecordId(head.record.round, head.digest),
+            state.summary.is_log_ahead,
+        )
+        return replace(state, summary=summary)
+
     def _publish_state(self, state: MirrorState) -> None:
+        state = self._add_summary(state)
         self.on_change(state)
         self.state = state
         if not state.has_staged_write:
@@ -178,7 +216,8 @@ class Mirror:
         stored = msgspec.json.decode(metadata[0], type=_Metadata)
         if stored.format_version > MIRROR_FORMAT_VERSION:
             raise FallowmereError(f"{self._path} has format {stored.format_version}, of a newer release")
-        self.state = MirrorState(stored.promised_generation, stored.watermark)
+        summary = MirrorSummary(is_log_ahead=stored.is_log_ahead)
+        self.state = MirrorState(stored.promised_generation, stored.watermark, summary=summary)
         self._entries_checksum = entries_checksum
 
 

@@ -6,7 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fallowmere.replication.errors import SupersededError
-from fallowmere.replication.reports import Watermark
+from fallowmere.replication.reports import MirrorSummary, Watermark
 from fallowmere.replication.writes import StagedWrite
 
 
@@ -16,6 +16,7 @@ class MirrorState(Struct, frozen=True):
     promised_generation: int = 0
     watermark: Watermark = Watermark()
     has_staged_write: bool = False
+    summary: MirrorSummary = MirrorSummary()
 
     def promise_generation(self, generation: int) -> Self:
         """Return the state that refuses the writes of every generation before `generation`."""
@@ -27,6 +28,7 @@ class MirrorState(Struct, frozen=True):
         """Return the state at `watermark`. A later revision includes the staged write, or rules it out."""
         return replace(
             self.promise_generation(watermark.generation),
+            summary=replace(self.summary, is_log_ahead=False),
             watermark=watermark,
             has_staged_write=self.has_staged_write and watermark == self.watermark,
         )
@@ -43,4 +45,5 @@ class MirrorState(Struct, frozen=True):
         """Return whether this state has every promise and every write of `other`."""
         own_position = (self.watermark, self.has_staged_write)
         is_current = own_position >= (other.watermark, other.has_staged_write)
-        return is_current and self.promised_generation >= other.promised_generation
+        is_same_history = set(other.summary.ancestry[-1:]) <= set(self.summary.ancestry)
+        return is_same_history and is_current and self.promised_generation >= other.promised_generation

@@ -80,6 +80,9 @@ class Storage(Protocol):
     async def promise_generation(self, generation: int) -> None:
         """Durably refuse the writes of every generation before `generation`."""
 
+    async def mark_log_ahead(self) -> None:
+        """Durably record that the commit log may be ahead of the mirror, until the watermark advances."""
+
     async def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
         """Durably store `write` if it directly follows the mirror, and return whether it does."""
 
@@ -103,6 +106,9 @@ class Storage(Protocol):
 
     async def truncate_records(self, record_count: int) -> None:
         """Discard all but the first `record_count` records."""
+
+    async def write_archive(self) -> None:
+        """Durably keep a copy of the mirror, the staged write, the log and the blobs."""
 
     async def write_snapshot(self, round_number: int, content: Buffer) -> None:
         """Replace the local snapshot by `content`, the whole state of the committed `round_number`."""

@@ -27,12 +27,10 @@ class LogTail(NamedTuple):
 
     Attributes:
         record: The last record, whose digest is `digest`.
-        origin: The digest of round 0, once round 1 confirms it.
     """
 
     record: CommitRecord | None = None
     digest: str | None = None
-    origin: str | None = None
 
     @property
     def round(self) -> int:
@@ -82,7 +80,7 @@ class RecordIndex:
         expired_round = record.round - self._retention.recent_rounds
         if expired_round >= 0 and not self._retention.is_retained(expired_round, record.round):
             self._release_blobs(expired_round)
-        self.tail = LogTail(record, digest, self.entries[0].digest if record.round else None)
+        self.tail = LogTail(record, digest)
 
     def _release_blobs(self, round_number: int) -> None:
         entry, successor = self.entries[round_number : round_number + 2]

@@ -63,9 +63,10 @@ class Replica:
         async with self._open_environment() as environment:
             assembly = Assembly(environment, self._signal)
             await assembly.history.load_revocations()
+            await assembly.history.verify_tail()
             if self._force_recovery:
                 log_event("recovery_forced", watermark=assembly.get_report().watermark)
-                assembly.supervisor.is_trusted = True
+                assembly.supervisor.is_trusted = assembly.history.is_forced = True
             self._assembly = assembly
             try:
                 await assembly.run()

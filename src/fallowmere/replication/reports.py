@@ -13,6 +13,48 @@ class Watermark(Struct, frozen=True, order=True):
     revision: int = 0
 
 
+class RecordId(NamedTuple):
+    """A commit record, or by default none."""
+
+    round: int = -1
+    digest: str | None = None
+
+
+class Ancestor(Struct, frozen=True, array_like=True):
+    """One generation of a history.
+
+    Attributes:
+        id: A random id. Another history may use the number `generation` too.
+        epoch: The latest leader epoch when the generation was seeded.
+        is_forced: It was seeded under the operator's override.
+    """
+
+    generation: int
+    id: str
+    epoch: int
+    is_forced: bool
+
+
+class MirrorSummary(Struct, frozen=True):
+    """Identifies the history in a mirror.
+
+    Attributes:
+        ancestry: The latest generations that it descends from, oldest first, including its own.
+        head: Its latest commit record, which may be staged and may be unacknowledged.
+        is_log_ahead: The replica has begun to log rounds after `head`, and has yet to mirror them.
+    """
+
+    ancestry: tuple[Ancestor, ...] = ()
+    epoch: int = 0
+    head: RecordId = RecordId()
+    is_log_ahead: bool = False
+
+    @property
+    def led_generation(self) -> Ancestor | None:
+        """The latest generation in which an epoch was claimed, and which a majority therefore had stored."""
+        return next((item for item in reversed(self.ancestry) if item.epoch < self.epoch), None)
+
+
 class Phase(StrEnum):
     """What a replica's etcd member is doing."""
 
@@ -82,12 +124,19 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
 
     Attributes:
         is_trusted: It has caught up since its process started, so its disk cannot be a rolled-back one.
+        is_forced: It was started with the operator's override, and has not served since.
+        is_damaged: As a seed, it found that its disk lacks data that no peer has.
+        unjoinable_generation: The generation that it has last failed to join, until it joins one.
+        followed_name: The peer that it reaches and that seeds or serves `promised_generation`.
         promised_generation: It stores no write of an earlier generation.
         watermark: It has fsynced every write up to here.
         has_staged_write: It has also fsynced the write that the leader sent to follow `watermark`.
-        origin: The digest of its record of round 0, which identifies the run, once round 1 confirms it.
+        summary: What its mirror holds. A replica of 9d71605 does not report it.
+        origin: The digest of its verified record of round 0, which identifies the run.
         head_round: The last round in its commit log, or -1.
         head_digest: The digest of that round's record.
+        verified_head: The last record in its commit log that cannot be a damaged line.
+        forked_names: The peers whose `verified_head` differs from its own verified record of that round.
         epoch: The latest leader epoch that it has stored.
         is_leading: It holds `epoch`, or is claiming the next one.
         sees_leader: It is leading, or reaches a replica that is.
@@ -98,13 +147,20 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     name: str
     phase: Phase = Phase.WAITING
     is_trusted: bool = False
+    is_forced: bool = False
+    is_damaged: bool = False
+    unjoinable_generation: int | None = None
+    followed_name: str | None = None
     lineage: Lineage = Lineage()
     promised_generation: int = 0
     watermark: Watermark = Watermark()
     has_staged_write: bool = False
+    summary: MirrorSummary | None = None
     origin: str | None = None
     head_round: int = -1
     head_digest: str | None = None
+    verified_head: RecordId = RecordId()
+    forked_names: tuple[str, ...] = ()
     epoch: int = 0
     is_leading: bool = False
     sees_leader: bool = False

@@ -8,6 +8,7 @@ from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.replication.blobs import Blobs
 from fallowmere.replication.health import HealthMonitor
 from fallowmere.replication.history import History
+from fallowmere.replication.peers import MIN_FAILURE_TIMEOUT_SECONDS, Peers
 from fallowmere.replication.ports import Chunks
 from fallowmere.replication.reports import Phase, ReplicaReport, Watermark
 from fallowmere.replication.writes import decode_write
@@ -22,12 +23,14 @@ class PeerService:
         self,
         history: History,
         blobs: Blobs,
+        peers: Peers,
         monitor: HealthMonitor,
         signal: Signal,
         get_report: Callable[[], ReplicaReport],
     ) -> None:
         self._history = history
         self._blobs = blobs
+        self._peers = peers
         self._monitor = monitor
         self._signal = signal
         self._get_report = get_report
@@ -38,6 +41,11 @@ class PeerService:
 
     async def promise_generation(self, generation: int) -> None:
         """Durably refuse the writes of earlier generations."""
+        # With the seed's report at hand, this replica's report names the seed as soon as it has the promise.
+        await self._signal.wait_until(
+            lambda: any(report.promised_generation >= generation for report in self._peers.reports.values()),
+            MIN_FAILURE_TIMEOUT_SECONDS,
+        )
         await self._history.promise_generation(generation)
 
     async def wait_for_watermark(self, target: Watermark) -> bool:

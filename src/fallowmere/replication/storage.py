@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.replication.archive import write_archive
 from fallowmere.replication.blob_store import BlobStore
 from fallowmere.replication.commit_log import CommitLog
 from fallowmere.replication.disk import Disk, overwrite_file
@@ -61,6 +62,9 @@ class _FileStorage:
     async def promise_generation(self, generation: int) -> None:
         await self._disk.run_ordered(self._mirror.promise_generation, generation)
 
+    async def mark_log_ahead(self) -> None:
+        await self._disk.run_ordered(self._mirror.mark_log_ahead)
+
     async def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
         return await self._disk.run_ordered(self._mirror.stage_write, write, encoded)
 
@@ -86,6 +90,11 @@ class _FileStorage:
 
     async def truncate_records(self, record_count: int) -> None:
         await self._disk.run_on_log(self._log.truncate, record_count)
+
+    async def write_archive(self) -> None:
+        await self._disk.run_ordered(
+            write_archive, self._disk.directory, self._mirror, list(self.blobs.digests)
+        )
 
     async def write_snapshot(self, round_number: int, content: Buffer) -> None:
         digest = self.index.entries[round_number].digest

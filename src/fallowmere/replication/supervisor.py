@@ -9,10 +9,16 @@ from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.replication.blobs import Blobs
-from fallowmere.replication.election import find_leader, select_serving
-from fallowmere.replication.errors import EtcdError, PeerError, SupersededError
+from fallowmere.replication.election import can_lead, find_leader, select_serving
+from fallowmere.replication.errors import (
+    EtcdError,
+    HistoryConflictError,
+    PeerError,
+    SupersededError,
+    UnjoinableError,
+)
 from fallowmere.replication.follower import Follower
-from fallowmere.replication.gate import Decision, Join, Seed, Wait, confirm_seed, decide_start
+from fallowmere.replication.gate import Decision, Join, Seed, Wait, confirm_seed, decide_start, is_overridden
 from fallowmere.replication.history import History
 from fallowmere.replication.peers import (
     RETRY_SECONDS,
@@ -30,6 +36,10 @@ START_TIMEOUT_SECONDS = 30.0
 START_POLL_SECONDS = 0.02
 MAX_RETRY_SECONDS = 2.0
 MAX_SEED_FAILURE_COUNT = 5
+# How long the chosen replica has to begin a generation, and a seed to find the data that its disk lacks.
+SEED_TIMEOUT_SECONDS = 4.0
+UNJOINABLE_SECONDS = 10.0
+STALLED_DISK_REASON = "a file operation in the state directory does not return"
 # How long the first start waits for the round-trip times that say which replica should lead.
 MEASUREMENT_TIMEOUT_SECONDS = 0.8
 # etcd drops proposals while it tries to move the Raft leadership, so a failed move is not repeated at once.
@@ -41,6 +51,8 @@ class Supervisor:
 
     Attributes:
         wait_reason: What keeps the replica from serving, if that is known.
+        is_damaged: As a seed, the replica lacked data that no peer had. It has not caught up since.
+        unjoinable_generation: The generation that it has last failed to join, until it joins one.
     """
 
     def __init__(
@@ -54,6 +66,8 @@ class Supervisor:
     ) -> None:
         self.phase = Phase.WAITING
         self.is_trusted = False
+        self.is_damaged = False
+        self.unjoinable_generation: int | None = None
         self.member_status = MemberStatus()
         self.wait_reason: str | None = None
         self._name = environment.name
@@ -68,6 +82,7 @@ class Supervisor:
         self._signal = signal
         self._get_report = get_report
         self._backoff = Backoff(RETRY_SECONDS, MAX_RETRY_SECONDS)
+        self._skipped_names: set[str] = set()
 
     async def run(self) -> None:
         """Start a new member through the gate whenever there is none."""
@@ -78,6 +93,13 @@ class Supervisor:
             decision = await self._wait_for_gate()
             try:
                 await self._run_generation(decision)
+            except HistoryConflictError as error:
+                log_event("member_stopped", generation=decision.generation, reason=str(error))
+                self.is_damaged, self.unjoinable_generation = True, decision.generation
+                self._set_phase(Phase.WAITING)
+                self._set_wait_reason(str(error))
+                await self._signal.wait_until(self._has_other_decision)
+                await self._backoff.wait()
             except (EtcdError, SupersededError) as error:
                 log_event("member_stopped", generation=decision.generation, reason=str(error))
                 # A seed depends on no other process, so its repeated failure is a local problem.
@@ -85,15 +107,53 @@ class Supervisor:
                 seed_failure_count = seed_failure_count + 1 if has_seed_failed else 0
                 if seed_failure_count >= MAX_SEED_FAILURE_COUNT:
                     raise FallowmereError(f"etcd does not start: {error}") from error
+                if self.phase is Phase.JOINING and isinstance(error, EtcdError):
+                    self.unjoinable_generation = decision.generation
                 self._set_phase(Phase.WAITING)
                 if isinstance(error, EtcdError):
                     self.wait_reason = str(error)
                     await self._backoff.wait()
+                elif isinstance(error, UnjoinableError) and isinstance(decision, Seed):
+                    # The cause may be this replica's links, so the others get the time to skip it.
+                    await self._signal.wait_until(
+                        lambda: isinstance(self._decide_start(), Join), 2 * SEED_TIMEOUT_SECONDS
+                    )
                 # The reports that led to this attempt may be out of date.
                 await asyncio.sleep(UNSTABLE_POLL_SECONDS)
 
+    async def skip_idle_seeds(self) -> None:
+        """Stop waiting for a chosen seed that does not begin, because of its disk or of its other links."""
+        previous_name, idle_seconds = None, 0.0
+        while True:
+            await asyncio.sleep(STABLE_POLL_SECONDS)
+            name = decision.seed_name if isinstance(decision := self._decide_start(), Wait) else None
+            idle_seconds = idle_seconds + STABLE_POLL_SECONDS if name == previous_name else 0.0
+            previous_name = name
+            if name is not None and idle_seconds > SEED_TIMEOUT_SECONDS:
+                log_event("seed_skipped", peer=name)
+                self._skipped_names.add(name)
+                self._signal.notify()
+
+    def find_followed_name(self) -> str | None:
+        """Return a peer that runs the promised generation, unless this replica has failed to join that."""
+        generation = self._storage.state.promised_generation
+        names = (
+            name
+            for name, report in self._peers.reports.items()
+            if report.phase in (Phase.SEEDING, Phase.SERVING)
+            and report.promised_generation == generation != self.unjoinable_generation
+            and not report.is_damaged
+        )
+        is_able = self.phase in (Phase.WAITING, Phase.JOINING) and not self._storage.is_stalled
+        return next(names, None) if is_able else None
+
     def _decide_start(self) -> Decision:
-        return decide_start(self._get_report(), list(self._peers.reports.values()), self._names)
+        peers = list(self._peers.reports.values())
+        return decide_start(self._get_report(), peers, self._names, self._skipped_names)
+
+    def _has_other_decision(self) -> bool:
+        decision = self._decide_start()
+        return not (isinstance(decision, Join) and decision.generation == self.unjoinable_generation)
 
     def _set_phase(self, phase: Phase) -> None:
         if phase is not self.phase:
@@ -107,14 +167,13 @@ class Supervisor:
             log_event("gate_waiting", reason=reason)
 
     async def _wait_for_gate(self) -> Join | Seed:
-        while self._storage.is_stalled:
-            self._set_wait_reason("a file operation in the state directory does not return")
-            await asyncio.sleep(STABLE_POLL_SECONDS)
-        while isinstance(decision := self._decide_start(), Wait):
+        while True:
+            decision = Wait(STALLED_DISK_REASON) if self._storage.is_stalled else self._decide_start()
+            if not isinstance(decision, Wait):
+                return decision
             self._set_wait_reason(decision.reason)
             # New round-trip times can change the decision too, and are not announced.
             await wait_for_event(self._signal.next_change, RETRY_SECONDS)
-        return decision
 
     async def _wait_for_measurements(self) -> None:
         deadline = get_loop_time() + MEASUREMENT_TIMEOUT_SECONDS
@@ -126,7 +185,9 @@ class Supervisor:
 
     async def _run_generation(self, decision: Join | Seed) -> None:
         """Run one member, until it fails or the gate decides on another."""
+        self._skipped_names.clear()
         async with open_task_group() as tasks:
+            tasks.create_task(self._raise_when_start_hangs())
             if isinstance(decision, Seed):
                 self._set_phase(Phase.SEEDING)
                 tasks.create_task(self._raise_when_superseded(decision.generation, None))
@@ -138,6 +199,14 @@ class Supervisor:
                 tasks.create_task(self._raise_when_superseded(decision.generation, name))
                 await self._join_generation(self._etcd.get_client(name), decision.generation)
 
+    async def _raise_when_start_hangs(self) -> None:
+        while self.phase in (Phase.SEEDING, Phase.JOINING):
+            if self._storage.is_stalled:
+                # The phase changes first, because the member's teardown needs the disk too.
+                self._set_phase(Phase.WAITING)
+                raise SupersededError(STALLED_DISK_REASON)
+            await asyncio.sleep(STABLE_POLL_SECONDS)
+
     async def _raise_when_superseded(self, generation: int, serving_name: str | None) -> None:
         def is_superseded() -> bool:
             if self._storage.state.promised_generation > generation:
@@ -146,7 +215,8 @@ class Supervisor:
             if self.phase is Phase.JOINING:
                 is_same_generation = isinstance(decision, Join) and decision.generation == generation
                 return not (is_same_generation and serving_name and self._peers.is_serving(serving_name))
-            return self.phase not in (Phase.SEEDING, Phase.WAITING) and not isinstance(decision, Wait)
+            is_kept = isinstance(decision, Wait) and not decision.stops_member
+            return self.phase not in (Phase.SEEDING, Phase.WAITING) and not is_kept
 
         await self._signal.wait_until(is_superseded)
         raise SupersededError(f"the member was {self.phase}, and the gate now decides {self._decide_start()}")
@@ -155,12 +225,16 @@ class Supervisor:
         await self._history.promise_generation(seed.generation)
         # The member starts meanwhile. It stays empty and alone until the promises have arrived.
         async with self._etcd.run_member(seed.generation, ()):
-            await self._collect_promises(seed)
+            reports = await self._collect_promises(seed)
             await _retry_until_started(self._client.get_status)
-            await self._history.export_mirror(self._client, seed.generation)
+            await self._history.export_mirror(
+                self._client, seed.generation, is_overridden(reports, self._names)
+            )
             await self._serve_generation(seed.generation)
 
-    async def _collect_promises(self, seed: Seed) -> None:
+    async def _collect_promises(self, seed: Seed) -> list[ReplicaReport]:
+        """Return this replica's report and those of the peers that confirm `seed`."""
+
         async def request_promise(name: str) -> None:
             with suppress(PeerError):
                 await self._peers.call_peer(name, lambda peer: peer.promise_generation(seed.generation))
@@ -170,6 +244,7 @@ class Supervisor:
         verdict = confirm_seed(seed, self._get_report(), reports, self._names)
         if isinstance(verdict, Wait):
             raise SupersededError(verdict.reason)
+        return [self._get_report(), *reports]
 
     async def _join_generation(self, cluster: EtcdApi, generation: int) -> None:
         """Replace this replica's former member by a learner, which gets its vote once it has caught up."""
@@ -216,8 +291,19 @@ class Supervisor:
         return any(report.phase is Phase.JOINING for report in reports)
 
     async def _serve_generation(self, generation: int) -> None:
-        follower = Follower(self._client, generation, self._history, self._blobs, self._set_wait_reason)
+        self.unjoinable_generation = None
+        delay_start_time: float | None = None
+
+        def note_delay(reason: str) -> None:
+            nonlocal delay_start_time
+            self._set_wait_reason(reason)
+            delay_start_time = delay_start_time or get_loop_time()
+            if self.phase is Phase.SEEDING and get_loop_time() - delay_start_time > SEED_TIMEOUT_SECONDS:
+                self.is_damaged = True
+
+        follower = Follower(self._client, generation, self._history, self._blobs, note_delay)
         await follower.catch_up()
+        self.is_damaged = False
         try:
             async with open_task_group() as tasks:
                 tasks.create_task(follower.follow_changes())
@@ -226,15 +312,32 @@ class Supervisor:
                 await self._storage.start_witness()
                 self._blobs.start_maintenance()
                 self._backoff.reset()
-                self.is_trusted = True
+                self.is_trusted, self._history.is_forced = True, False
                 self._revocations.mark_current()
                 self._set_phase(Phase.SERVING)
                 tasks.create_task(self._maintain_members())
+                tasks.create_task(self._raise_when_unjoinable(generation))
                 await self._monitor_member(follower)
         finally:
             self.member_status = MemberStatus()
             if self.phase not in (Phase.SEEDING, Phase.JOINING):
                 self._set_phase(Phase.WAITING)
+
+    async def _raise_when_unjoinable(self, generation: int) -> None:
+        """End a generation whose etcd cluster has a leader, but is too slow or cut off for those it needs."""
+
+        def is_unjoinable() -> bool:
+            own, peers = self._get_report(), list(self._peers.reports.values())
+            return (
+                any(report.unjoinable_generation == generation for report in peers)
+                and not any(report.sees_leader for report in (own, *peers))
+                and not can_lead(own, peers, len(self._names))
+            )
+
+        while True:
+            await self._signal.wait_until(is_unjoinable)
+            if not await self._signal.wait_until(lambda: not is_unjoinable(), UNJOINABLE_SECONDS):
+                raise UnjoinableError(f"no majority can join generation {generation}")
 
     async def _monitor_member(self, follower: Follower) -> None:
         leaderless_seconds = 0.0

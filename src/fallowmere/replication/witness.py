@@ -12,11 +12,12 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fallowmere.events import log_event
 from fallowmere.hashing import compute_digest
 from fallowmere.replication.mirror_state import MirrorState
-from fallowmere.replication.reports import Lineage
+from fallowmere.replication.reports import Lineage, MirrorSummary
 
 WITNESS_DIRECTORY = Path("/dev/shm")
 MAX_PREDECESSOR_COUNT = 16
@@ -83,7 +84,9 @@ class Witness:
     def _write_file(self) -> None:
         with self._lock:
             if (self._has_caught_up or self.lineage.predecessors) and self._descriptor is not None:
-                encoded = msgspec.json.encode(_Content(1, self._state, self.lineage, self._has_caught_up))
+                # The whole ancestry may not fit in `_FILE_SIZE`.
+                state = replace(self._state, summary=MirrorSummary(self._state.summary.ancestry[-1:]))
+                encoded = msgspec.json.encode(_Content(1, state, self.lineage, self._has_caught_up))
                 os.pwrite(self._descriptor, encoded.ljust(_FILE_SIZE), 0)
 
 

@@ -9,9 +9,10 @@ from msgspec import Struct
 from fallowmere.hashing import DIGEST_LENGTH, Buffer, compute_digest
 from fallowmere.protocol.records import decode_record
 from fallowmere.replication.errors import DataUnavailableError
-from fallowmere.replication.reports import Watermark
+from fallowmere.replication.reports import Ancestor, Watermark
 
 GENERATION_KEY = "generation"
+ANCESTRY_KEY = "ancestry"
 EPOCH_KEY = "epoch"
 TOKEN_KEY = "token"
 HEAD_KEY = "head"
@@ -63,6 +64,11 @@ def decode_write(encoded: Buffer) -> StagedWrite:
     if compute_digest(content).encode() != view[:DIGEST_LENGTH]:
         raise DataUnavailableError("the staged write does not match its digest")
     return msgspec.msgpack.decode(content, type=StagedWrite)
+
+
+def decode_ancestry(encoded: bytes | None) -> tuple[Ancestor, ...]:
+    """Decode the value of `ANCESTRY_KEY`, which a generation that 9d71605 seeded may lack."""
+    return () if encoded is None else msgspec.json.decode(encoded, type=tuple[Ancestor, ...])
 
 
 async def split_chunks(content: Buffer) -> AsyncIterator[Buffer]:

@@ -1,0 +1,128 @@
+"""Consensus schedules with whole-state commits, with abandoned histories, and with faults that never heal."""
+
+import asyncio
+import itertools
+
+from fallowmere.replication.archive import ARCHIVE_DIRECTORY_NAME
+from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
+from fallowmere.replication.commit_log import read_commits
+from tests.simulation.consensus_faults import FaultScript
+
+PERMANENT_SECONDS = 1e6
+HARMLESS_FAULTS = ("crash", "crash_of_all", "member_crash", "pause", "partition", "lagging_watches")
+
+
+class WholeStateScript(FaultScript):
+    """Every round is a small whole state, and watches deliver several rounds in one batch."""
+
+    async def inject_faults(self):
+        self._workload.has_whole_states = self._replicas.etcd.batches_held_watches = True
+        observer = asyncio.create_task(self._workload.observe_permanent_states())
+        await self._workload.wait_for_recovery()
+        await self._inject_lagging_watches()
+        await super().inject_faults()
+        observer.cancel()
+
+
+class AbandonedHistoryScript(FaultScript):
+    """The operator abandons a history. Later, a minority of the replicas returns with its directories."""
+
+    fault_names = HARMLESS_FAULTS
+
+    async def inject_faults(self):
+        rng, workload = self._rng, self._workload
+        self._replicas.links.long_delay_rate = 0.0
+        await workload.wait_for_recovery()
+        kind = rng.choice(("next_run", "full_restore", "override"))
+        source = self._replicas.machines[rng.choice(self._names)]
+        backup = {} if kind == "next_run" else source.read_relative_files()
+        workload.is_paused = rng.random() < 0.3
+        for _ in range(rng.randint(0, 3)):
+            await self._restart_replicas(self._names)
+            await asyncio.sleep(4.0)
+        await asyncio.gather(*map(self._replicas.kill_replica, self._names))
+        returning_names = rng.sample(self._names, rng.randint(1, len(self._names) // 2))
+        directories = {name: self._replicas.machines[name].read_relative_files() for name in returning_names}
+        workload.outcome.coverage[kind] += 1
+        await self._start_next_history(backup, returning_names if kind == "override" else [])
+
+        workload.foreign_names.update(returning_names)
+        contents = {}
+        for name in returning_names:
+            await self._replicas.kill_replica(name)
+            self._replicas.machines[name].restore_relative_files(directories[name])
+            contents[name] = _read_rounds(self._replicas.machines[name].state_directory)
+        if rng.random() < 0.5:
+            await self._restart_replicas(self._names)
+        for name in returning_names:
+            self._replicas.start_replica(name)
+        await asyncio.sleep(rng.uniform(0.0, 3.0))
+        await super().inject_faults()
+        await workload.wait_for_recovery()
+        if kind == "override":
+            await workload.wait_for_recovery(self._names)
+        await asyncio.sleep(2.0)
+        for name in returning_names:
+            self._check_rounds_kept(name, *contents[name])
+
+    async def _start_next_history(self, backup, absent_names):
+        self._workload.abandon_history()
+        self._workload.is_paused = False
+        self._workload.foreign_names.update(absent_names)
+        for name in self._names:
+            if name not in absent_names:
+                self._replicas.machines[name].restore_relative_files(backup)
+                self._replicas.start_replica(name, force_recovery=bool(absent_names))
+        await self._workload.wait_for_recovery()
+        await asyncio.sleep(self._rng.uniform(0.0, 3.0))
+
+    def _check_rounds_kept(self, name, records, states):
+        directory = self._replicas.machines[name].state_directory
+        copies = map(_read_rounds, (directory, *(directory / ARCHIVE_DIRECTORY_NAME).glob("*")))
+        is_kept = any(log[: len(records)] == records and states <= stored for log, stored in copies)
+        self._workload.check_property("abandoned_data", is_kept, f"{name} deleted its abandoned rounds")
+
+
+def _read_rounds(directory):
+    """Return the logged records of a state directory, and those of their states that have files."""
+    records, _ = read_commits(directory)
+    states = (record.state for record in records)
+    return records, {state for state in states if (directory / BLOB_DIRECTORY_NAME / state).exists()}
+
+
+class PermanentLinkFaultScript(FaultScript):
+    """One link is cut or delayed for good, and one replica's process restarts before or after that."""
+
+    async def inject_faults(self):
+        rng, links = self._rng, self._replicas.links
+        links.long_delay_rate = 0.0
+        await self._workload.wait_for_recovery()
+        await asyncio.sleep(1.0)
+        kind = rng.choice(("one_way_cut", "two_way_cut", "short_delay", "long_delay"))
+        pair, restarted_name = rng.sample(self._names, 2), rng.choice(self._names)
+        if rng.random() < 0.5:
+            await self._replicas.kill_replica(restarted_name)
+            await asyncio.sleep(rng.uniform(0.0, 2.0))
+        if kind.endswith("delay"):
+            links.round_trips[frozenset(pair)] = 1.0 if kind == "short_delay" else 4.0
+        for direction in (
+            itertools.permutations(pair) if kind == "two_way_cut" else [pair] * kind.endswith("cut")
+        ):
+            links.block_link(*direction, PERMANENT_SECONDS)
+        await asyncio.sleep(rng.uniform(0.0, 6.0))
+        await self._replicas.kill_replica(restarted_name)
+        await asyncio.sleep(rng.uniform(0.0, 2.0))
+        self._replicas.start_replica(restarted_name)
+        self._workload.outcome.coverage[kind] += 1
+        self._workload.needs_all_replicas = False
+        for _ in range(3):
+            await self._workload.wait_for_recovery()
+            await asyncio.sleep(5.0)
+
+
+SCRIPTS = {
+    "mixed": FaultScript,
+    "whole-states": WholeStateScript,
+    "abandoned-history": AbandonedHistoryScript,
+    "permanent-link-fault": PermanentLinkFaultScript,
+}
