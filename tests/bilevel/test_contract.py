@@ -12,6 +12,7 @@ from fallowmere.bilevel.problem import (
     HEAD,
     OFFSETS,
     POSITIVE_RATIO,
+    RATE_CALIBRATION,
     SCORED_BLOCKS,
     Support,
 )
@@ -143,7 +144,8 @@ def test_bank_that_never_contributed_gets_a_model(create_federation, consortium,
     for _ in range(2 * ROUND_COUNT):
         federation.run_round([0])
     member, outsider = federation.personalize(0), federation.personalize(1)
-    assert {key: vector.size for key, vector in outsider.items() if key not in (EFFECTS, POSITIVE_RATIO)} == {
+    optional_names = (EFFECTS, POSITIVE_RATIO, RATE_CALIBRATION)
+    assert {key: vector.size for key, vector in outsider.items() if key not in optional_names} == {
         key: consortium[0].block_sizes[key] for key in SCORED_BLOCKS
     }
     assert_finite_vectors(outsider)

@@ -59,7 +59,7 @@ class Algorithm(Protocol):
     def personalize(
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
     ) -> Arrays:
-        """Return one bank's SCORED_BLOCKS, and optionally POSITIVE_RATIO, for `BilevelProblem.calibrate`.
+        """Return one bank's SCORED_BLOCKS, and the optional scalars of `BilevelProblem.calibrate`.
 
         A private head is refitted here, because the encoder has changed since the bank's last round.
         """

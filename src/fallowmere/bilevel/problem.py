@@ -45,6 +45,9 @@ NEWTON_HEAD = "newton_head"  # The same for the default algorithm, in either hea
 WARM_START = "warm_start"
 # Optional among the parameters to calibrate: a factor on the odds that the noisy fraud rate suggests.
 POSITIVE_RATIO = "positive_ratio"
+# Optional among the parameters to calibrate, for logits that may be overconfident: the mean score must equal
+# the bank's fraud rate. It is 1 if the encoder has fitted the noisy rows, and otherwise 0.
+RATE_CALIBRATION = "rate_calibration"
 
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)

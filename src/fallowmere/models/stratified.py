@@ -12,7 +12,15 @@ from typing import Protocol
 import numpy as np
 
 from fallowmere.bilevel.arrays import get_scalar
-from fallowmere.bilevel.problem import HEAD, POSITIVE_RATIO, Arrays, HeldOutScores, Sample, Vector
+from fallowmere.bilevel.problem import (
+    HEAD,
+    POSITIVE_RATIO,
+    RATE_CALIBRATION,
+    Arrays,
+    HeldOutScores,
+    Sample,
+    Vector,
+)
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows, concatenate_rows
 
@@ -113,10 +121,26 @@ class StratifiedProblem:
         The prior, which decides at a bank with few trusted frauds, is centered on the shift that undoes the
         class balancing at the noisy fraud rate. POSITIVE_RATIO corrects that shift.
         """
+        if RATE_CALIBRATION in parameters:
+            return self._calibrate_to_rate(parameters)
         prior_shift = self.compute_balance_shift() + math.log(get_scalar(parameters, POSITIVE_RATIO, 1.0))
         rows = self.bank.trusted.read(MAX_CALIBRATION_ROWS)
         logits = self.classifier.compute_logits(parameters, rows)
         shift = fit_shift(logits, float(rows.label.sum()), prior_shift)
+        return {**parameters, HEAD: self.classifier.shift_logits(parameters[HEAD], shift)}
+
+    def _calibrate_to_rate(self, parameters: Arrays) -> Arrays:
+        """Shift the bias until the mean score on the less fitted table is the posterior fraud rate.
+
+        For overconfident logits, a prior on the shift is far off. This prior is on the rate.
+        """
+        train, trusted = (table.read(MAX_CALIBRATION_ROWS) for table in (self.bank.train, self.bank.trusted))
+        prior = math.log((self.bank.train.positive_count + 1) / (self.bank.train.negative_count + 1))
+        log_odds = fit_shift(np.zeros(len(trusted), np.float32), float(trusted.label.sum()), prior)
+        rate = 1 / (1 + math.exp(-log_odds))
+        # Rows among which less than one fraud is expected do not show the high scores.
+        rows = trusted if get_scalar(parameters, RATE_CALIBRATION) and rate * len(trusted) >= 1 else train
+        shift = fit_shift(self.classifier.compute_logits(parameters, rows), rate * len(rows), prior, math.inf)
         return {**parameters, HEAD: self.classifier.shift_logits(parameters[HEAD], shift)}
 
     def compute_balance_shift(self) -> float:
@@ -142,12 +166,14 @@ def score_logits(logits: Vector, labels: Vector) -> HeldOutScores:
     return HeldOutScores(float(compute_coefficients(labels, mass) @ losses), mass, logits, is_fraud)
 
 
-def fit_shift(logits: Vector, positive_count: float, prior_shift: float) -> float:
+def fit_shift(
+    logits: Vector, positive_count: float, prior_shift: float, prior_deviation: float = BASE_RATE_DEVIATION
+) -> float:
     """Return the posterior mode of a shift of `logits`, by bisection on the monotonic derivative."""
     low, high = prior_shift - 30, prior_shift + 30
     while high - low > 1e-4:
         shift = (low + high) / 2
         expected_count = float(apply_sigmoid(logits + np.float32(shift)).sum())
-        derivative = expected_count - positive_count + (shift - prior_shift) / BASE_RATE_DEVIATION**2
+        derivative = expected_count - positive_count + (shift - prior_shift) / prior_deviation**2
         low, high = (low, shift) if derivative > 0 else (shift, high)
     return (low + high) / 2

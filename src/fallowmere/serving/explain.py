@@ -74,12 +74,13 @@ def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
     schema = model.header.schema
     architecture = restore_model(model.header.settings, schema, model.header.dimensions)
     parameters = bank.personalize_model(model)
+    scaling = model.scaling.restore_null_codes(parameters)
     groups: defaultdict[tuple[str, int], _Group] = defaultdict(_Group)
     column_names = [*schema.feature_columns, schema.label, schema.source]
-    for batch in read_batches(require_table(bank.data_directory, TRAIN), column_names):
-        rows = model.scaling.transform_records(encode_batch(batch, schema), schema)
+    for batch in read_batches(require_table(bank.data_directory, TRAIN), column_names, schema=schema):
+        rows = scaling.transform_records(encode_batch(batch, schema), schema)
         scores = architecture.score(parameters, rows)
-        sources, source_indices = encode_categories(batch, schema.source)
+        sources, source_indices = encode_categories(batch, schema.source, scaling.unifies_spellings)
         codes = 2 * source_indices + rows.label.astype(int)
         for code in np.unique(codes).tolist():
             groups[sources[code // 2], code % 2].add_rows(

@@ -25,6 +25,7 @@ from fallowmere.bilevel.problem import (
     ENCODER,
     HEAD,
     OFFSETS,
+    RATE_CALIBRATION,
     SCORED_BLOCKS,
     WEIGHTING,
     Arrays,
@@ -101,6 +102,7 @@ class Baseline(Generic[OptionsT]):
     """
 
     view_blocks: ClassVar[tuple[str, ...]] = BLOCKS
+    fits_noisy_rows: ClassVar[bool] = False  # Whether the encoder follows the gradient of their loss.
 
     def __init__(self, head: HeadMode, local_steps: int, options: OptionsT) -> None:
         self.head = head
@@ -112,10 +114,11 @@ class Baseline(Generic[OptionsT]):
         self.shared_blocks = tuple(name for name in self.step_sizes if name not in private_names)
 
     def initialize(self, parameters: Arrays) -> Arrays:
-        """Return the initial blocks, their moving average and the round counter."""
+        """Return the initial blocks, their moving average, the round counter and RATE_CALIBRATION."""
         parameters = apply_head_prior(self.head, parameters)
         average = name_group("average", select_blocks(parameters, SCORED_BLOCKS))
-        return select_blocks(parameters, self.view_blocks) | average | {ROUND: create_scalar(0)}
+        scalars = {ROUND: create_scalar(0), RATE_CALIBRATION: create_scalar(self.fits_noisy_rows)}
+        return select_blocks(parameters, self.view_blocks) | average | scalars
 
     def get_view(self, state: Arrays) -> Arrays:
         """Return the blocks and the round counter."""
@@ -127,14 +130,14 @@ class Baseline(Generic[OptionsT]):
 
     def get_model(self, state: Arrays) -> Arrays:
         """Return the averaged SCORED_BLOCKS, and what the refit of a private head reads."""
-        return select_blocks(state, (WEIGHTING, OFFSETS, ROUND)) | get_group("average", state)
+        return _select_with_calibration(state, (WEIGHTING, OFFSETS, ROUND)) | get_group("average", state)
 
     def personalize(
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
     ) -> Arrays:
         """Return the SCORED_BLOCKS, with a private head refitted to the model's encoder."""
         point = self.fit_private_head(model | private_state, problem, rng, self.options.head_fit_steps)
-        return select_blocks(point, SCORED_BLOCKS)
+        return _select_with_calibration(point, SCORED_BLOCKS)
 
     def compute_gradient(self, sample: Sample, point: Arrays, batch_index: int, round_count: int) -> Arrays:
         """Return the gradient of the loss that the head minimizes after `round_count` rounds."""
@@ -187,6 +190,11 @@ class Baseline(Generic[OptionsT]):
     def count_average_updates(self, round_count: int) -> int:
         """Return how often `finish_round` is called in the first `round_count` rounds."""
         return round_count
+
+
+def _select_with_calibration(arrays: Arrays, names: Iterable[str]) -> Arrays:
+    """Also select RATE_CALIBRATION. Runs of 9d71605 and before lack it, and so keep their scores."""
+    return select_blocks(arrays, (*names, *(arrays.keys() & {RATE_CALIBRATION})))
 
 
 def get_round_count(arrays: Arrays) -> int:

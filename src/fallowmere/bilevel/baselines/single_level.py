@@ -107,6 +107,7 @@ class FedAvg(Baseline[OptionsT]):
     """
 
     view_blocks = (*SCORED_BLOCKS, WEIGHTING, OFFSETS)
+    fits_noisy_rows = True
 
     def uses_trusted_rows(self, round_count: int) -> bool:
         """Return whether banks train on their trusted rows after `round_count` rounds."""
@@ -185,6 +186,8 @@ class FedAdam(FedAvg[AdamOptionsT]):
 
 class TrustedOnly(FedAdam[TrustedOnlyOptions]):
     """FedAdam on the trusted rows. The noisy rows have no effect."""
+
+    fits_noisy_rows = False
 
     def uses_trusted_rows(self, round_count: int) -> bool:
         """Return True."""

@@ -179,8 +179,9 @@ class Fallowmere:
         table_changes = server.compute_table_changes(result, state, current)
         result = replace(result, round=result.round + 1, monitor=monitor_state)
         metrics[CONVERGED] = float(server.has_converged(self._settings, result))
+        if sums[VALIDATION][0]:  # A bank without a previous loss or without held-out examples reports 0.
+            metrics["validation_loss"] = result.stopping.smoothed_loss
         metrics |= {
-            "validation_loss": result.stopping.smoothed_loss,
             "horizon": server.compute_horizon(self._settings, result),
             "step_scale": result.momentum.scale,
         }

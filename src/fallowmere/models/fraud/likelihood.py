@@ -23,6 +23,7 @@ from fallowmere.models.stratified import apply_sigmoid
 MIN_LOG_PROBABILITY = -25.0  # Smaller probabilities would give subnormal products, which are slow.
 # Without a limit on b, false positives could explain frauds that are far from all legitimate rows.
 MAX_FALSE_POSITIVE_LOGIT = 5.0
+TEMPERING_EXPONENTS = np.linspace(0.1, 1, 10, dtype=np.float32)
 
 
 @dataclass(frozen=True)
@@ -65,6 +66,16 @@ class Likelihood:
     def compute_loss(self) -> float:
         """Return the weighted negative log-likelihood."""
         return -float(self._weights @ np.log(np.einsum("ci,ci->i", self._outcomes, self._indicators)))
+
+    def compute_tempered_loss(self, null_logits: Vector) -> float:
+        """Return the lowest loss of the outcome probabilities `p^t * exp(null_logits)^(1 - t)`, normalized.
+
+        Unlike `compute_loss`, it does not rise when a model only becomes overconfident.
+        """
+        exponents = TEMPERING_EXPONENTS[:, None, None]
+        logits = exponents * np.log(self._outcomes) + (1 - exponents) * null_logits[:, None]
+        losses = np.log(np.exp(logits).sum(axis=1)) - np.einsum("tci,ci->ti", logits, self._indicators)
+        return float((losses @ self._weights).min())
 
     @cached_property
     def false_positive_gradient(self) -> Matrix:

@@ -152,13 +152,14 @@ class FraudObjective:
         )
 
     def compute_validation_loss(self, point: Arrays) -> float:
-        """Return the loss on a fixed sample of the held-out noisy rows."""
+        """Return the tempered loss on a fixed sample of the held-out noisy rows."""
         sample = draw_validation_rows(self._bank.train)
         outputs = self._run_forward(point, sample.rows)
         problem = create_inner_problem(sample, [slice(None)], outputs.logits, outputs.features, point)
         shifts = np.tile(sample.log_masses - self._noisy.log_masses, 2)
         likelihood = problem.evaluate(self._own + np.pad(shifts, (len(self._own) - len(shifts), 0)))
-        return (likelihood.compute_loss() - sample.compute_null_loss()) / math.sqrt(sample.example_count + 1)
+        loss = likelihood.compute_tempered_loss(np.pad(sample.log_masses, (1, 0)))
+        return (loss - sample.compute_null_loss()) / math.sqrt(sample.example_count + 1)
 
     @property
     def _own(self) -> Vector:
