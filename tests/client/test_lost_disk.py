@@ -153,3 +153,12 @@ async def test_wiped_bank_learns_its_usage_before_it_uploads(deployment):
     await deployment.stop_process("bank-a")
     charges = read_meter(deployment.get_state_directory("bank-a")).charges
     assert sum(byte_count for _, byte_count in charges) > sum(upload["size"] for upload in uploads) > 0
+
+
+async def test_wiped_bank_is_not_counted_as_a_new_bank(deployment):
+    await wipe_bank(deployment, "bank-a")
+    commit_count = len(deployment.list_commits())
+    start_bank(deployment, "bank-a")
+    await deployment.wait_until(lambda: len(deployment.list_commits()) > commit_count + 3)
+    horizons = [commit.metrics["horizon"] for commit in deployment.list_commits()[2:]]
+    assert horizons[-1] == pytest.approx(horizons[0], rel=0.01)

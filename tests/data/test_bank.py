@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow.csv
 import pytest
 
+from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
 from fallowmere.data import cache_builder
 from fallowmere.data.bank import BankData, compute_histograms
 from fallowmere.data.held_out import find_held_out_rows
@@ -92,9 +93,32 @@ def test_held_out_split_survives_new_rows_another_order_new_labels_and_another_f
     np.testing.assert_array_equal(later[:2000], find_held_out_rows(directory / "validation.parquet", SCHEMA))
 
 
-def test_equal_rows_are_split_too(tmp_path):
-    bank = open_bank(write_bank(tmp_path / "bank", validation=create_table().take([10] * 5000)))
-    assert bank.held_out.negative_count == pytest.approx(500, rel=0.15)
+def test_held_out_split_of_rows_with_equal_features_survives_another_order(tmp_path):
+    table, masks = create_table(1000).take(np.arange(5000) % 1000), []
+    for name, order in (("forward", np.arange(5000)), ("reversed", np.arange(5000)[::-1])):
+        directory = write_bank(tmp_path / name, validation=table.take(order))
+        masks.append(find_held_out_rows(directory / "validation.parquet", SCHEMA)[order])
+    np.testing.assert_array_equal(*masks)
+    assert masks[0].mean() == pytest.approx(0.1, abs=0.03)
+
+
+def list_stopping_row_ids(directory, table):
+    records = open_bank(write_bank(directory / "bank", table)).train.cache.read_records(len(table))
+    return records["numeric"][records["is_stopping_row"] > 0, 1].astype(int)
+
+
+def test_stopping_rows_are_a_share_of_each_group_of_equal_rows(tmp_path):
+    row_ids = list_stopping_row_ids(tmp_path, create_table(20, 5).take(np.arange(100_000) % 20))
+    np.testing.assert_allclose(np.bincount(row_ids, minlength=20), 5000 * VALIDATION_SHARE, rtol=0.2)
+
+
+def test_stopping_rows_survive_new_rows_and_another_order(tmp_path, monkeypatch):
+    monkeypatch.setattr(cache_builder, "BUCKET_BYTES", 20_000)
+    table = create_table(3000, 100)
+    earlier = list_stopping_row_ids(tmp_path / "earlier", table.slice(0, 2000))
+    later = list_stopping_row_ids(tmp_path / "later", table.take(np.arange(3000)[::-1]))
+    assert len(earlier) > 100
+    assert sorted(later[later < 2000]) == sorted(earlier)
 
 
 def test_large_class_is_thinned_uniformly_and_shuffled(tmp_path, monkeypatch):

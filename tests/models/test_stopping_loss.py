@@ -1,11 +1,19 @@
 """The loss by which the default algorithm selects the model that it delivers."""
 
+from unittest.mock import Mock
+
+import msgspec
 import numpy as np
 import pytest
 
+from fallowmere.bilevel.default import FallowmereOptions
+from fallowmere.bilevel.default.gradient_objective import GradientSource
+from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, OFFSETS, WEIGHTING
+from fallowmere.data.schema import load_schema
 from fallowmere.models.fraud.likelihood import Likelihood, Observations
-from fallowmere.models.stratified import apply_sigmoid
-from tests.support.synthetic_banks import run_simulator, write_consortium
+from fallowmere.models.stratified import StratifiedProblem, apply_sigmoid
+from tests.support.synthetic_banks import MERCHANT_COUNT, run_simulator, write_consortium
 
 
 def test_tempered_loss_rises_with_a_worse_ranking_but_not_with_overconfidence():
@@ -39,3 +47,36 @@ def test_round_without_a_measured_change_has_no_validation_loss(tmp_path):
         True,
         False,
     ]
+
+
+def test_every_value_of_the_only_feature_is_trained(tmp_path):
+    directory = write_consortium(tmp_path / "data", 0, [-3] * 2, (20_000, 1, 1))
+    schema = load_schema(directory / "schema.json")
+    (directory / "schema.json").write_bytes(msgspec.json.encode(msgspec.structs.replace(schema, numeric=())))
+    effects = run_simulator(directory, 4).get_model().parameters[EFFECTS]
+    assert np.count_nonzero(effects) >= MERCHANT_COUNT
+
+
+def test_custom_model_stops_on_rows_that_are_neither_fitted_nor_evaluated(tmp_path):
+    simulator = run_simulator(write_consortium(tmp_path / "data", 0, [-3], (2000, 1000, 1)), 1)
+    model, classifier = simulator.get_model(), Mock(wraps=simulator.learner.model)
+    bank, point = (
+        simulator.clients["bank-0"].open_bank(model.scaling),
+        classifier.initialize(np.random.default_rng(0)),
+    )
+    tables = {EMBEDDING: point[EMBEDDING]}
+    context = RoundContext(
+        "global", 50, FallowmereOptions(), tables, point[WEIGHTING], point[OFFSETS], 1.0, {}
+    )
+    source = GradientSource(StratifiedProblem(classifier, bank))
+    source.create_objective(point, context, np.random.default_rng(0)).compute_validation_loss(point)
+    stopping, fitted, evaluated = (
+        {row.tobytes() for row in rows.numeric}
+        for rows in (
+            classifier.compute_logits.call_args.args[1],
+            classifier.create_sample.call_args.args[0],
+            bank.held_out.read(1000),
+        )
+    )
+    assert len(stopping) > 40
+    assert not stopping & (fitted | evaluated)

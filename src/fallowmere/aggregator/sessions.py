@@ -260,7 +260,10 @@ class _Connection:
             match await self._actions.get():
                 case actions.SendCatchUp(state, pending_round):
                     proof = None if pending_round is None else await get_proof(pending_round)
-                    await self._send_frame(messages.CatchUp(state.head_round, state.charges, proof))
+                    last_round = state.head_round + 1 if state.contribution else state.last_merged_round
+                    await self._send_frame(
+                        messages.CatchUp(state.head_round, state.charges, proof, last_round)
+                    )
                 case actions.SendOutcome(round_number):
                     await self._send_frame(messages.Outcome(await get_proof(round_number)))
                 case actions.SendCancellation(round_number):

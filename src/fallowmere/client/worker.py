@@ -63,6 +63,7 @@ class Worker:
         self._work_shares = WorkShareEstimator()
         self._is_caught_up = False
         self._has_confirmed_run = False
+        self._last_contribution_round = 0
 
     async def run_rounds(self, router: Router) -> Buffer:
         """Return the blob of the final model."""
@@ -136,6 +137,7 @@ class Worker:
             self._accept_outcome(channel, statement)
         self.progress = participant.accept_catch_up(self.progress, catch_up.round)
         self.meter.catch_up(catch_up.charges)
+        self._last_contribution_round = catch_up.last_contribution_round
         self._is_caught_up = True
         usage_bytes = sum(byte_count for _, byte_count in catch_up.charges)
         log_event("caught_up", aggregator=channel.aggregator, round=catch_up.round, usage_bytes=usage_bytes)
@@ -205,8 +207,10 @@ class Worker:
         work_share = self._work_shares.get_work_share(assignment.max_seconds)
         await evaluate_failpoint(ClientPhase.COMPUTE, round_number)
         started_at, view = time.monotonic(), self._views.get_view()
+        # Round 1 only fits the scaling.
+        has_lost_state = self.progress.private_state is None and self._last_contribution_round > 1
         payload, private_state = await asyncio.to_thread(
-            self.trainer.train_on_view, view, self.progress.private_state, attempt, work_share
+            self.trainer.train_on_view, view, self.progress.private_state, attempt, work_share, has_lost_state
         )
         seconds = time.monotonic() - started_at
         if view.arrays:

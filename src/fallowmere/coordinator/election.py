@@ -95,7 +95,7 @@ class Election:
         return EpochRunner(leader, leadership, committer, self._fetch_total, self._signer.sign_record)
 
     async def _load_last_merged_rounds(self, leader: Leader) -> None:
-        """Complete `leader.last_merged_rounds`, which only the status shows, from earlier epochs' records."""
+        """Complete `leader.last_merged_rounds` from earlier epochs' records."""
         with suppress(RefusalError):
             for round_number in range(leader.head.round, 0, -1)[:MAX_SCANNED_ROUND_COUNT]:
                 if len(leader.last_merged_rounds) >= self._policy.bank_count:

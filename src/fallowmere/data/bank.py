@@ -13,7 +13,7 @@ from fallowmere.data.disagreements import find_disagreements
 from fallowmere.data.histograms import count_records
 from fallowmere.data.index import BankIndex, open_index
 from fallowmere.data.layout import TRAIN, VALIDATION
-from fallowmere.data.rows import Rows
+from fallowmere.data.rows import Records, Rows
 from fallowmere.data.scaling import Scaling, list_bank_codes
 from fallowmere.data.schema import Schema
 
@@ -73,21 +73,28 @@ class StratifiedRows:
 
         Rows repeat only if their class has too few. An empty class contributes no rows.
         """
-        records = self.cache.sample_classes(rng, positive_count, negative_count)
-        return self.scaling.transform_records(records, self.schema)
+        return self.transform_records(self.cache.sample_classes(rng, positive_count, negative_count))
 
     def sample_strata(self, rng: np.random.Generator, counts: Counts) -> Rows:
         """Return `counts[i]` uniformly drawn rows of each of `strata`, in that order.
 
         Rows repeat only if their stratum has too few.
         """
+        return self.transform_records(self.sample_stratum_records(rng, counts))
+
+    def sample_stratum_records(self, rng: np.random.Generator, counts: Counts) -> Records:
+        """Return the records that `sample_strata` transforms."""
         extent_counts = np.zeros(len(self.cache.extents), np.int64)
         extent_counts[np.flatnonzero([extent.record_count for extent in self.cache.extents])] = counts
-        return self.scaling.transform_records(self.cache.sample_extents(rng, extent_counts), self.schema)
+        return self.cache.sample_extents(rng, extent_counts)
+
+    def transform_records(self, records: Records) -> Rows:
+        """Return records of `cache` as a model reads them."""
+        return self.scaling.transform_records(records, self.schema)
 
     def read(self, max_row_count: int) -> Rows:
         """Return a fixed sample of at most `max_row_count` rows in the true class ratio, positives first."""
-        return self.scaling.transform_records(self.cache.read_records(max_row_count), self.schema)
+        return self.transform_records(self.cache.read_records(max_row_count))
 
 
 class BankData:

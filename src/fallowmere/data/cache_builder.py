@@ -17,7 +17,7 @@ from fallowmere.data.cache import Extent, Footer, encode_footer
 from fallowmere.data.chunks import Chunk, ChunkedTable, select_chunks
 from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_spellings
 from fallowmere.data.fingerprints import compute_table_digest
-from fallowmere.data.held_out import find_held_out_rows
+from fallowmere.data.held_out import find_held_out_rows, find_stopping_rows, hash_numbers
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, create_record_dtype
 from fallowmere.data.schema import Schema
@@ -72,10 +72,10 @@ class CacheBuilder:
         totals = (weights * class_counts).sum(axis=0)
         # Every row of a class gets the same probability, which no chunk's own probability may be below.
         rates = np.minimum(limits / totals.clip(1), 1 / (weights * (class_counts > 0)).max(axis=0, initial=1))
-        record_size = create_record_dtype(self._schema).itemsize
-        bucket_count = math.ceil(rates @ totals * record_size / BUCKET_BYTES)
+        dtype = create_record_dtype(self._schema)
+        bucket_count = math.ceil(rates @ totals * dtype.itemsize / BUCKET_BYTES)
         record_counts = _shuffle_records(
-            self._thin_rows(chunks, rates), file, record_size, bucket_count, scratch_directory
+            self._thin_rows(chunks, rates), file, dtype, bucket_count, scratch_directory
         )
         footer = Footer(
             _list_extents(self._apply_declared_counts(row_counts), record_counts, self._sources), digest
@@ -175,36 +175,41 @@ class CacheBuilder:
 def _shuffle_records(
     batches: Iterable[tuple[Records, Strata, Vector]],
     file: BinaryIO,
-    record_size: int,
+    dtype: np.dtype[np.void],
     bucket_count: int,
     scratch_directory: Path,
 ) -> NDArray[np.int64]:
     """Write the records by stratum, each stratum in random order, and return the count of each."""
-    entry_dtype = np.dtype([("record", f"V{record_size}"), ("stratum", np.uint16)])
+    entry_dtype = np.dtype([("record", f"V{dtype.itemsize}"), ("stratum", np.uint16)])
     record_counts, rng = np.zeros(_STRATUM_COUNT, np.int64), np.random.default_rng(1)
     with ExitStack() as stack:
         buckets = [
             stack.enter_context(tempfile.TemporaryFile(dir=scratch_directory)) for _ in range(bucket_count)
         ]
+        summaries = [(np.empty(0, np.uint64), np.empty(0, bool), np.empty(0, np.intp))]
         for records, strata, positions in batches:
             entries = np.empty(len(records), entry_dtype)
             entries["record"], entries["stratum"] = records.view(entry_dtype["record"]), strata
             record_counts += np.bincount(strata, minlength=_STRATUM_COUNT)
             bucket_indices = (positions * bucket_count).astype(np.intp)
+            summaries.append((hash_numbers(records), records["label"] > 0, bucket_indices))
             for index, bucket in enumerate(buckets):
                 bucket.write(entries.compress(bucket_indices == index).view(np.uint8).data)
         cursors = np.cumsum(record_counts) - record_counts
-        for bucket in buckets:
+        keys, labels, bucket_indices = map(np.concatenate, zip(*summaries, strict=True))
+        is_stopping_row = find_stopping_rows(keys, labels)
+        for index, bucket in enumerate(buckets):
             bucket.seek(0)
-            entries = np.frombuffer(bucket.read(), entry_dtype)
+            entries = np.fromfile(bucket, entry_dtype)
+            entries["record"].view(dtype)["is_stopping_row"] = is_stopping_row[bucket_indices == index]
             order = rng.permutation(len(entries))
             strata = entries["stratum"][order]
             for stratum in np.flatnonzero(record_counts):
                 indices = order[strata == stratum]
-                file.seek(int(cursors[stratum]) * record_size)
+                file.seek(int(cursors[stratum]) * dtype.itemsize)
                 file.write(entries["record"][indices].data)
                 cursors[stratum] += len(indices)
-    file.seek(int(record_counts.sum()) * record_size)
+    file.seek(int(record_counts.sum()) * dtype.itemsize)
     return record_counts
 
 

@@ -1,4 +1,4 @@
-"""Which rows of a validation table are held out of training. A row's features decide, not its position."""
+"""Which rows are held out of training. A row's content decides, not its position."""
 
 from pathlib import Path
 
@@ -11,6 +11,7 @@ from fallowmere.data.schema import Schema
 from fallowmere.data.tables import read_batches
 
 HELD_OUT_SHARE = 0.1
+STOPPING_SHARE = 0.08
 
 Keys = NDArray[np.uint64]
 
@@ -18,25 +19,42 @@ Keys = NDArray[np.uint64]
 def find_held_out_rows(validation_path: Path, schema: Schema) -> NDArray[np.bool_]:
     """Return whether each row of a validation table is held out, in row order.
 
-    Adding, removing, reordering or relabelling other rows does not move a row. Rows with equal features are
-    numbered and decided separately, so that a frequent combination is split like any other rows.
+    Adding, removing, reordering or relabelling rows moves no row, so rows with equal features stay together.
     """
     batches = read_batches(validation_path, schema.feature_columns, schema=schema)
     keys = np.concatenate(
         [np.empty(0, np.uint64), *(_hash_features(encode_batch(batch, schema)) for batch in batches)]
     )
-    order = np.argsort(keys, kind="stable")
-    sorted_keys = keys[order]
-    keys[order] += (np.arange(len(keys)) - np.searchsorted(sorted_keys, sorted_keys)).astype(np.uint64)
     return _mix_bits(keys) < np.uint64(HELD_OUT_SHARE * 2**64)
 
 
-def _hash_features(records: Records) -> Keys:
+def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return whether each row is reserved for the stopping rule, given its `hash_numbers` and its label.
+
+    Equal rows are numbered and decided separately, so that training sees every frequent combination.
+    Categories are ignored: a value that only this bank has must not affect its uploads.
+    """
+    keys = _mix_bits(number_keys + labels)
+    order = np.argsort(keys, kind="stable")
+    sorted_keys = keys[order]
+    keys[order] += (np.arange(len(keys)) - np.searchsorted(sorted_keys, sorted_keys)).astype(np.uint64)
+    return _mix_bits(keys) < np.uint64(STOPPING_SHARE * 2**64)
+
+
+def hash_numbers(records: Records) -> Keys:
+    """Return a hash of each record's unscaled numeric features."""
     # NaN and zero each have several bit patterns.
     numeric = np.where(np.isnan(records["numeric"]), np.float32(np.nan), records["numeric"] + np.float32(0))
-    keys = np.zeros(len(records), np.uint64)
+    return _mix_columns(np.zeros(len(records), np.uint64), numeric.view(np.uint32))
+
+
+def _hash_features(records: Records) -> Keys:
     # Every model must hold out the same rows, whichever spellings it unifies.
-    for column in (*numeric.view(np.uint32).T, *get_hashes(records, "categorical", is_unified=False).T):
+    return _mix_columns(hash_numbers(records), get_hashes(records, "categorical", is_unified=False))
+
+
+def _mix_columns(keys: Keys, words: NDArray[np.uint32]) -> Keys:
+    for column in words.T:
         keys = _mix_bits(keys + column)
     return keys
 

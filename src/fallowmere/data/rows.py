@@ -25,7 +25,8 @@ def hash_category(text: str, seed: int) -> int:
 def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
     """Return the fixed-size form of one transaction: raw numbers (NaN for null) and hashed categories.
 
-    Each hash XOR its mask is the hash of the text before `unify_spellings`.
+    Each hash XOR its mask is the hash of the text before `unify_spellings`. Only a cache sets
+    `is_stopping_row`; see `fallowmere.data.held_out.find_stopping_rows`.
     """
     return np.dtype(
         [
@@ -35,6 +36,7 @@ def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
             ("label", "<f4"),
             ("categorical_mask", "<u4", (len(schema.categorical),)),
             ("source_mask", "<u4"),
+            ("is_stopping_row", "<u4"),
         ]
     )
 

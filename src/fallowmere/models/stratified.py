@@ -6,8 +6,8 @@ therefore comparable across banks, and become probabilities when `calibrate` add
 
 import math
 import zlib
-from dataclasses import dataclass
-from typing import Protocol
+from dataclasses import dataclass, field, replace
+from typing import Protocol, Self
 
 import numpy as np
 
@@ -22,7 +22,7 @@ from fallowmere.bilevel.problem import (
     Vector,
 )
 from fallowmere.data.bank import BankData
-from fallowmere.data.rows import Rows, concatenate_rows
+from fallowmere.data.rows import Records, Rows, concatenate_rows
 
 POSITIVE_SHARE = 0.08
 TRAIN_BATCH = (32, 160)  # Frauds and legitimate rows.
@@ -80,6 +80,7 @@ class StratifiedProblem:
 
     classifier: Classifier
     bank: BankData
+    has_stopping_rows: bool = field(default=False, kw_only=True)
 
     @property
     def batches_per_epoch(self) -> float:
@@ -99,10 +100,14 @@ class StratifiedProblem:
             (self.bank.train, TRAIN_BATCH),
             (self.bank.trusted, TRUSTED_BATCH),
         ):
-            rows = table.sample(rng, positives * batch_count, negatives * batch_count)
+            records = table.cache.sample_classes(rng, positives * batch_count, negatives * batch_count)
+            if self.has_stopping_rows and table is self.bank.trusted:
+                records = _replace_stopping_rows(records)
+            rows = table.transform_records(records)
             by_class = [np.flatnonzero(rows.label == label).reshape(batch_count, -1) for label in (1, 0)]
             order = np.hstack(by_class)
-            mass = compute_mass(min(table.positive_count, table.negative_count))
+            has_both_classes = all(indices.size for indices in by_class)
+            mass = has_both_classes * compute_mass(min(table.positive_count, table.negative_count))
             coefficients.append(compute_coefficients(rows.label[order[0]], mass))
             parts.append(rows)
             orders.append(start + order)
@@ -113,6 +118,16 @@ class StratifiedProblem:
     def score_held_out(self, parameters: Arrays) -> HeldOutScores:
         """Evaluate `parameters` on the held-out trusted rows."""
         rows = self.bank.held_out.read(MAX_HELD_OUT_ROWS)
+        return score_logits(self.classifier.compute_logits(parameters, rows), rows.label)
+
+    def reserve_stopping_rows(self) -> Self:
+        """Return a problem whose batches lack the trusted rows of `score_stopping_rows`."""
+        return replace(self, has_stopping_rows=True)
+
+    def score_stopping_rows(self, parameters: Arrays) -> HeldOutScores:
+        """Evaluate `parameters` on the trusted rows that are reserved for the stopping rule."""
+        records = self.bank.trusted.cache.read_records(MAX_CALIBRATION_ROWS)
+        rows = self.bank.trusted.transform_records(records[records["is_stopping_row"] > 0])
         return score_logits(self.classifier.compute_logits(parameters, rows), rows.label)
 
     def calibrate(self, parameters: Arrays) -> Arrays:
@@ -148,6 +163,16 @@ class StratifiedProblem:
         train = self.bank.train
         noisy_odds = (train.positive_count + 1) / (train.negative_count + 1)
         return math.log(noisy_odds * (1 - POSITIVE_SHARE) / POSITIVE_SHARE)
+
+
+def _replace_stopping_rows(records: Records) -> Records:
+    """Return `records` without the stopping rows. The other rows of each class repeat to keep its size."""
+    parts = []
+    for label in (1, 0):
+        has_label = records["label"] == label
+        indices = np.flatnonzero(has_label & (records["is_stopping_row"] == 0))
+        parts.append(np.resize(indices, has_label.sum() if len(indices) else 0))
+    return records.take(np.concatenate(parts))
 
 
 def compute_secret_seed(bank: BankData) -> int:

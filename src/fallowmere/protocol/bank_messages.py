@@ -108,11 +108,13 @@ class CatchUp(_Message, frozen=True):
         charges: The bank's usage in the ledger, as pairs of age in seconds and bytes.
         pending_proof: The proof of the round of the bank's pending payload, if that round is committed.
             For a bank that has seen a round after `round`, the proof of `round`, which names the run.
+        last_contribution_round: The latest round that merged or holds a contribution of the bank, or 0.
     """
 
     round: int
     charges: tuple[tuple[float, int], ...]
     pending_proof: bytes | None
+    last_contribution_round: int = 0
 
 
 class Outcome(_Message, frozen=True):

@@ -432,6 +432,7 @@ class Leader:
             unresolved_attempt=max(
                 (grant.attempt for grant in grants if is_unresolved(grant, members)), default=None
             ),
+            last_merged_round=self.last_merged_rounds.get(bank, 0),
         )
 
     # The open round

@@ -73,12 +73,14 @@ class BankState(Struct, frozen=True):
         charges: Its usage in the ledger, as pairs of age in seconds and bytes, oldest first.
         contribution: What an aggregator holds of it for round `head_round + 1`.
         unresolved_attempt: The latest attempt of that round in which it had a grant with an unknown result.
+        last_merged_round: The latest round that merged a contribution of it, or 0.
     """
 
     head_round: int
     charges: tuple[tuple[float, int], ...]
     contribution: Contribution | None
     unresolved_attempt: int | None
+    last_merged_round: int = 0
 
 
 class Report(Struct, frozen=True, kw_only=True):

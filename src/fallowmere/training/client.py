@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import WORK_SHARE, Algorithm, Segments, ViewConversion
+from fallowmere.bilevel.algorithm import LOST_STATE, WORK_SHARE, Algorithm, Segments, ViewConversion
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
@@ -72,13 +72,19 @@ class ClientTrainer:
         self._learner = learner or create_learner(settings, schema)
 
     def train_on_view(
-        self, view: View, private_state: bytes | None, attempt: int = 0, work_share: float = 1.0
+        self,
+        view: View,
+        private_state: bytes | None,
+        attempt: int = 0,
+        work_share: float = 1.0,
+        has_lost_state: bool = False,
     ) -> tuple[bytes, bytes]:
         """Return the payload, and the private state to adopt if the payload is applied.
 
         The result is determined by the seed, the bank's id and data, and the arguments. Each `attempt` at a
         round gives another payload. If the update is not finite, the payload is an abstention.
-        A `work_share` below 1 asks the algorithm for that share of its usual work.
+        A `work_share` below 1 asks the algorithm for that share of its usual work. `has_lost_state` tells it
+        that the bank has contributed before, although there is no `private_state`.
         """
         header = view.header
         self._job.check_digest("view", header.job)
@@ -89,7 +95,7 @@ class ClientTrainer:
             return encode_zeros(header.layout, seed), pack_private_state(self._job, private)
         try:
             rng = create_rng(self._settings.seed, "update", *seed_parts)
-            upload, next_private = self._compute_upload(view, private, rng, work_share)
+            upload, next_private = self._compute_upload(view, private, rng, work_share, has_lost_state)
             if not is_finite(next_private):
                 raise FloatingPointError("the private state contains NaN or infinity")
             return encode_payload(header.layout, upload, seed), pack_private_state(self._job, next_private)
@@ -161,7 +167,7 @@ class ClientTrainer:
         return BankData.from_index(self._get_index(), decrypt_scaling(scaling, self._category_key))
 
     def _compute_upload(
-        self, view: View, private: Arrays, rng: np.random.Generator, work_share: float
+        self, view: View, private: Arrays, rng: np.random.Generator, work_share: float, has_lost_state: bool
     ) -> tuple[Segments, Arrays]:
         if is_first_round(view.scaling):
             if self._category_key is None and is_key_optional(view.scaling):
@@ -179,6 +185,8 @@ class ClientTrainer:
         problem = learner.model.create_problem(self.open_bank(scaling))
         if work_share < 1:
             arrays = arrays | {WORK_SHARE: create_scalar(work_share)}
+        if has_lost_state:
+            arrays = arrays | {LOST_STATE: create_scalar(1)}
         with learner.limit_threads(), np.errstate(all="ignore"):
             upload, private = learner.algorithm.update_client(arrays, private, problem, rng)
         if scaling.vocabulary is None:

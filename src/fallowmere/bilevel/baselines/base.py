@@ -122,7 +122,7 @@ class Baseline(Generic[OptionsT]):
 
     def get_view(self, state: Arrays) -> Arrays:
         """Return the blocks and the round counter."""
-        return select_blocks(state, (*self.view_blocks, ROUND))
+        return _select_with_calibration(state, (*self.view_blocks, ROUND))
 
     def get_upload_sizes(self, state: Arrays) -> dict[str, int]:
         """Return the size of each shared block."""

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import CONVERGED, WORK_SHARE, Segments
+from fallowmere.bilevel.algorithm import CONVERGED, LOST_STATE, WORK_SHARE, Segments
 from fallowmere.bilevel.arrays import create_scalar, get_scalar, select_blocks
 from fallowmere.bilevel.default import census, monitor, outliers, server, stopping, tables
 from fallowmere.bilevel.default.client import run_local_steps
@@ -161,6 +161,8 @@ class Fallowmere:
             _get_source(problem),
             rng,
         )
+        if LOST_STATE in view:  # The census has counted this bank already.
+            upload[census.NEW_BANK] = create_scalar(0)
         return upload, pack_state(private)
 
     def update_server(

@@ -6,6 +6,7 @@ A private head and its auxiliary vector take gradient steps, whose size follows 
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
+from typing import Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,6 +33,17 @@ TRUSTED_SHARE = 0.125  # Distinct trusted frauds for each noisy one, in a typica
 MAX_INNER_STEP = 0.5
 HEAD_SHRINKAGE = 0.2  # The ridge penalty on a private head, after division by 1 plus the batches in an epoch.
 HEAD_FIT_STEPS = 100
+
+
+@runtime_checkable
+class StoppingRows(Protocol):
+    """Optional for a `BilevelProblem` whose held-out rows must not select the model."""
+
+    def reserve_stopping_rows(self) -> BilevelProblem:
+        """Return a problem whose batches lack the rows of `score_stopping_rows`."""
+
+    def score_stopping_rows(self, parameters: Arrays) -> HeldOutScores:
+        """Evaluate `parameters` on other trusted rows than `score_held_out` does."""
 
 
 class GradientObjective:
@@ -83,8 +95,12 @@ class GradientObjective:
         return self._problem.score_held_out(self._add_private(point) | {EMBEDDING: self._embedding})
 
     def compute_validation_loss(self, point: Arrays) -> float:
-        """Return the loss on the held-out trusted rows."""
-        scores = self.score_held_out(point)
+        """Return the loss on the problem's `StoppingRows`, or without those on its held-out rows."""
+        problem = self._problem
+        score_rows = (
+            problem.score_stopping_rows if isinstance(problem, StoppingRows) else problem.score_held_out
+        )
+        scores = score_rows(self._add_private(point) | {EMBEDDING: self._embedding})
         return LOSS_SCALE * scores.loss * math.sqrt(BATCH_EXAMPLE_COUNT / max(scores.weight, 1e-9))
 
     def _list_rows(self) -> NDArray[np.intp]:
@@ -134,13 +150,18 @@ class GradientSource:
         self, point: Arrays, context: RoundContext, rng: np.random.Generator
     ) -> GradientObjective:
         """Draw a round's batches. A private head continues from the bank's last round."""
-        return GradientObjective(self.problem, point, context, rng)
+        problem = (
+            self.problem.reserve_stopping_rows() if isinstance(self.problem, StoppingRows) else self.problem
+        )
+        return GradientObjective(problem, point, context, rng)
 
     def fit_head(self, point: Arrays, context: RoundContext, rng: np.random.Generator) -> Arrays:
         """Return the shared head, plus the moving average of a private difference from it."""
         average = np.zeros_like(point[HEAD])
         if context.head == "local":
-            objective = self.create_objective(point, replace(context, batch_count=HEAD_FIT_STEPS), rng)
+            objective = GradientObjective(
+                self.problem, point, replace(context, batch_count=HEAD_FIT_STEPS), rng
+            )
             for batch_index in range(HEAD_FIT_STEPS):
                 objective.private[HEAD] -= objective.compute_directions(point, batch_index).private_steps[
                     HEAD

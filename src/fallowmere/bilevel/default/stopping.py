@@ -15,7 +15,7 @@ from fallowmere.bilevel.segments import Dense
 
 MAX_CHANGE, COUNT_UNIT = 0.5, 1 / 64  # The limit keeps one bank from stopping the run.
 SEGMENT = Dense(2, 32, MAX_CHANGE + COUNT_UNIT)
-VALIDATION_SHARE = 0.08  # The share of the noisy rows that no round trains on.
+VALIDATION_SHARE = 0.08  # The share of the noisy rows that no round trains on: STOPPING_SHARE of a cache.
 MAX_VALIDATION_EXAMPLES = 128
 TOLERANCE = 0.3  # A difference counts if it exceeds this number over the root of the held-out examples.
 DRIFT_PER_REPLACEMENT = 0.03

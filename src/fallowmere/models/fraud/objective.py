@@ -28,6 +28,7 @@ from fallowmere.bilevel.problem import (
     Vector,
 )
 from fallowmere.data.bank import BankData
+from fallowmere.data.cache import CACHE_FORMAT_VERSION
 from fallowmere.data.rows import Rows, concatenate_rows
 from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
 from fallowmere.models.fraud.fit import create_inner_problem, create_unlabelled_problem, fit_private
@@ -84,7 +85,7 @@ class FraudObjective:
         self.example_count = max(noisy.example_count + self._trusted_weight * trusted.fraud_count, 1)
         self.total_example_count = trusted.fraud_count + noisy_count
         self.secret_seed = compute_secret_seed(bank)
-        self.data_version = zlib.crc32(repr(bank.train.strata).encode()) % 2**24
+        self.data_version = zlib.crc32(repr((CACHE_FORMAT_VERSION, bank.train.strata)).encode()) % 2**24
         self.table_rows = self._rows.table_rows
         # v solves H_yy(g) v = grad_y(f) / trusted_scale, so that its noise is the same at every bank.
         self._trusted_scale = math.sqrt((trusted.fraud_count + 1) / self.example_count)

@@ -4,13 +4,12 @@ import math
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.default.stopping import MAX_VALIDATION_EXAMPLES, VALIDATION_SHARE
 from fallowmere.bilevel.problem import Vector
 from fallowmere.data.bank import StratifiedRows
-from fallowmere.data.rows import Rows, concatenate_rows
+from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.stratified import apply_sigmoid
 
@@ -20,7 +19,6 @@ MAX_LEGITIMATE_RATIO, MIN_LEGITIMATE_ROWS = 32, 1000
 VALIDATION_LEGITIMATE_RATIO = 8
 MIN_SOURCE_WEIGHT = 0.03
 HALF_INFORMATION_LOGIT = 2
-HASHED_COLUMN_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -73,14 +71,6 @@ def compute_source_rates(
     return (convert_source_logits(source_logits) * information).astype(np.float32)
 
 
-def is_validation_row(rows: Rows) -> NDArray[np.bool_]:
-    """Return which of `rows` are held out. That depends on a hash of a row's features alone."""
-    words = np.hstack([rows.numeric[:, :HASHED_COLUMN_COUNT].view(np.uint32), rows.categorical])
-    multipliers = np.random.default_rng(0).integers(2**32, size=words.shape[1], dtype=np.uint32) | 1
-    hashes: NDArray[np.uint32] = (words ^ words >> 15) @ multipliers
-    return hashes < VALIDATION_SHARE * 2**32
-
-
 def draw_training_rows(table: StratifiedRows, context: RoundContext, rng: np.random.Generator) -> NoisyRows:
     """Return the rows of one round, none of which is held out."""
     options = context.options
@@ -114,13 +104,14 @@ def draw_noisy_rows(
     counts = np.minimum(np.ceil(fraud_count * shares).astype(np.intp), record_counts)
     available_count = sum(stratum.record_count for stratum in table.strata if not stratum.label)
     useful_count = max(MAX_LEGITIMATE_RATIO * int(counts.sum()), MIN_LEGITIMATE_ROWS)
-    legitimate = table.sample(rng, 0, min(legitimate_count, useful_count, available_count))
-    frauds = table.sample_strata(rng, [*counts.tolist(), *[0] * (len(table.strata) - len(strata))])
-    rows = concatenate_rows([frauds, legitimate])
+    legitimate = table.cache.sample_classes(rng, 0, min(legitimate_count, useful_count, available_count))
+    frauds = table.sample_stratum_records(rng, [*counts.tolist(), *[0] * (len(table.strata) - len(strata))])
+    records = np.concatenate([frauds, legitimate])
     groups = np.repeat(np.arange(len(strata) + 1), [*counts, len(legitimate)])
     if is_held_out is not None:
-        kept = np.flatnonzero(is_validation_row(rows) == is_held_out)
-        rows, groups = rows[kept], groups[kept]
+        kept = np.flatnonzero(records["is_stopping_row"] == is_held_out)
+        records, groups = records.take(kept), groups[kept]
+    rows = table.transform_records(records)
     scale = 1 / np.sum(shares**2 / counts) if strata and available_count else 0
     weights = (scale * np.append(shares / counts, LEGITIMATE_MASS / max(len(legitimate), 1)))[groups]
     sources, indices = np.unique(ranks, return_inverse=True)

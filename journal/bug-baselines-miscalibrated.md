@@ -1,0 +1,28 @@
+# The baselines predicted a small part of the frauds
+
+**Found by.** Independent tester of the delivered model (a model).
+
+**How it showed.** On six generated banks, `fedadam-finetune` predicted 4% to 74% of the frauds.
+
+**Cause.** The first guess was that calibration reads memorized trusted rows. That is the smaller part: `fedadam`, which
+never trains on them, predicted 23% to 102%. An overfitted model's logits have a deviation of 3 to 10, so the shift that they
+need is far from the one that undoes the class balancing. The prior on the shift outweighed a bank's 1 to 19 trusted frauds.
+
+**Fix.** For the baselines, the prior is on the fraud rate. The shift then makes the mean score equal to the posterior rate,
+on the table that the encoder has fitted less. Predicted over actual frauds, as the range over six banks:
+
+| Algorithm | Before | Mean on noisy rows | Mean on trusted rows |
+| --- | --- | --- | --- |
+| `fedadam` | 0.23-1.02 | 0.09-0.88 | **0.59-1.23** |
+| `fedadam-finetune` | 0.03-0.66 | 0.29-0.87 | **0.41-1.22** |
+| `trusted-only` | 0.03-0.33 | **0.73-1.12** | 0.78-1.93 |
+| `fedbio` | 0.10-0.46 | **0.73-1.10** | 0.52-0.91 |
+| `simfbo` | 0.08-0.65 | **0.66-1.08** | 0.61-0.87 |
+
+The posterior rate itself was 0.71-1.05 of the true one. The same rules, also on rows that no round trains on, gained little for
+the default algorithm on eight consortia: its error there is that of the trusted frauds' number. Its calibration is unchanged.
+
+**Limit.** Only the sum of the scores is calibrated; an overfitted baseline's single scores stay too extreme. A run that an
+earlier release began lacks the marker `RATE_CALIBRATION`, and exports the scores that it did before.
+
+**Test.** `tests/models/test_baseline_calibration.py`.
