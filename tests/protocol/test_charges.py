@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from fallowmere.aggregator.final_statements import FINAL_STATEMENTS_FILE_NAME, keep_final_statements
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.protocol.aggregator import Admission, AggregatorCore
-from fallowmere.protocol.bank_messages import Join
-from fallowmere.protocol.bank_session import BankSession
+from fallowmere.protocol.bank_messages import Decline, Join
+from fallowmere.protocol.bank_session import BankSession, SendOutcome
 from fallowmere.protocol.refusals import Reason
 from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, get_request_bound
 from tests.protocol.script import LAYOUT, get_serial, start_round
@@ -150,3 +150,22 @@ def test_status_tells_when_the_open_grants_of_a_crashed_aggregator_expire():
     assert script.get_assigned_banks() == ""
     script.advance(1.5)
     assert script.get_assigned_banks() == "ab"
+
+
+def test_bank_that_declines_for_its_budget_gets_the_outcome_of_its_payload():
+    script = start_round()
+    session, _ = open_session(script)
+    session.receive_answer(Decline(), script.now)
+    script.upload("bc")
+    script.advance(1)
+    assert script.commit() == "bc"
+    script.advance()
+    assert session.advance(script.now)[:1] == [SendOutcome(1)]
+
+
+def test_query_for_the_leaders_round_adds_no_bank_to_the_status():
+    script = start_round()
+    query_id = script.cores["left"].open_query("")
+    script.advance()
+    assert script.cores["left"].get_bank_state(query_id)
+    assert list(script.get_status().banks) == list("abc")

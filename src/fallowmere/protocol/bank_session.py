@@ -132,7 +132,10 @@ class BankSession:
         self._core.settle_grant(grant, is_answered=is_complete)
         if isinstance(answer, Offer):
             self._pending = PendingUpload(grant.round, answer.digest)
-        elif grant.round > self._cancelled_round:
+            return
+        # A bank without budget declines with a stored payload. One without a payload ignores the outcome.
+        self._pending = self._pending or PendingUpload(grant.round, "")
+        if grant.round > self._cancelled_round:
             self._core.decline(self._bank)
 
     def confirm_prefetch(self) -> None:

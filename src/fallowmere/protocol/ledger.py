@@ -113,6 +113,8 @@ class Ledger:
 
     def list_charges(self, bank: str, time: float) -> tuple[tuple[float, int], ...]:
         """Return the usage of `bank` as pairs of age and bytes, oldest first. Reserved bytes have age 0."""
+        if bank not in self._metered and bank not in self._reserved:
+            return ()
         charges = [*self._metered[bank].charges, (time, self._reserved[bank])]
         return tuple(
             (max(time - charged_at, 0.0), byte_count)
