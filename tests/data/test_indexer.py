@@ -90,6 +90,43 @@ def test_first_index_finds_the_frauds_in_any_layout(location, layout):
     assert count_classes(open_first_index(*location)) == pytest.approx(expected, rel=0.35)
 
 
+@pytest.mark.parametrize(
+    "layout",
+    [
+        "csv",
+        "one row group",
+        "row groups",
+        "sorted row groups",
+        "partitioned",
+        pytest.param(
+            "csv files", marks=pytest.mark.xfail(strict=True, reason="CSV files have no statistics")
+        ),
+    ],
+)
+@pytest.mark.parametrize("open_any_index", [open_first_index, open_index])
+def test_index_of_a_sorted_table_has_every_merchant(location, monkeypatch, layout, open_any_index):
+    monkeypatch.setattr(cache_builder, "MAX_RECORD_COUNTS", (400, 20_000))
+    run_length = 100 if layout == "sorted row groups" else 1000
+    directory, table = (
+        location[0],
+        replace_column(TABLE, "merchant", np.arange(ROW_COUNT) // run_length % 200),
+    )
+    (directory / "train.parquet").unlink()
+    if layout == "partitioned":
+        pq.write_to_dataset(table, directory / "train", partition_cols=["merchant"])
+    elif layout == "csv files":
+        (directory / "train").mkdir()
+        for index, batch in enumerate(table.to_batches(1000)):
+            pyarrow.csv.write_csv(batch, directory / "train" / f"{index}.csv")
+    elif layout == "csv":
+        pyarrow.csv.write_csv(table, directory / "train.csv")
+    else:
+        write_train(
+            directory, table, {"row groups": 1000, "sorted row groups": 20_000}.get(layout, ROW_COUNT)
+        )
+    assert len(set(open_any_index(*location).train.read_records(10_000)["categorical"][:, 0])) == 200
+
+
 def test_complete_index_counts_every_row_and_decodes_only_enough(location, monkeypatch):
     monkeypatch.setattr(cache_builder, "MAX_RECORD_COUNTS", (1000, 10_000))
     index = open_index(*location)
@@ -128,6 +165,17 @@ def test_complete_index_is_built_on_demand(location, monkeypatch):
     with BankIndexer(*location) as bank_indexer:
         assert not bank_indexer.get_index().train.is_complete
         assert bank_indexer.get_complete_index() == bank_indexer.get_index() == open_index(*location)
+
+
+def test_complete_index_is_that_of_the_current_tables(location, caplog):
+    write_train(location[0], create_table(100, 25))
+    with BankIndexer(*location) as bank_indexer:
+        bank_indexer.get_index()
+        write_train(location[0], create_table(100, 5))
+        assert count_classes(bank_indexer.get_complete_index()) == (5, 95)
+        (location[0] / "train.parquet").write_bytes(b"PAR1")
+        assert count_classes(bank_indexer.get_complete_index()) == (5, 95)
+    assert "indexed earlier" in caplog.text
 
 
 def test_build_is_repeated_after_a_transient_error(location, scheduling_policies, monkeypatch, caplog):

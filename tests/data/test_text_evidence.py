@@ -129,3 +129,20 @@ def test_times_and_numbers_do_not_mix_across_row_groups(tmp_path, monkeypatch):
         pq.write_table(pa.table({"amount": np.repeat(texts, 10)}), tmp_path / "table")
         with pytest.raises(InputError, match="row 11: expected a"):
             read_values(tmp_path / "table", "amount")
+
+
+@pytest.mark.parametrize("number_format", ["%.15g", "%.14E", "%.12g", "%.10g", "%e", "%.2e"])
+@pytest.mark.parametrize("mark", ".,")
+def test_id_that_is_rounded_to_any_digit_count_is_refused(tmp_path, number_format, mark):
+    ids = [4_123_456_789_012_345, 5_987_654_321_098_761]
+    path = write_table(tmp_path, ";", id=[(number_format % value).replace(".", mark) for value in ids])
+    with pytest.raises(InputError, match=r"row 2: .*round"):
+        read_values(path, "id")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("4.123456789012340e+15", "4123456789012340"), ("1.000541E7", "10005410"), ("2.5e+07", "25000000")],
+)
+def test_exact_id_with_an_exponent_is_read(tmp_path, text, expected):
+    assert read_values(write_table(tmp_path, ",", id=[text]), "id") == [expected]

@@ -39,17 +39,18 @@ def hash_value(tmp_path, value):
         ["Kad\u0131köy iskele", "KADIKÖY \u0130SKELE"],
         ["Joe's 7-Eleven", "Joe\u2019s 7\u2013Eleven"],
         [1234567, "1.234.567", "1,234,567"],
+        [1.5, "1,5"],
         [TIME, "2024-03-01 10:45:00", "2024-03-01T10:45:00.000Z", "2024-03-01 10:45:00+00:00"],
         [TIME.time(), "10:45:00"],
     ],
-    ids=range(12),
+    ids=range(13),
 )
 def test_spellings_are_one_category(tmp_path, spellings):
     assert len({hash_value(tmp_path, value) for value in spellings}) == 1
 
 
-@pytest.mark.parametrize(("amount", "expected"), [("2,25", "1.5"), ("2.25", "1,50")])
-def test_fraction_follows_the_decimal_mark_of_its_file(tmp_path, amount, expected):
+@pytest.mark.parametrize(("amount", "expected"), [("2,25", "1.5"), ("2.25", "1.50")])
+def test_zeros_after_a_comma_are_trimmed_only_beside_decimal_commas(tmp_path, amount, expected):
     (tmp_path / "table.csv").write_text(f"x\tamount\n1,50\t{amount}\n")
     [batch] = read_batches(tmp_path / "table.csv", ["x", "amount"])
     assert encode_categories(batch, "x")[0] == [expected]

@@ -48,6 +48,7 @@ class CacheBuilder:
         self._strata_names = [schema.label, *([schema.source] if with_source else [])]
         self._names = [*schema.feature_columns, *self._strata_names]
         self._table = ChunkedTable(table_path, schema, self._names)
+        self._can_skip_chunks = with_source and not self._table.is_clustered
         self._groups: dict[tuple[int, int], int] = {}
         self._sources: dict[int, tuple[int, int]] = {}
         self._is_held_out = None if with_source else find_held_out_rows(table_path, schema)
@@ -87,22 +88,23 @@ class CacheBuilder:
     def _select_provisional_chunks(self) -> list[Chunk] | None:
         chunks = self._table.chunks
         cell_count = sum(chunk.cost for chunk in chunks) * len(self._names)
-        if cell_count <= PROVISIONAL_CELL_COUNT or self._is_held_out is not None:
+        if cell_count <= PROVISIONAL_CELL_COUNT or not self._can_skip_chunks:
             return None
         share = PROVISIONAL_CELL_COUNT / cell_count
-        return select_chunks(chunks, share, MIN_PROVISIONAL_CHUNK_COUNT, can_truncate=True)
+        selected = select_chunks(chunks, share, MIN_PROVISIONAL_CHUNK_COUNT)
+        return selected if len(selected) < len(chunks) else None
 
     def _select_sufficient_chunks(self, class_counts: Vector) -> tuple[list[Chunk], Vector]:
         """Return chunks that hold MAX_RECORD_COUNTS rows of each class or all, and their class counts."""
         share = float((MAX_RECORD_COUNTS / class_counts.sum(axis=0).clip(1)).max())
-        if share >= 1 or self._is_held_out is not None:
+        if share >= 1 or not self._can_skip_chunks:
             return self._table.chunks, class_counts
         counts = {
             replace(chunk, row_count=int(row.sum()), kind=tuple(row > 0)): row
             for chunk, row in zip(self._table.chunks, class_counts, strict=True)
             if row.any()
         }
-        chunks = select_chunks(list(counts), share, MIN_CHUNK_COUNT, can_truncate=False)
+        chunks = select_chunks(list(counts), share, MIN_CHUNK_COUNT)
         return chunks, np.array([counts[replace(chunk, weight=1.0)] for chunk in chunks])
 
     def _read_strata(

@@ -25,9 +25,8 @@ _FRACTION = re.compile(r"(-?)(\d*)\.(\d*?)0*", re.ASCII)
 # A hexadecimal id such as 12e45 has neither a point nor a signed exponent.
 _SCIENTIFIC = re.compile(r"-?\d(\.\d+[eE][-+]?|[eE][-+])0?\d\d?", re.ASCII)
 _SPREADSHEET_ROUNDING = re.compile(r"\d(\.\d{1,5})?E\+(1[1-9]|[2-9]\d)")
-# What `%g` writes for 7 or more digits. It is exact only if its writer keeps more digits elsewhere.
-_SIX_DIGIT_ROUNDING = re.compile(r"-?\d\.\d{5}[eE]\+(0[6-9]|[1-9]\d)")
-_SEVEN_DIGITS = r"^-?(\d{7,}(\.0*)?|\d[.,]\d{6,}[eE][-+]?\d+)$"
+# What `%g` and `%e` write. A short form of a small number, such as 2.5e+07, is a round value and no id.
+_PRINTF_FORM = re.compile(r"-?\d\.(\d{5,}[eE]\+\d\d|\d+[eE]\+(1[1-9]|[2-9]\d))", re.ASCII)
 _MAX_EXACT_FLOAT = 2**53
 IPV4_ADDRESS = re.compile(r"(25[0-5]|2[0-4]\d|1?\d?\d)(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3}", re.ASCII)
 # Digits with thousands points that are no IPv4 address.
@@ -104,8 +103,8 @@ def _normalize_text(index: int, text: str, name: str, marks: DecimalMarks | None
         text = _remove_locale(index, text, name, marks)
         if _SPREADSHEET_ROUNDING.fullmatch(text):
             raise TextValueError(index, "an id with all its digits, not one that a spreadsheet has rounded")
-        if _SIX_DIGIT_ROUNDING.fullmatch(text) and not marks.has_value(name, _SEVEN_DIGITS):
-            raise TextValueError(index, "an id with all its digits, not one that is rounded to six")
+        if _PRINTF_FORM.fullmatch(text):
+            _check_digit_count(index, Decimal(text), name, marks)
     if _SCIENTIFIC.fullmatch(text):
         if abs(Decimal(text)) > _MAX_EXACT_FLOAT:
             raise TextValueError(
@@ -113,6 +112,14 @@ def _normalize_text(index: int, text: str, name: str, marks: DecimalMarks | None
             )
         text = f"{Decimal(text):f}"
     return trim_fraction(text)
+
+
+def _check_digit_count(index: int, value: Decimal, name: str, marks: DecimalMarks) -> None:
+    """Raise if the exponent of `value` implies zeros, unless the column `name` has more digits elsewhere."""
+    count = len(value.as_tuple().digits)
+    longer_value = rf"^-?(\d{{{count + 1},}}([.,]0*)?|\d[.,]\d{{{count},}}[eE][-+]?\d+)$"
+    if count <= value.adjusted() and not marks.has_value(name, longer_value):
+        raise TextValueError(index, f"an id with all its digits, not one that is rounded to {count}")
 
 
 def trim_fraction(text: str) -> str:

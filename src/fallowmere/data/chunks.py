@@ -1,13 +1,15 @@
 """Reads a part of a large training table that represents all of it (journal/first-sample.md)."""
 
 import math
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from fallowmere.data.layout import list_file_constants
 from fallowmere.data.schema import Schema
@@ -27,7 +29,6 @@ class Chunk:
         row_count: Estimated for a CSV file.
         kind: The labels and sources that the chunk holds, as far as its metadata tells.
         weight: The number of the table's rows that each row read from this chunk stands for.
-        row_limit: If set, only this many rows are read.
     """
 
     path: Path
@@ -35,7 +36,6 @@ class Chunk:
     row_count: int
     kind: Hashable
     weight: float = 1.0
-    row_limit: int | None = None
 
     @property
     def cost(self) -> int:
@@ -57,6 +57,7 @@ class ChunkedTable:
         self._open_file = lru_cache(1)(partial(_open_file, constants, schema, names))
         self.fallible_names: set[str] = set()
         self.footer_metadata: dict[bytes, bytes] = {}
+        self._category_ranges: dict[tuple[str, type], list[tuple[Any, Any]]] = {}
         self.chunks = [chunk for path in constants for chunk in self._list_chunks(path)]
         if not self.chunks and all(self._open_file(path).is_empty for path in constants):
             raise EmptyTableError(table_path)
@@ -66,19 +67,30 @@ class ChunkedTable:
     def read_chunks(self, chunks: Sequence[Chunk], names: Sequence[str]) -> Iterator[tuple[Chunk, Batch]]:
         """Yield the columns `names` of `chunks`."""
         for chunk in chunks:
-            remaining_count = chunk.row_limit or math.inf
             for batch in self._open_file(chunk.path).read_batches(names, chunk.row_group):
-                if len(batch.row_numbers) >= remaining_count:
-                    yield chunk, batch.take_rows(np.arange(int(remaining_count)))
-                    break
                 yield chunk, batch
-                remaining_count -= len(batch.row_numbers)
+
+    @property
+    def is_clustered(self) -> bool:
+        """Whether the table is sorted or partitioned by a category, so that some chunks lack most values."""
+        for ranges in self._category_ranges.values():
+            minimums, maximums = map(sorted, zip(*ranges, strict=True))
+            if minimums[-1 - len(ranges) // 4] > maximums[len(ranges) // 4]:
+                return True
+        return False
+
+    def _add_range(self, name: str, minimum: object, maximum: object) -> None:
+        # Files may store a column in types that cannot be compared.
+        self._category_ranges.setdefault((name, type(minimum)), []).append((minimum, maximum))
 
     def _list_chunks(self, path: Path) -> Iterator[Chunk]:
         file, schema = self._open_file(path), self._schema
         reader = file.reader
         strata_names = [file.stored_names.get(name, "") for name in (schema.label, schema.source)]
         partition = tuple(map(file.partition.get, strata_names))
+        category_names = {file.stored_names[name]: name for name in schema.categorical}
+        for stored_name in category_names.keys() - reader.column_names:
+            self._add_range(category_names[stored_name], *[file.partition[stored_name] or ""] * 2)
         if not isinstance(reader, ParquetFile):
             self.fallible_names.update(schema.feature_columns)
             if not reader.is_empty:
@@ -90,13 +102,27 @@ class ChunkedTable:
             is_number = pa.types.is_primitive(column_type) or pa.types.is_decimal(column_type)
             if not is_number if name in schema.numeric else pa.types.is_floating(column_type):
                 self.fallible_names.add(name)
-        leaves = reader.metadata.schema
-        leaf_indices = [index for index in range(len(leaves)) if leaves.column(index).path in strata_names]
+        leaves = {
+            reader.metadata.schema.column(leaf).path: leaf for leaf in range(reader.metadata.num_columns)
+        }
         for index, row_count in enumerate(reader.row_counts):
-            statistics = (reader.metadata.row_group(index).column(leaf).statistics for leaf in leaf_indices)
-            ranges = tuple((entry.min, entry.max) for entry in statistics if entry and entry.has_min_max)
+            read_ranges = partial(_read_ranges, reader.metadata.row_group(index), leaves)
+            for stored_name, bounds in read_ranges(category_names).items():
+                self._add_range(category_names[stored_name], *bounds)
             if row_count:
-                yield Chunk(path, index, row_count, (partition, ranges))
+                yield Chunk(path, index, row_count, (partition, tuple(read_ranges(strata_names).values())))
+
+
+def _read_ranges(
+    row_group: pq.RowGroupMetaData, leaves: Mapping[str, int], names: Iterable[str]
+) -> dict[str, tuple[Any, Any]]:
+    """Return the stored minimum and maximum of each of the columns `names` that has them."""
+    statistics = {name: row_group.column(leaves[name]).statistics for name in names if name in leaves}
+    return {
+        name: (entry.min_raw, entry.max_raw)
+        for name, entry in statistics.items()
+        if entry and entry.has_min_max
+    }
 
 
 def _open_file(
@@ -110,11 +136,8 @@ def _open_file(
     return file
 
 
-def select_chunks(chunks: Sequence[Chunk], share: float, min_count: int, can_truncate: bool) -> list[Chunk]:
-    """Return about `share` of the chunks of each kind, at least `min_count`, spread over the table.
-
-    With `can_truncate`, only the first rows of each are selected if the chunks hold more than `share`.
-    """
+def select_chunks(chunks: Sequence[Chunk], share: float, min_count: int) -> list[Chunk]:
+    """Return about `share` of the chunks of each kind, at least `min_count`, spread over the table."""
     kinds: dict[Hashable, list[int]] = {}
     for index, chunk in enumerate(chunks):
         kinds.setdefault(chunk.kind, []).append(index)
@@ -129,9 +152,6 @@ def select_chunks(chunks: Sequence[Chunk], share: float, min_count: int, can_tru
         # A fixed stride could coincide with a period of the table, such as the day of the week.
         drawn = [int(rng.choice(interval)) for interval in np.array_split(indices, count)]
         drawn_row_count = sum(chunks[index].row_count for index in drawn)
-        read_share = min(kind_share * row_count / drawn_row_count, 1) if can_truncate else 1
         for index in drawn:
-            row_limit = math.ceil(read_share * chunks[index].row_count) if read_share < 1 else None
-            weight = row_count / drawn_row_count / read_share
-            selected[index] = replace(chunks[index], weight=weight, row_limit=row_limit)
+            selected[index] = replace(chunks[index], weight=row_count / drawn_row_count)
     return [selected[index] for index in sorted(selected)]

@@ -81,17 +81,22 @@ class BankIndexer:
             return self._update_index(index, entries)
 
     def get_complete_index(self) -> BankIndex:
-        """Return the result of `get_index`, after completing it in this thread if it is provisional.
+        """Return the complete index of the current tables, which this thread builds if necessary.
+
+        While a table is being replaced or is invalid, the result is the previous index, with a warning.
 
         Raises:
             InputError: The training table has an invalid value, and no earlier complete index exists.
         """
         index = self.get_index()
-        while not index.train.is_complete:
+        with self._lock, suppress(InputError):
+            signatures = [entry.signature for entry in self._list_entries()]
+            if index is self._index and index.train.is_complete and signatures == self._indexed_signatures:
+                return index
+        while True:
             with self._lock, suppress(TableChangedError):
                 self._stop_build()
-                index = self._open_index(can_estimate=False)
-        return index
+                return self._open_index(can_estimate=False)
 
     def _list_entries(self) -> list[CacheEntry]:
         return list_entries(self._bank_directory, self._schema, self._cache_directory)

@@ -44,10 +44,12 @@ def unify_spellings(
     is_irregular = pc.match_substring_regex(pa.array(unified, pa.string()), _IRREGULAR_TEXT)
     for index in pc.indices_nonzero(is_irregular).to_pylist():
         text = unify_spelling(unified[index])
-        is_fraction = (
-            _DECIMAL_COMMA.fullmatch(text) and not marks.is_proved(".") and marks.is_proved(",", name)
-        )
-        unified[index] = trim_fraction(text.replace(",", ".")) if is_fraction else text
+        # Beside `3.17`, `3,17` is another code.
+        if _DECIMAL_COMMA.fullmatch(text) and not marks.has_value(name, r"\."):
+            text = text.replace(",", ".")
+            # Without decimal commas elsewhere, `2,3` and `2,30` may be two lists.
+            text = trim_fraction(text) if marks.is_proved(",", name) else text
+        unified[index] = text
     return unified
 
 
