@@ -17,6 +17,8 @@ Rejected: plain serials in an aggregator's report, which would let one aggregato
 coordinator signs the proof, so an aggregator can only return what a coordinator once said. A replica that has not
 caught up refuses a peer's serials, because that peer may itself be revoked.
 
+bug-revocation-lost-in-next-run.md narrows the next limit.
+
 Limit: if every server has lost its state, only the operator's directory knows the revocation, and no process reads
 that. docs/recovery.md therefore says to copy `revoked.json` to the coordinators before a restore. Cost: one small
 file at each aggregator, and one request per coordinator at each start of a server that knows a revocation.

@@ -254,10 +254,12 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def revocations(self) -> Revocations:
         """The certificates that the bundle lists as revoked, and those that this node has learned of."""
+        bundle_path = self.bundle_directory / REVOCATIONS_FILE_NAME
         return Revocations(
-            read_revocation_list(self.bundle_directory / REVOCATIONS_FILE_NAME),
+            read_revocation_list(bundle_path),
             self.state_directory / REVOCATIONS_FILE_NAME,
             is_current=self.role not in (Role.COORDINATOR, Role.AGGREGATOR),
+            bundle_path=bundle_path if self.role is Role.COORDINATOR else None,
         )
 
     @property

@@ -384,7 +384,7 @@ def test_uncollected_blob_directories_are_inconclusive(run):
     assert_audit(run, 3, "no blobs: coordinator-1")
 
 
-@pytest.mark.parametrize(("is_collected", "expected_status"), [(False, 0), (True, 1)])
+@pytest.mark.parametrize(("is_collected", "expected_status"), [(False, 3), (True, 1)])
 def test_latest_blobs_may_be_in_the_uncollected_staged_file(run, is_collected, expected_status):
     for replica in REPLICAS:
         (run / replica / "blobs" / get_records(run)[-1].state).unlink(missing_ok=True)

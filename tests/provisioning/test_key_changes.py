@@ -117,3 +117,36 @@ def test_node_does_not_start_with_a_certificate_of_another_bundle(output, tmp_pa
 def test_unit_may_bind_a_privileged_etcd_port():
     coordinator = CoordinatorConfig(name="coordinator-0", host=HOST, port=8443, etcd_peer_port=380)
     assert "CAP_NET_BIND_SERVICE" in format_unit(Role.COORDINATOR, create_run(coordinators=(coordinator,)))
+
+
+@pytest.mark.parametrize(
+    "has_new_key",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="no record has the new serial"))],
+)
+def test_revocation_covers_certificates_that_only_the_holder_has(output, tmp_path, has_new_key):
+    backup = shutil.copytree(output, tmp_path / "backup")
+    if has_new_key:
+        replace_key(output, "bank-a", None)
+    for _ in range(2):
+        renew_certificates(output, [])
+    serials = revoke_members(backup, ["bank-a"])
+    assert get_certificate(output, "bank-b").serial_number not in serials
+    assert get_certificate(output, "bank-a").serial_number in serials
+
+
+def test_coordinator_keeps_learned_revocations_without_its_state_directory(output):
+    name = create_run().coordinators[0].name
+    node = load_member(output, name)
+    node.state_directory.mkdir()
+    node.revocations.add([17])
+    shutil.rmtree(node.state_directory)
+    assert 17 in load_member(output, name).revocations
+
+
+def test_server_with_a_damaged_revocation_cache_starts_and_waits_for_the_list(output):
+    node = load_member(output, "aggregator-0")
+    node.state_directory.mkdir()
+    (node.state_directory / "revoked.json").write_bytes(bytes(40))
+    assert not node.revocations.is_current
+    node.revocations.add([17])
+    assert 17 in load_member(output, "aggregator-0").revocations

@@ -6,15 +6,22 @@ import shutil
 import pytest
 
 from fallowmere.protocol.refusals import Reason
-from fallowmere.provisioning.lifecycle import renew_certificates
+from fallowmere.provisioning.lifecycle import renew_certificates, replace_key
 from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.transport.identity import load_certificate
+from fallowmere.transport.revocations import encode_revocation_list
 
 
-async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_backup(cluster, tmp_path):
+@pytest.mark.parametrize("has_new_key", [False, True])
+async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_backup(
+    cluster, tmp_path, has_new_key
+):
     revoked = cluster.banks[0]
     backup = await asyncio.to_thread(shutil.copytree, cluster.output_directory, tmp_path / "backup")
-    renew_certificates(cluster.output_directory, [revoked])
+    if has_new_key:
+        replace_key(cluster.output_directory, revoked, None)
+    else:
+        renew_certificates(cluster.output_directory, [revoked])
     serial = load_certificate(
         get_bundle_directory(cluster.output_directory, revoked) / "certificate.pem"
     ).serial_number
@@ -33,7 +40,7 @@ async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_back
     assert revoked not in {entry.bank for entry in cluster.list_contributions(first_round)}
 
 
-@pytest.mark.parametrize("informed_role", ["aggregator", "coordinator"])
+@pytest.mark.parametrize("informed_role", ["aggregator", "follower", "previous leader"])
 async def test_restore_keeps_a_revocation_that_one_server_knows(cluster, tmp_path, informed_role):
     revoked, *others = cluster.banks
     coordinators = cluster.coordinator_names
@@ -51,21 +58,22 @@ async def test_restore_keeps_a_revocation_that_one_server_knows(cluster, tmp_pat
     await cluster.stop_process("leaf")
     await cluster.kill_members(*(name for name in cluster.server_roles if name != "leaf"))
 
-    informed = "leaf" if informed_role == "aggregator" else coordinators[0]
     for name in cluster.server_roles:
-        if name != "leaf" or informed != "leaf":
+        if name != "leaf" or informed_role != "aggregator":
             await asyncio.to_thread(shutil.rmtree, cluster.get_state_directory(name))
     for name in coordinators:
         await asyncio.to_thread(
             shutil.copytree, tmp_path / "backup" / name, cluster.get_state_directory(name)
         )
+        if informed_role != "previous leader":
+            (cluster.get_bundle(name) / "revoked.json").write_bytes(encode_revocation_list([]))
     term_count = sum(len(cluster.list_events(name, "term_started")) for name in coordinators)
     cluster.start_members(*cluster.server_roles)
     await cluster.wait_until(
         lambda: sum(len(cluster.list_events(name, "term_started")) for name in coordinators) > term_count
     )
     await cluster.wait_until(cluster.are_replicas_serving)
-    if informed_role == "coordinator":
+    if informed_role == "follower":
         follower = cluster.list_coordinators_by_term()[-1]
         await cluster.stop_process(follower)
         cluster.copy_bundle(follower, "revoked.json")
@@ -74,3 +82,11 @@ async def test_restore_keeps_a_revocation_that_one_server_knows(cluster, tmp_pat
     assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
     cluster.start_members(*others)
     await cluster.wait_for_rounds(3)
+
+
+async def test_revocation_of_the_operator_can_be_repeated(cluster):
+    cluster.copy_bundle("operator")
+    await cluster.revoke_member("operator")
+    await cluster.revoke_member("operator")
+    leader = cluster.list_coordinators_by_term()[0]
+    assert await cluster.get_refusal("operator", leader) is Reason.CERTIFICATE_REVOKED

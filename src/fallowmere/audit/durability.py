@@ -78,6 +78,8 @@ def check_blobs(
                 findings.add_gap(
                     f"no {STAGED_FILE_NAME}, which holds the latest blobs until they have files",
                     f"round {round_number}",
+                    # A verdict on a finished run needs its model.
+                    is_essential=chain.records[round_number].model is not None,
                 )
             else:
                 findings.add_absence(

@@ -13,10 +13,12 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 from fallowmere.config import OPERATOR_NAME, RunConfig
 from fallowmere.errors import InputError
 from fallowmere.files import lock_directory, write_atomically
-from fallowmere.provisioning.certificates import PEM, Signer
+from fallowmere.provisioning.certificates import PEM, Signer, get_renewal_serial
 from fallowmere.transport.identity import Role
 
 REGISTRY_FILE_NAME = "registry.json"
+# A revocation also covers this many renewals, which a registry that was restored from a backup may lack.
+UNREGISTERED_RENEWAL_COUNT = 4
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -109,11 +111,15 @@ class Authority:
         if any(past.is_revoked and past.parse_certificate().public_key() == key for past in history):
             raise InputError(f"this key of {member.name} was revoked; a new certificate needs a new key")
         hosts = (member.host,) if member.host else ()
-        certificate = self.signer.issue_certificate(key, member.role, member.name, hosts, lifetime)
+        renewed = [past for past in history if past.parse_certificate().public_key() == key]
+        serials = map(get_renewal_serial, renewed[-1].list_serials() if renewed else ())
+        certificate = self.signer.issue_certificate(
+            key, member.role, member.name, hosts, lifetime, next(serials, None)
+        )
         etcd_certificate = None
         if member.role is Role.COORDINATOR:
             etcd_certificate = self.etcd_signer.issue_certificate(
-                key, member.role, member.name, hosts, lifetime
+                key, member.role, member.name, hosts, lifetime, next(serials, None)
             )
         issuance = Issuance(
             member=member,
@@ -126,8 +132,13 @@ class Authority:
         self.add_issuance(issuance)
 
     def revoke_certificates(self, name: str) -> None:
-        """Mark every certificate of `name` as revoked."""
-        self.revoke_serials(issuance.serial for issuance in self.get_issuances(name))
+        """Mark every certificate of `name` as revoked, with the renewals that the registry may lack."""
+        self.revoke_serials(
+            get_renewal_serial(serial, renewal_count)
+            for issuance in self.get_issuances(name)
+            for serial in issuance.list_serials()
+            for renewal_count in range(UNREGISTERED_RENEWAL_COUNT + 1)
+        )
 
     def revoke_serials(self, serials: Iterable[int]) -> None:
         """Mark the certificates `serials` as revoked, whether or not the registry has them."""

@@ -32,6 +32,11 @@ def generate_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
 
 
+def get_renewal_serial(serial: int, renewal_count: int = 1) -> int:
+    """Return the serial number that the certificate `serial` has after `renewal_count` renewals."""
+    return (serial + renewal_count - 1) % MAX_SERIAL + 1
+
+
 def write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
     """Durably store `key` at `path`, readable only by its owner."""
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -106,11 +111,14 @@ class Signer:
         name: str,
         hosts: tuple[str, ...],
         lifetime: timedelta,
+        serial: int | None = None,
     ) -> x509.Certificate:
-        """Certify `key` for `lifetime`. Only a certificate with `hosts` is valid for a server."""
+        """Certify `key` for `lifetime`, under `serial` or a random one. A server needs `hosts`."""
         not_after = min(datetime.now(UTC) + lifetime, self.certificate.not_valid_after_utc)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
-        builder = _start_certificate(_create_subject(role, name), self.certificate.subject, key, not_after)
+        builder = _start_certificate(
+            _create_subject(role, name), self.certificate.subject, key, not_after, serial
+        )
         if hosts:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
             names = [_create_alternative_name(host) for host in hosts]
@@ -138,14 +146,18 @@ def _create_alternative_name(host: str) -> x509.GeneralName:
 
 
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: CertificatePublicKeyTypes, not_after: datetime
+    subject: x509.Name,
+    issuer: x509.Name,
+    key: CertificatePublicKeyTypes,
+    not_after: datetime,
+    serial: int | None = None,
 ) -> x509.CertificateBuilder:
     return (
         x509.CertificateBuilder(
             issuer_name=issuer,
             subject_name=subject,
             public_key=key,
-            serial_number=1 + secrets.randbelow(MAX_SERIAL),
+            serial_number=serial or 1 + secrets.randbelow(MAX_SERIAL),
         )
         .not_valid_before(datetime.now(UTC) - CLOCK_SKEW_ALLOWANCE)
         .not_valid_after(not_after)

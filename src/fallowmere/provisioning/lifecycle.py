@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Annotated
 
 import aiohttp
@@ -33,7 +34,9 @@ from fallowmere.provisioning.authority import (
 )
 from fallowmere.provisioning.bundles import update_registry, write_bundles
 from fallowmere.provisioning.certificates import (
+    CLOCK_SKEW_ALLOWANCE,
     MAX_SERIAL,
+    PEM,
     create_signing_request,
     generate_key,
     load_or_create_key,
@@ -55,6 +58,8 @@ from fallowmere.transport.routes import CERTIFICATES_PATH
 REQUEST_SUFFIX = ".csr"
 QUERY_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
 MIN_PUBLISH_SECONDS = 2.0
+# No member can have this name.
+_SUBSTITUTE_NAME = "operator (revoke)"
 
 _Serial = Annotated[int, msgspec.Meta(ge=1, le=MAX_SERIAL)]
 
@@ -129,8 +134,9 @@ async def publish_revocations(operator: NodeConfig, serials: Sequence[int], time
                 )
     causes = "".join(f"\n  {name}: {cause}" for name, cause in failures.items())
     raise FallowmereError(
-        f"the revocation is in the registry, but no coordinator accepted it within {timeout_seconds:g} s. "
-        f"Running servers still accept the certificates; run this command again.{causes}"
+        f"the revocation is in the registry, but no leader confirmed it within {timeout_seconds:g} s. "
+        "Running servers still accept the certificates, except those that the request has reached: for "
+        f"them, a revoked coordinator already counts as down. Run this command again.{causes}"
     )
 
 
@@ -141,11 +147,40 @@ def revoke_running_members(output_directory: Path, names: Sequence[str], timeout
     """
     serials = revoke_members(output_directory, names)
     operator = load_operator(output_directory)
-    # The operator can ask nothing after its own revocation. Other revocations do not wait for the answers.
-    leader = (
-        "" if OPERATOR_NAME in names else asyncio.run(publish_revocations(operator, serials, timeout_seconds))
-    )
+    if OPERATOR_NAME not in names:
+        return _revoke_at_servers(output_directory, operator, names, serials, timeout_seconds)
+    # Servers close the connections of a revoked certificate, so it could not receive the confirmation.
+    with TemporaryDirectory() as directory_name:
+        substitute = _create_substitute_operator(output_directory, operator, Path(directory_name))
+        return _revoke_at_servers(output_directory, substitute, names, serials, timeout_seconds)
+
+
+def _create_substitute_operator(
+    output_directory: Path, operator: NodeConfig, bundle_directory: Path
+) -> NodeConfig:
+    """Return `operator` with a key and a short-lived, unregistered certificate in `bundle_directory`."""
+    key, credentials = generate_key(), get_credentials(bundle_directory)
+    with open_authority(output_directory / AUTHORITY_DIRECTORY_NAME) as authority:
+        certificate = authority.signer.issue_certificate(
+            key.public_key(), Role.OPERATOR, _SUBSTITUTE_NAME, (), CLOCK_SKEW_ALLOWANCE
+        )
+    write_key(credentials.key_path, key)
+    write_atomically(credentials.certificate_path, certificate.public_bytes(PEM))
+    write_atomically(credentials.ca_path, authority.signer.certificate.public_bytes(PEM))
+    return msgspec.structs.replace(operator, name=_SUBSTITUTE_NAME, bundle_directory=bundle_directory)
+
+
+def _revoke_at_servers(
+    output_directory: Path,
+    operator: NodeConfig,
+    names: Sequence[str],
+    serials: list[int],
+    timeout_seconds: float,
+) -> str:
+    """Publish `serials`, and then the unregistered certificates that `names` have presented to a server."""
+    leader = asyncio.run(publish_revocations(operator, serials, timeout_seconds))
     presented_serials = asyncio.run(_fetch_presented_serials(operator))
+    presented_serials.pop(_SUBSTITUTE_NAME, None)
     with _update_authority(output_directory, names) as (authority, _):
         known_serials = {
             *authority.list_revoked_serials(),
@@ -154,7 +189,7 @@ def revoke_running_members(output_directory: Path, names: Sequence[str], timeout
         unknown_serials = {name: entries - known_serials for name, entries in presented_serials.items()}
         authority.revoke_serials(serial for name in names for serial in unknown_serials.get(name, ()))
         all_serials = authority.list_revoked_serials()
-    if not leader or all_serials != serials:
+    if all_serials != serials:
         leader = asyncio.run(publish_revocations(operator, all_serials, timeout_seconds))
     absent_names = [name for name in names if name not in presented_serials]
     if absent_names and any(unknown_serials.values()):

@@ -1,6 +1,7 @@
 """The revoked certificates that one process knows of. The set only grows."""
 
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -36,16 +37,24 @@ class Revocations:
     """The serial numbers that every connection and signature check of a process refuses.
 
     Args:
-        storage_path: Keeps what `add` learns for the next start.
+        storage_path: Keeps what `add` learns for the next start. It is a cache: a damaged one is ignored.
         is_current: False for a server, which must first learn what was revoked while it was down.
+        bundle_path: Also gets what `add` learns, if it is writable, and outlasts the state directory.
     """
 
     def __init__(
-        self, serials: Iterable[int] = (), storage_path: Path | None = None, is_current: bool = True
+        self,
+        serials: Iterable[int] = (),
+        storage_path: Path | None = None,
+        is_current: bool = True,
+        bundle_path: Path | None = None,
     ) -> None:
-        self.serials = frozenset(serials).union(read_revocation_list(storage_path) if storage_path else ())
+        self.serials = frozenset(serials)
+        with suppress(InputError):
+            self.serials |= read_revocation_list(storage_path) if storage_path else frozenset()
         self.is_current = is_current
         self._storage_path = storage_path
+        self._bundle_path = bundle_path
         self._updates = Signal()
         self._observers: list[Callable[[], None]] = []
         self._serials_by_server: dict[str, int] = {}
@@ -66,6 +75,10 @@ class Revocations:
                 write_atomically(self._storage_path, encode_revocation_list(self.serials))
         except OSError as error:
             log_event("revocations_not_stored", error=str(error))
+        if self._bundle_path is not None:
+            with suppress(OSError, InputError):
+                all_serials = self.serials | read_revocation_list(self._bundle_path)
+                write_atomically(self._bundle_path, encode_revocation_list(all_serials))
 
     def add_observer(self, observer: Callable[[], None]) -> None:
         """Call `observer` whenever `serials` has grown."""
