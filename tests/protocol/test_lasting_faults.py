@@ -6,6 +6,7 @@ import pytest
 
 from fallowmere.protocol.leader import Resignation
 from fallowmere.protocol.messages import SumRequest
+from fallowmere.transport.link import LINK_TIMEOUT_SECONDS
 from fallowmere.transport.sums import SumUnavailableError, fetch_total
 from tests.protocol.script import LAYOUT, STEP_SECONDS, Script, start_round
 from tests.protocol.test_health import DENSE_LAYOUT, run_timed_rounds
@@ -183,3 +184,17 @@ def test_batch_takes_in_late_uploads_once_a_pull_has_failed():
     script.leader.fail_sum("left", "connection refused", script.now)
     script.advance()
     assert [entry.bank for entry in core.batch] == list("abc")
+
+
+@pytest.mark.parametrize(("process_age_seconds", "expected_banks"), [(0.5, ""), (60.0, "abc")])
+def test_restarted_leader_awaits_the_timeout_of_a_half_open_link(process_age_seconds, expected_banks):
+    script = start_round("abc")
+    script.connected = ["right"]
+    script.upload("abc")
+    script.elect_leader()
+    script.leader.observe_process_start(script.now - process_age_seconds)
+    script.connect("abc", "right")
+    script.advance(LINK_TIMEOUT_SECONDS + 0.5)
+    assert script.get_assigned_banks() == expected_banks
+    script.advance(1)
+    assert script.get_assigned_banks() == "abc"

@@ -15,6 +15,7 @@ from fallowmere.protocol.refusals import RefusalError
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.training.state import RoundResult
 from tests.simulation.aggregator import fetch_total
+from tests.simulation.clocks import get_process_time
 from tests.simulation.consensus import ByteState
 from tests.simulation.history import get_serial, merge_state
 from tests.simulation.virtual_loop import current_process
@@ -84,7 +85,7 @@ class _ObservedLeadership:
 
 async def run_coordinator(world, replica):
     """Lead whenever `replica` is elected."""
-    name = current_process.get().name
+    name, started_at = current_process.get().name, get_process_time()
 
     async def handle_link(socket):
         if runner := world.runners.get(name):
@@ -101,6 +102,7 @@ async def run_coordinator(world, replica):
             leader = await create_leader(
                 scenario.policy, scenario.parents, leadership, committer, frozenset(), world.rng
             )
+            leader.observe_process_start(started_at)
             runner = EpochRunner(
                 leader, leadership, committer, partial(fetch_total, world.network), lambda _: b""
             )

@@ -45,6 +45,7 @@ class Election:
         self._trainer = ServerTrainer(node.run.training, node.run.schema)
         self._trainer.conversion_budget_bytes = policy.budget_bytes
         self._epoch_starts = Signal()
+        self._started_at = get_loop_time()
 
     async def run(self) -> None:
         """Lead whenever elected, until cancelled."""
@@ -89,6 +90,7 @@ class Election:
         leader = await create_leader(
             policy, self.node.run.parents, leadership, committer, revocations.serials, random.Random()
         )
+        leader.observe_process_start(self._started_at)
         revocations.add(leader.revoked_serials)
         # Event format 1 calls an epoch a term.
         log_event("term_started", epoch=leadership.epoch, round=leader.round)

@@ -42,6 +42,8 @@ from fallowmere.protocol.window import get_request_bound
 ENTRY_INTERVAL_SECONDS = 1.0
 # A new leader waits this long for the aggregators with grants, before it asks their banks to upload again.
 TAKEOVER_WAIT_SECONDS = 2.0
+# It also waits until this long after its process started: a half-open link to the previous one must time out.
+RESTART_WAIT_SECONDS = 4.5
 # After the cutoff, batches are awaited for as long as the quorum took, within these bounds.
 MIN_BATCH_WAIT_SECONDS = 0.25
 MAX_BATCH_WAIT_SECONDS = 2.0
@@ -187,7 +189,7 @@ class Leader:
         self._round_durations = RecentDurations()
         self._pull_durations = RecentDurations()
         self._latest_pull_seconds = 0.0
-        self._elected_at = now
+        self._takeover_deadline = now + TAKEOVER_WAIT_SECONDS
         self._suspended_at = -math.inf
         self._directive_number = 0
         self._write: WriteEntry | None = None
@@ -228,6 +230,10 @@ class Leader:
     def receive_partial_report(self, aggregator: str, now: float) -> None:
         """Note that bytes of a report of `aggregator` have arrived, over a link too slow for its size."""
         self._membership.receive_partial_report(aggregator, now)
+
+    def observe_process_start(self, started_at: float) -> None:
+        """Note that this replica's process has been running since `started_at`."""
+        self._takeover_deadline = max(self._takeover_deadline, started_at + RESTART_WAIT_SECONDS)
 
     def mark_aggregator_down(self, aggregator: str) -> None:
         """Treat `aggregator` as down until it reports again."""
@@ -606,7 +612,7 @@ class Leader:
 
     def _awaits_takeover_reports(self, now: float) -> bool:
         """Return whether an aggregator that may hold contributions has yet to find this leader."""
-        return now < self._elected_at + TAKEOVER_WAIT_SECONDS and any(
+        return now < self._takeover_deadline and any(
             grant.aggregator not in self._membership.members for grant in self._list_round_grants()
         )
 
