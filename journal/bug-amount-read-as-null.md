@@ -11,6 +11,9 @@ Found by the independent tester of scaling (a model).
 exports agree even if the table changes. The shared scaling has only the codes of all banks. A power of ten from 1e8 to 1e12 is read as
 the next float32, which keeps it apart from the code. A scaling of 9d71605 keeps its shared codes, because the model was trained on them.
 
+At first that next float32 also changed a row's hash, and so the held-out rows. A comparison with 9d71605 showed it, and is now
+`tests/serving/test_released_export.py`.
+
 **Cost.** A bank that has a code only in the rows that it scores gets a number for it. In a column that is stored as float32, the
 round amount and the code cannot be told apart.
 

@@ -1,6 +1,7 @@
 import shutil
 
 import numpy as np
+import pyarrow.parquet as pq
 
 from fallowmere.bilevel.problem import HEAD
 from fallowmere.protocol.settings import RoundSettings
@@ -11,7 +12,8 @@ from tests.support.tables import SCHEMA, create_table, write_bank
 
 async def test_final_head_is_fitted_to_the_complete_index(tmp_path):
     train = create_table(200_000, 2000).sort_by([(SCHEMA.label, "descending")])
-    data_options = ("--data", write_bank(tmp_path / "data", train))
+    data_options = ("--data", write_bank(tmp_path / "data"))
+    pq.write_table(train, tmp_path / "data" / "train.parquet", row_group_size=1500)
     with Deployment(tmp_path, 1, module="tests.client.provisional_command") as deployment:
         await deployment.provision(schema=SCHEMA, banks=("bank-a",), rounds=RoundSettings(count=3))
         deployment.start_servers()

@@ -46,6 +46,14 @@ def convert_numbers(batch: Batch, name: str) -> NDArray[np.float32]:
     return numbers
 
 
+def restore_round_amounts(numbers: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return `numbers` with the round amounts that `convert_numbers` has moved to the next float32."""
+    if not (np.abs(numbers) > _ROUNDED_NULL_CODES[0]).any():
+        return numbers
+    previous = np.nextafter(numbers, np.float32(0))
+    return np.where(np.isin(np.abs(previous), _ROUNDED_NULL_CODES.astype(np.float32)), previous, numbers)
+
+
 def convert_precise_numbers(batch: Batch, name: str) -> NDArray[np.float64]:
     """Return the values of `convert_numbers` before they are rounded to float32."""
     column = get_scalar_column(batch, name)

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from fallowmere.data.columns import restore_round_amounts
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import Records, get_hashes
 from fallowmere.data.schema import Schema
@@ -43,8 +44,9 @@ def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[
 
 def hash_numbers(records: Records) -> Keys:
     """Return a hash of each record's unscaled numeric features."""
+    numeric = restore_round_amounts(records["numeric"])
     # NaN and zero each have several bit patterns.
-    numeric = np.where(np.isnan(records["numeric"]), np.float32(np.nan), records["numeric"] + np.float32(0))
+    numeric = np.where(np.isnan(numeric), np.float32(np.nan), numeric + np.float32(0))
     return _mix_columns(np.zeros(len(records), np.uint64), numeric.view(np.uint32))
 
 

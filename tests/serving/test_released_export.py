@@ -1,0 +1,38 @@
+"""An export of 9d71605, with the scores and the held-out rows that this commit gave for a table.
+
+The table has a null code, round amounts, a narrow column, UUIDs, and spellings that new models unify.
+"""
+
+import lzma
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from fallowmere.data.held_out import find_held_out_rows
+from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.predict import predict_table
+
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "encodings_9d71605"
+TABLE_PATH = FIXTURE_DIRECTORY / "table.parquet"
+EXPECTED = pq.read_table(FIXTURE_DIRECTORY / "expected.parquet")
+
+
+@pytest.fixture
+def model(tmp_path):
+    content = lzma.decompress((FIXTURE_DIRECTORY / "model.safetensors.xz").read_bytes())
+    (tmp_path / "model.safetensors").write_bytes(content)
+    return load_export(tmp_path)
+
+
+def test_scores_are_unchanged_also_after_another_export(tmp_path, model):
+    export_model(model, None, tmp_path / "copy")
+    for export in (model, load_export(tmp_path / "copy")):
+        predict_table(export, TABLE_PATH, tmp_path / "scores.parquet")
+        scores = pq.read_table(tmp_path / "scores.parquet")["score"]
+        np.testing.assert_allclose(scores, EXPECTED["score"], rtol=1e-4)
+
+
+def test_held_out_rows_are_unchanged(model):
+    assert find_held_out_rows(TABLE_PATH, model.header.schema).tolist() == EXPECTED["is_held_out"].to_pylist()
