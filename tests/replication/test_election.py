@@ -47,6 +47,27 @@ def test_slow_disk_is_no_reason_to_hand_over_if_a_slow_processor_explains_it():
     assert choose_with_cpu(0.1) is None
 
 
+def test_round_trips_behind_the_leaders_own_transfers_are_no_reason_to_hand_over():
+    request = ProbeRequest("id", 0, 1)
+
+    def choose_with_transfer(seconds):
+        probe = ProbeResult(request, Timings(transfer=seconds))
+        peers = [
+            create_report(
+                name,
+                is_stable=True,
+                probe_result=probe,
+                health=Health(probe.timings, {"a": 0.1, other: 0.001}),
+            )
+            for name, other in ("bc", "cb")
+        ]
+        own = create_report("a", health=Health(probe.timings, {"b": 0.1, "c": 0.1}))
+        return choose_successor(own, probe, peers)
+
+    assert choose_with_transfer(0.02) == ("b", "its round trips to the other replicas are shorter")
+    assert choose_with_transfer(2.0) is None
+
+
 def test_later_epoch_identifies_the_leader():
     reports = [create_report("a", is_leading=True, epoch=4), create_report("b", is_leading=True, epoch=5)]
     assert find_leader(reports) == "b"

@@ -110,6 +110,15 @@ def test_witnesses_of_a_minority_do_not_confirm_each_other(names, started, can_s
     assert bool(find_seeds(reports, names)) == can_start
 
 
+@pytest.mark.parametrize(("last_seen", "can_start"), [("old", True), ("on another machine", False)])
+def test_two_witnesses_of_five_count_if_they_and_a_trusted_replica_confirm_both(last_seen, can_start):
+    first, second, third = (create_witnessed(name, "abcde") for name in "abc")
+    peers = {**third.lineage.peers, "b": PeerIncarnation(last_seen, True)}
+    third = replace(third, lineage=replace(third.lineage, peers=peers))
+    reports = list(exchange_reports(replace(first, is_trusted=True), second, third))
+    assert bool(find_seeds(reports, "abcde")) == can_start
+
+
 @pytest.mark.parametrize(("predecessors", "expected_seeds"), [(("old",), ["a"]), (("old", "older"), [])])
 def test_witness_shows_that_a_process_caught_up_before_its_peer_noticed(predecessors, expected_seeds):
     own = create_report("a", lineage=Lineage("new", predecessors))

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import re
 import sqlite3
 
 import pytest
@@ -92,6 +93,21 @@ def test_corrupt_mirror_counts_as_empty(tmp_path, damage):
     assert (tmp_path / "mirror.corrupt").exists()
 
 
+def test_mirror_with_any_sector_zeroed_is_intact_or_counts_as_empty(tmp_path):
+    entries = {f"key/{index}": b"value" * 20 for index in range(100)}
+    mirror = Mirror(tmp_path)
+    mirror.replace_entries(Watermark(3, 5), entries)
+    mirror.close()
+    path = tmp_path / "mirror.sqlite"
+    content = path.read_bytes()
+    for offset in range(0, len(content), 512):
+        path.write_bytes(content[:offset] + bytes(512) + content[offset + 512 :])
+        mirror = Mirror(tmp_path)
+        actual = (mirror.state.watermark, mirror.read_prefix(""))
+        assert actual in ((Watermark(3, 5), entries), (Watermark(), {}))
+        mirror.close()
+
+
 def test_damage_to_an_open_mirror_is_detected(tmp_path):
     mirror = Mirror(tmp_path)
     # Larger than SQLite's page cache, so that the first entry is read from the file again.
@@ -126,6 +142,16 @@ def test_log_accepts_only_the_next_link_of_the_chain(tmp_path):
     assert [log.append_records([encode_record(record)]) for record in (first, third, foreign)] == [0, 0, 0]
     assert log.append_records([encode_record(second)]) == 1
     assert read_commits(tmp_path)[0] == [first, second]
+
+
+def test_newer_format_in_the_log_is_damage_only_if_the_mirror_has_reached_that_round(tmp_path):
+    first, second = map(encode_record, create_chain(2))
+    content = b"%s\n%s\n" % (first, re.sub(rb'"format_version":\d', b'"format_version":9', second))
+    (tmp_path / "commits.jsonl").write_bytes(content)
+    with pytest.raises(FallowmereError, match="newer release"):
+        CommitLog(tmp_path, RetentionSettings(), mirrored_round=0)
+    assert (tmp_path / "commits.jsonl").read_bytes() == content
+    assert CommitLog(tmp_path, RetentionSettings(), mirrored_round=1).index.tail.round == 0
 
 
 def test_reader_continues_from_an_offset_and_skips_an_incomplete_line(tmp_path):

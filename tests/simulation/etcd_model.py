@@ -16,6 +16,7 @@ from fallowmere.replication.ports import Member, MemberStatus
 from tests.simulation.virtual_loop import current_process
 
 ELECTION_TIMEOUT_SECONDS = 0.5
+RESOLUTION_TIMEOUT_SECONDS = 30.0
 _HEARTBEAT_SECONDS = 0.05
 
 
@@ -113,6 +114,8 @@ class EtcdModel:
         watches_held_until: Until then, no watch delivers anything.
         batches_held_watches: A held watch then delivers all revisions in one batch.
         watch_gap_rate: The share of revisions that a watch skips, as etcd does in known defects.
+        unresolvable_names: No member starts in a cluster that has a member of one of these replicas.
+        join_delay_seconds: How much longer a joining member takes to start than the first of a cluster.
     """
 
     def __init__(self, links, rng):
@@ -122,6 +125,8 @@ class EtcdModel:
         self.members = {}
         self.swaps_lost_until = self.watches_held_until = self.watch_gap_rate = 0.0
         self.batches_held_watches = False
+        self.unresolvable_names = set()
+        self.join_delay_seconds = 0.0
         self._ids = itertools.count(1)
 
     def add_member(self, name, cluster, is_learner):
@@ -150,10 +155,16 @@ class ModelLauncher:
     def get_client(self, name):
         return _ModelClient(self._model, self._name, name)
 
+    async def can_resolve(self, member):
+        return member.name not in self._model.unresolvable_names
+
     @asynccontextmanager
     async def run_member(self, generation, others):
         model = self._model
-        await asyncio.sleep(model.rng.uniform(0.05, 0.15))
+        await asyncio.sleep(model.rng.uniform(0.05, 0.15) + model.join_delay_seconds * bool(others))
+        if model.unresolvable_names.intersection(member.name for member in others):
+            await asyncio.sleep(RESOLUTION_TIMEOUT_SECONDS)
+            raise MemberExitedError("the host of a member does not resolve")
         if others:
             members = model.members[others[0].id].cluster.members
             member = next((item for item in members if item.name == self._name and item.is_learner), None)

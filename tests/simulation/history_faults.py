@@ -12,6 +12,12 @@ PERMANENT_SECONDS = 1e6
 HARMLESS_FAULTS = ("crash", "crash_of_all", "member_crash", "pause", "partition", "lagging_watches")
 
 
+class LostStagedWriteScript(FaultScript):
+    """Repeats the one fault in which a staged write is lost before etcd accepts it."""
+
+    fault_names = ("data_loss_during_proposal",)
+
+
 class WholeStateScript(FaultScript):
     """Every round is a small whole state, and watches deliver several rounds in one batch."""
 
@@ -122,6 +128,7 @@ class PermanentLinkFaultScript(FaultScript):
 
 SCRIPTS = {
     "mixed": FaultScript,
+    "lost-staged-write": LostStagedWriteScript,
     "whole-states": WholeStateScript,
     "abandoned-history": AbandonedHistoryScript,
     "permanent-link-fault": PermanentLinkFaultScript,

@@ -90,7 +90,7 @@ class ReplicaSet:
         self._rng = rng
         self._main = main
         self._compact_chain = compact_chain
-        self._retention = retention
+        self.retention = retention
 
     def start_replica(self, name, force_recovery=False):
         """Start `name`, unless it is running."""
@@ -143,7 +143,7 @@ class ReplicaSet:
 
     @asynccontextmanager
     async def _open_environment(self, machine):
-        async with open_storage(machine.state_directory, self._retention, machine.witness_path) as storage:
+        async with open_storage(machine.state_directory, self.retention, machine.witness_path) as storage:
             machine.storage = storage
             others = [other for other in self.machines.values() if other is not machine]
             yield Environment(

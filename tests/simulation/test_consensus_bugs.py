@@ -5,6 +5,8 @@ from contextlib import ExitStack
 import pytest
 
 from tests.simulation.consensus import run_consensus_schedule
+from tests.simulation.consensus_faults import FaultScript
+from tests.simulation.history_faults import LostStagedWriteScript
 from tests.support.mutation import Mutation
 
 SCHEDULE_COUNT = 100
@@ -78,15 +80,25 @@ PLANTED_BUGS = {
         mutate("leadership:Leadership._claim_epoch", "self._history.position.head is not None", "False"),
     ),
 }
+# Only about one mixed schedule in a hundred exposes these.
+FOCUSED_SCRIPTS = dict.fromkeys(
+    ("commit_counts_lost_staged_write", "join_without_barrier"), LostStagedWriteScript
+)
 
 
 def find_violating_seed(bug, seeds):
+    script_type = FOCUSED_SCRIPTS.get(bug, FaultScript)
     properties, *mutations = PLANTED_BUGS[bug]
     with ExitStack() as stack:
         for mutation in mutations:
             stack.enter_context(mutation.apply())
         return next(
-            (seed for seed in seeds if properties & run_consensus_schedule(seed).violations.keys()), None
+            (
+                seed
+                for seed in seeds
+                if properties & run_consensus_schedule(seed, script_type).violations.keys()
+            ),
+            None,
         )
 
 

@@ -126,6 +126,26 @@ def test_leader_stays_when_all_replicas_are_equally_slow(fault):
     run_virtually(run_fault(), 0)
 
 
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_every_replica_gets_a_turn_when_leaders_keep_resigning(replica_count):
+    leader_names = []
+
+    async def resign_after_timeout(replica):
+        while True:
+            leadership = await replica.wait_for_leadership()
+            leader_names.append(current_process.get().name)
+            await asyncio.sleep(15)
+            leadership.resign("no aggregator reports")
+
+    async def run_replicas():
+        async with run_replica_set(list("abcde"[:replica_count]), random, resign_after_timeout, b"".join):
+            await asyncio.sleep(2 * replica_count * 17)
+
+    run_virtually(run_replicas(), 0)
+    for start in (0, replica_count):
+        assert len(set(leader_names[start : start + replica_count])) == replica_count
+
+
 def test_central_replica_leads_again_after_a_delay_that_grows_with_each_failure():
     async def run_faults():
         async with start_run() as run:

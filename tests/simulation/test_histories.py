@@ -9,21 +9,10 @@ from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from fallowmere.replication.mirror import MIRROR_FILE_NAME, STAGED_FILE_NAME
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
-from tests.simulation.history_faults import AbandonedHistoryScript, WholeStateScript
+from tests.simulation.history_faults import AbandonedHistoryScript, LostStagedWriteScript, WholeStateScript
+from tests.simulation.scenario_steps import restart_replicas, stop_replicas
 
 SCHEDULE_COUNT = 20
-
-
-async def stop_replicas(replicas):
-    await asyncio.gather(*map(replicas.kill_replica, replicas.machines))
-
-
-async def restart_replicas(replicas, backup=None):
-    await stop_replicas(replicas)
-    for name, machine in replicas.machines.items():
-        if backup is not None:
-            machine.restore_relative_files(backup)
-        replicas.start_replica(name)
 
 
 async def start_on_abandoned_directory(replicas, workload, backup):
@@ -103,7 +92,11 @@ def test_backup_without_the_write_ahead_log_is_refused_unchanged(has_checkpoint,
 
 @pytest.mark.parametrize(
     ("script_type", "expected_coverage"),
-    [(WholeStateScript, {"wipe"}), (AbandonedHistoryScript, {"next_run", "full_restore", "override"})],
+    [
+        (LostStagedWriteScript, {"wipe", "rollback"}),
+        (WholeStateScript, {"wipe"}),
+        (AbandonedHistoryScript, {"next_run", "full_restore", "override"}),
+    ],
 )
 def test_schedules_violate_no_property(script_type, expected_coverage):
     outcomes = [run_consensus_schedule(seed, script_type) for seed in range(SCHEDULE_COUNT)]

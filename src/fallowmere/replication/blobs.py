@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
 from functools import partial
 
@@ -44,6 +44,8 @@ class Blobs:
         self._recent_writes = deque[Mapping[str, Buffer]](maxlen=RECENT_WRITE_COUNT)
         self._cache: dict[str, Buffer] = {}
         self._unobtainable: set[str] = set()
+        # The blobs that every peer lacked when it was last asked.
+        self._absent_digests: set[str] = set()
 
     @contextmanager
     def track_transfer(self, chunks: Chunks) -> Iterator[Chunks]:
@@ -146,19 +148,25 @@ class Blobs:
         await _run_concurrently(verify_file, sorted(self._files.digests))
         self.are_files_verified.set()
 
-    async def restore_retained_blobs(self, on_delay: Callable[[str], None]) -> None:
-        """Fetch each missing retained blob, unless all peers that are reachable now say that they lack it.
+    async def restore_retained_blobs(
+        self, is_quorum: Callable[[Set[str]], bool], on_delay: Callable[[str], None]
+    ) -> None:
+        """Fetch each missing retained blob, unless all reachable peers lack it and those pass `is_quorum`.
 
         This disk may have held one of a blob's two copies. Once the replica serves, another disk may be lost.
         """
-        names = self._peers.list_sources()
 
         async def restore_blob(digest: str) -> None:
-            _, undecided_names = await self._request_blob(digest, names)
-            while undecided_names:
-                on_delay(f"waiting for retained blobs from {', '.join(undecided_names)}")
+            lacking_names: set[str] = set()
+            while digest in self._storage.index.retained_blobs:
+                names = [name for name in self._peers.list_sources() if name not in lacking_names]
+                is_copied, undecided_names = await self._request_blob(digest, names)
+                lacking_names.update(set(names).difference(undecided_names))
+                if is_copied or (not undecided_names and is_quorum(lacking_names)):
+                    return
+                awaited_names = sorted(set(self._peers.names) - lacking_names)
+                on_delay(f"waiting for retained blobs from {', '.join(awaited_names)}")
                 await asyncio.sleep(RETRY_SECONDS)
-                _, undecided_names = await self._request_blob(digest, undecided_names)
 
         await _run_concurrently(restore_blob, self._list_missing())
 
@@ -202,8 +210,13 @@ class Blobs:
 
     async def _fetch_missing_blobs(self) -> None:
         missing = self._list_missing()
-        self.missing_count = len(missing)
         self._unobtainable.intersection_update(missing)
+        self._absent_digests.intersection_update(missing)
+        if self._absent_digests:
+            # An earlier `[retention]` has pruned these. Only the scrubber asks for them again.
+            pruned_digests = self._absent_digests - self._storage.index.list_required_blobs()
+            missing = [digest for digest in missing if digest not in pruned_digests]
+        self.missing_count = len(missing)
         deadline = get_loop_time() + MAINTENANCE_INTERVAL_SECONDS
         # Blobs that no peer had last time must not hold up the others, and none may hold up the pruning.
         for digest in sorted(missing, key=self._unobtainable.__contains__):
@@ -267,9 +280,12 @@ class Blobs:
         if (content := self._find_in_memory(digest)) is not None:
             await self._files.write_blob(digest, content)
             return
-        is_copied, _ = await self._request_blob(digest, self._peers.list_sources())
+        names = self._peers.list_sources()
+        is_copied, undecided_names = await self._request_blob(digest, names)
         if is_copied:
             return
+        if not undecided_names and len(names) == len(self._peers.names):
+            self._absent_digests.add(digest)
         # An operator may copy the file from a backup.
         await self._files.refresh_digests()
         if digest not in self._unobtainable:

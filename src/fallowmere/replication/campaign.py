@@ -39,6 +39,7 @@ class Campaign:
     Attributes:
         leadership: Set from the start of a claim until its loss.
         successor: The replica to which this one has just handed over.
+        resigned_epoch: Its latest epoch as the leader if it gave that up for a cause of its own, else 0.
     """
 
     def __init__(
@@ -52,6 +53,7 @@ class Campaign:
         self.leadership: Leadership | None = None
         self.probe_request: ProbeRequest | None = None
         self.successor: str | None = None
+        self.resigned_epoch = 0
         self.is_stable = False
         self._peers = peers
         self._monitor = monitor
@@ -122,6 +124,9 @@ class Campaign:
 
         while (reason := find_reason()) is None:
             await self._signal.next_change.wait()
+        if leadership.is_established:
+            has_resigned = reason == leadership.loss_reason and self.successor is None
+            self.resigned_epoch = leadership.epoch if has_resigned else 0
         leadership.resign(reason)
 
     async def _hold_leadership(self, leadership: Leadership) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from itertools import islice
 from pathlib import Path
 
+from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.files import sync_directory
 from fallowmere.hashing import compute_digest
@@ -35,9 +36,13 @@ class CommitLog:
     """A hash chain from round 0 on. Opening it discards whatever follows the first damaged line.
 
     One thread calls the methods. Any thread may read `index` and call `synchronize`.
+
+    Args:
+        mirrored_round: The round of the mirror's record, which is checksummed and has a known format.
     """
 
-    def __init__(self, directory: Path, retention: RetentionSettings) -> None:
+    def __init__(self, directory: Path, retention: RetentionSettings, mirrored_round: int = -1) -> None:
+        self._mirrored_round = mirrored_round
         self._path = directory / COMMIT_FILE_NAME
         self._retention = retention
         self._file = self._path.open("a+b")
@@ -80,11 +85,21 @@ class CommitLog:
         if record_count < len(self.index.entries):
             self._load_records(record_count)
 
+    def _decode_line(self, index: RecordIndex, line: bytes) -> CommitRecord | None:
+        """Return the record that follows `index`, or None if `line` is damaged."""
+        try:
+            return index.decode_successor(line[:-1]) if line.endswith(b"\n") else None
+        except FallowmereError:
+            # The format version never decreases within a run.
+            if index.tail.round < self._mirrored_round:
+                return None
+            raise
+
     def _load_records(self, max_count: int | None) -> None:
         index = RecordIndex(self._retention)
         self._file.seek(0)
         for line in islice(self._file, max_count):
-            if not line.endswith(b"\n") or (record := index.decode_successor(line[:-1])) is None:
+            if (record := self._decode_line(index, line)) is None:
                 break
             index.append_record(record, line[:-1])
         self.index = index

@@ -36,9 +36,11 @@ def get_claim_rank(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_c
     if own.sees_leader or sum(not report.sees_leader for report in serving) < get_majority(replica_count):
         return None
 
-    def get_order(report: ReplicaReport) -> tuple[bool, int, int, bool, str]:
+    def get_order(report: ReplicaReport) -> tuple[bool, int, int, int, bool, str]:
         return (
             all(other.successor != report.name for other in (own, *peers)),
+            # Replicas that resign, for example because no aggregator reaches them, take turns.
+            report.resigned_epoch,
             _count_faster(report, serving),
             count_more_central(report, serving),
             not report.is_etcd_leader,
@@ -68,10 +70,14 @@ def is_probe_due(own: ReplicaReport, peers: Sequence[ReplicaReport], accepted: T
     return any(seconds > max(threshold, 2 * previous) for seconds, previous, threshold in parts)
 
 
-def list_central_candidates(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[ReplicaReport]:
-    """Return the replicas that have been stable for a while and are more central than the leader `own`."""
+def list_central_candidates(
+    own: ReplicaReport, peers: Sequence[ReplicaReport], queueing_seconds: float = 0.0
+) -> list[ReplicaReport]:
+    """Return the stable replicas that are more central than the leader `own`, by over `queueing_seconds`."""
     serving = select_serving(own, peers)
-    return [report for report in serving if report.is_stable and _is_more_central(report, own, serving)]
+    return [
+        item for item in serving if item.is_stable and _is_more_central(item, own, serving, queueing_seconds)
+    ]
 
 
 def choose_successor(
@@ -87,7 +93,11 @@ def choose_successor(
     if passive.disk - late_seconds > HUNG_WRITE_SECONDS:
         # The mirror's files can hang while the probe's file does not.
         confirmed = confirmed._replace(disk=passive.disk)
-    serving, central = select_serving(own, peers), list_central_candidates(own, peers)
+    # On a slow link, every poll may wait behind the transfer of a round to each follower.
+    queueing_seconds = (
+        confirmed.transfer * len(peers) if confirmed.transfer > SLOW_THRESHOLDS.transfer else 0.0
+    )
+    serving, central = select_serving(own, peers), list_central_candidates(own, peers, queueing_seconds)
     for report in sorted(serving[1:], key=lambda report: (count_more_central(report, serving), report.name)):
         result = report.probe_result
         if (
@@ -128,18 +138,21 @@ def _is_ineligible(
     is_lagging = report.head_round < leader_probe.request.round - MAX_CANDIDATE_LAG_ROUNDS
     # Two followers probe the same link. Only the time to receive a round shows which end is slow.
     is_slow = list_slower_parts(result.timings._replace(transfer=0.0), leader_probe.timings)
-    return is_lagging or bool(is_slow) or _count_faster(report, serving) > 0
+    has_just_resigned = report.resigned_epoch > 0 and not report.is_stable
+    return is_lagging or has_just_resigned or bool(is_slow) or _count_faster(report, serving) > 0
 
 
 def _count_faster(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> int:
     return sum(bool(list_slower_parts(report.health.timings, other.health.timings)) for other in reports)
 
 
-def _is_more_central(report: ReplicaReport, other: ReplicaReport, reports: Sequence[ReplicaReport]) -> bool:
+def _is_more_central(
+    report: ReplicaReport, other: ReplicaReport, reports: Sequence[ReplicaReport], margin_seconds: float = 0.0
+) -> bool:
     seconds, other_seconds = (_compute_mean_round_trip(item, reports) for item in (report, other))
     if seconds is None or other_seconds is None:
         return False
-    return other_seconds - seconds > max(CENTRALITY_SHARE * other_seconds, CENTRALITY_SECONDS)
+    return other_seconds - seconds > max(CENTRALITY_SHARE * other_seconds, CENTRALITY_SECONDS, margin_seconds)
 
 
 def _compute_mean_round_trip(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> float | None:

@@ -9,6 +9,7 @@ A disk that is known to be damaged, or to hold another history than a majority, 
 """
 
 from collections.abc import Sequence, Set
+from itertools import combinations, permutations
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -187,13 +188,28 @@ def _has_current_disk(report: ReplicaReport, reports: Sequence[ReplicaReport], r
     """Return whether `report` is trusted, or has a witness and has run on no other machine since."""
     if report.is_trusted or not report.lineage.predecessors:
         return report.is_trusted
-    confirming = [
-        other for other in reports if (item := _get_peer_incarnation(other, report)) and item.is_current
-    ]
+    confirming = [other for other in reports if _confirms_process(other, report)]
     witnessed_count = sum(bool(other.lineage.predecessors) for other in confirming if not other.is_trusted)
     # If this witness is outdated, so may be those of the rest of a minority, which would confirm it.
     minority = get_majority(replica_count) - 1
-    return sum(other.is_trusted for other in confirming) + max(witnessed_count - minority + 1, 0) >= minority
+    if sum(other.is_trusted for other in confirming) + max(witnessed_count - minority + 1, 0) >= minority:
+        return True
+    return any(_are_mutually_confirmed([report, *others]) for others in combinations(confirming, minority))
+
+
+def _confirms_process(observer: ReplicaReport, report: ReplicaReport) -> bool:
+    return (observed := _get_peer_incarnation(observer, report)) is not None and observed.is_current
+
+
+def _are_mutually_confirmed(majority: Sequence[ReplicaReport]) -> bool:
+    """Return whether one of `majority` is trusted, and each other has a witness that all the rest confirm.
+
+    The first of them to run on another machine would have been seen there by one of the rest.
+    """
+    return any(report.is_trusted for report in majority) and all(
+        report.is_trusted or (report.lineage.predecessors and _confirms_process(observer, report))
+        for observer, report in permutations(majority, 2)
+    )
 
 
 def _omit_skipped(seed: Seed, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[ReplicaReport]:

@@ -17,6 +17,7 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
+from urllib.parse import urlsplit
 
 import aiohttp
 
@@ -45,7 +46,7 @@ _FIXED_FLAGS = {
     "pre-vote": "true",
     # The directory is never read again, and an fsync queued behind a large blob would delay heartbeats.
     "unsafe-no-fsync": "true",
-    # The check refuses changes for 5 s after a member connects. A replica removes only its own dead
+    # The check refuses changes for 5 s after a member connects. A replica removes only a dead
     # member, a revoked one or an abandoned learner, and adds only learners, so no change costs a quorum.
     "strict-reconfig-check": "false",
     "auto-compaction-mode": "periodic",
@@ -95,6 +96,14 @@ class MemberLauncher:
         url = self._get_local_url() if name == self._node.name else get_client_url(self._configs[name])
         peer_urls = {config.name: get_peer_url(config) for config in self._configs.values()}
         return EtcdClient(self._session, url, peer_urls)
+
+    async def can_resolve(self, member: Member) -> bool:
+        """Return whether the host name of `member` has an address."""
+        try:
+            await asyncio.get_running_loop().getaddrinfo(urlsplit(member.peer_url).hostname, None)
+        except socket.gaierror:
+            return False
+        return True
 
     def _get_local_url(self) -> str:
         """Return the client URL that bypasses the advertised address."""

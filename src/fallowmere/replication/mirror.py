@@ -108,10 +108,7 @@ class Mirror:
 
     def verify_entries(self) -> None:
         """Raise `sqlite3.DatabaseError` if the entries were damaged after the database was opened."""
-        if (
-            _hash_entries(self._connection.execute("SELECT key, value FROM entries"))
-            != self._entries_checksum
-        ):
+        if self._hash_stored_entries() != self._entries_checksum:
             raise sqlite3.DatabaseError(f"{self._path} does not match its checksum")
 
     def promise_generation(self, generation: int) -> None:
@@ -193,15 +190,23 @@ class Mirror:
                 self.staged_write = write
                 self.state = replace(self.state, has_staged_write=True)
 
+    def _hash_stored_entries(self) -> int:
+        checksum = 0
+        for key, value in self._connection.execute("SELECT key, value FROM entries"):
+            # A damaged cell can have any type. A zeroed one is NULL.
+            if not (isinstance(key, str) and isinstance(value, bytes)):
+                raise sqlite3.DatabaseError(f"{self._path} has a damaged entry with the key {key!r}")
+            checksum ^= _hash_entries([(key, value)])
+        return checksum
+
     def _open_database(self) -> None:
         self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
         try:
             self._connection.executescript(_SCHEMA)
             (verdict,) = self._connection.execute("PRAGMA integrity_check(1)").fetchone()
-            rows = self._connection.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM entries")
-            entries_checksum = _hash_entries((key.decode(), value) for key, value in rows)
+            entries_checksum = self._hash_stored_entries()
             metadata = self._connection.execute(
-                "SELECT CAST(state AS BLOB), CAST(checksum AS BLOB) FROM metadata"
+                "SELECT CAST(IFNULL(state, '') AS BLOB), CAST(checksum AS BLOB) FROM metadata"
             ).fetchone()
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             if _is_device_error(error):

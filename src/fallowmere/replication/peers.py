@@ -58,8 +58,10 @@ class Peers:
         return self._silent_seconds[name] <= 2 * STABLE_POLL_SECONDS
 
     def list_sources(self) -> list[str]:
-        """Return the reachable peers, with the leader last."""
-        return sorted(self.reports, key=lambda name: self.reports[name].is_leading)
+        """Return the reachable peers whose disks answer, with the leader last."""
+        return sorted(
+            filter(self._can_transfer, self.reports), key=lambda name: self.reports[name].is_leading
+        )
 
     def get_round_trips(self) -> dict[str, float]:
         """Return the shortest recent round trip to each reachable peer. The first one had a handshake."""
@@ -124,10 +126,10 @@ class Peers:
 
     @asynccontextmanager
     async def open_transfer(self, name: str) -> AsyncIterator[PeerApi]:
-        """Yield `name` for a request that may take long, but fails as soon as `name` counts as failed."""
+        """Yield `name` for a request that may take long, but fails as soon as `name` or its disk does."""
 
         async def expire_when_unreachable(deadline: asyncio.Timeout) -> None:
-            await self._signal.wait_until(lambda: name not in self.reports)
+            await self._signal.wait_until(lambda: not self._can_transfer(name))
             deadline.reschedule(0)
 
         try:
@@ -139,6 +141,9 @@ class Peers:
                     watchdog.cancel()
         except TimeoutError:
             raise PeerTimeoutError(f"{name} became unreachable during a transfer") from None
+
+    def _can_transfer(self, name: str) -> bool:
+        return name in self.reports and not self.reports[name].is_disk_stalled
 
     async def _fetch_report(self, name: str) -> ReplicaReport:
         report = await self.call_peer(name, lambda peer: peer.get_report())

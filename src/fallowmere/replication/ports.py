@@ -218,6 +218,9 @@ class EtcdLauncher(Protocol):
     def get_client(self, name: str) -> EtcdApi:
         """Return the client for the member of the replica `name`."""
 
+    async def can_resolve(self, member: Member) -> bool:
+        """Return whether the host name of `member` has an address."""
+
     def run_member(self, generation: int, others: Sequence[Member]) -> AbstractAsyncContextManager[None]:
         """Run a member during the context, which gets `MemberExitedError` if the member ends.
 

@@ -82,9 +82,17 @@ class RecordIndex:
             self._release_blobs(expired_round)
         self.tail = LogTail(record, digest)
 
-    def _release_blobs(self, round_number: int) -> None:
+    def list_required_blobs(self) -> set[str]:
+        """Return the blobs that are retained under any `[retention]`."""
+        states = (self.entries[index].state for index in range(self.tail.round) if self._keeps_state(index))
+        return {*states, *(self.tail.record.blobs if self.tail.record else ())}
+
+    def _keeps_state(self, round_number: int) -> bool:
         entry, successor = self.entries[round_number : round_number + 2]
-        keeps_state = entry.is_state_permanent or not successor.is_snapshot
+        return entry.is_state_permanent or not successor.is_snapshot
+
+    def _release_blobs(self, round_number: int) -> None:
+        entry, keeps_state = self.entries[round_number], self._keeps_state(round_number)
         for digest in entry.client_blobs if keeps_state else (entry.state, *entry.client_blobs):
             self.retained_blobs[digest] -= 1
             if not self.retained_blobs[digest]:

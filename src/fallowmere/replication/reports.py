@@ -126,6 +126,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
         is_trusted: It has caught up since its process started, so its disk cannot be a rolled-back one.
         is_forced: It was started with the operator's override, and has not served since.
         is_damaged: As a seed, it found that its disk lacks data that no peer has.
+        is_disk_stalled: One of its file operations does not return.
         unjoinable_generation: The generation that it has last failed to join, until it joins one.
         followed_name: The peer that it reaches and that seeds or serves `promised_generation`.
         promised_generation: It stores no write of an earlier generation.
@@ -138,6 +139,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
         verified_head: The last record in its commit log that cannot be a damaged line.
         forked_names: The peers whose `verified_head` differs from its own verified record of that round.
         epoch: The latest leader epoch that it has stored.
+        resigned_epoch: Its latest epoch as the leader if it gave that up for a cause of its own, else 0.
         is_leading: It holds `epoch`, or is claiming the next one.
         sees_leader: It is leading, or reaches a replica that is.
         is_stable: It has followed for long enough to take over from a healthy leader.
@@ -149,6 +151,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     is_trusted: bool = False
     is_forced: bool = False
     is_damaged: bool = False
+    is_disk_stalled: bool = False
     unjoinable_generation: int | None = None
     followed_name: str | None = None
     lineage: Lineage = Lineage()
@@ -162,6 +165,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     verified_head: RecordId = RecordId()
     forked_names: tuple[str, ...] = ()
     epoch: int = 0
+    resigned_epoch: int = 0
     is_leading: bool = False
     sees_leader: bool = False
     is_etcd_leader: bool = False

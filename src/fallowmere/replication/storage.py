@@ -124,7 +124,7 @@ async def open_storage(
         witness = await disk.run_ordered(Witness, witness_path, mirror.state)
         stack.callback(witness.close)
         mirror.on_change = witness.record_state
-        log = await disk.run_on_log(CommitLog, directory, retention)
+        log = await disk.run_on_log(CommitLog, directory, retention, mirror.state.summary.head.round)
         stack.callback(log.close)
         storage = _FileStorage(disk, mirror, log, witness)
         await storage.blobs.open()

@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Set
 from contextlib import suppress
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
@@ -18,7 +18,16 @@ from fallowmere.replication.errors import (
     UnjoinableError,
 )
 from fallowmere.replication.follower import Follower
-from fallowmere.replication.gate import Decision, Join, Seed, Wait, confirm_seed, decide_start, is_overridden
+from fallowmere.replication.gate import (
+    Decision,
+    Join,
+    Seed,
+    Wait,
+    check_recovery_quorum,
+    confirm_seed,
+    decide_start,
+    is_overridden,
+)
 from fallowmere.replication.history import History
 from fallowmere.replication.peers import (
     RETRY_SECONDS,
@@ -151,6 +160,11 @@ class Supervisor:
         peers = list(self._peers.reports.values())
         return decide_start(self._get_report(), peers, self._names, self._skipped_names)
 
+    def _is_recovery_quorum(self, peer_names: Set[str]) -> bool:
+        peers = [report for name, report in self._peers.reports.items() if name in peer_names]
+        is_complete = len(peer_names) == len(self._peers.names)
+        return is_complete or check_recovery_quorum(self._get_report(), peers, self._names) is None
+
     def _has_other_decision(self) -> bool:
         decision = self._decide_start()
         return not (isinstance(decision, Join) and decision.generation == self.unjoinable_generation)
@@ -276,9 +290,7 @@ class Supervisor:
         while True:
             is_slot_taken = False
             for member in await cluster.list_members():
-                if member.name == self._name or (
-                    member.is_learner and not await self._is_joining(member.name)
-                ):
+                if await self._is_removable(cluster, member):
                     await cluster.remove_member(member.id)
                 elif member.is_learner:
                     is_slot_taken = True
@@ -286,9 +298,19 @@ class Supervisor:
                 return
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _is_joining(self, name: str) -> bool:
-        reports = await self._peers.fetch_reports({name}.intersection(self._peers.names))
-        return any(report.phase is Phase.JOINING for report in reports)
+    async def _is_removable(self, cluster: EtcdApi, member: Member) -> bool:
+        """Return whether `member` is out of use, and keeps this replica from joining."""
+        if member.name == self._name:
+            return True
+        if member.is_learner:
+            reports = await self._peers.fetch_reports({member.name}.intersection(self._peers.names))
+            is_joining = any(report.phase is Phase.JOINING for report in reports)
+            # It may have been promoted since it was listed.
+            return not is_joining and member in await cluster.list_members()
+        reports = [self._get_report(), *self._peers.reports.values()]
+        is_reachable = any(member.name in (item.name, *item.health.round_trips) for item in reports)
+        # A new member does not start until the host of every other member resolves.
+        return not is_reachable and not await self._etcd.can_resolve(member)
 
     async def _serve_generation(self, generation: int) -> None:
         self.unjoinable_generation = None
@@ -308,7 +330,7 @@ class Supervisor:
             async with open_task_group() as tasks:
                 tasks.create_task(follower.follow_changes())
                 if not self.is_trusted:
-                    await self._blobs.restore_retained_blobs(self._set_wait_reason)
+                    await self._blobs.restore_retained_blobs(self._is_recovery_quorum, self._set_wait_reason)
                 await self._storage.start_witness()
                 self._blobs.start_maintenance()
                 self._backoff.reset()

@@ -1,0 +1,138 @@
+"""One damaged or hung disk does not stop a healthy majority, and is repaired from it."""
+
+import asyncio
+import re
+import time
+
+import pytest
+
+from fallowmere.protocol.records import encode_record
+from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
+from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
+from fallowmere.replication.disk import STALL_SECONDS
+from fallowmere.replication.reports import Phase
+from fallowmere.replication.writes import HEAD_KEY
+from tests.simulation.consensus import check_scenario
+from tests.simulation.scenario_steps import (
+    get_machines,
+    get_status,
+    restart_replicas,
+    stop_replicas,
+    wait_until,
+)
+
+
+def has_round(machine, record):
+    staged, head = machine.storage.staged_write, machine.replica._assembly.history.position.head
+    return head.record == record or (staged and staged.changes.get(HEAD_KEY) == encode_record(record))
+
+
+async def stop_with_newest_leader(replicas, workload):
+    """Stop all replicas when only the leader has the latest round. Return its machine and that record."""
+    await workload.wait_for_recovery(round_count=5)
+    while True:
+        leader, *followers = get_machines(replicas)
+        for machine in followers:
+            machine.disk_seconds = 2.0
+        await asyncio.sleep(0.8)
+        for machine in followers:
+            machine.disk_seconds = leader.disk_seconds
+        record = leader.replica._assembly.history.position.head.record
+        if not any(has_round(machine, record) for machine in followers):
+            await stop_replicas(replicas)
+            return leader, record
+        await workload.wait_for_recovery()
+
+
+def test_damaged_blob_of_an_unacknowledged_round_does_not_block_the_majority():
+    async def inject_faults(replicas, workload, _):
+        leader, record = await stop_with_newest_leader(replicas, workload)
+        (leader.state_directory / BLOB_DIRECTORY_NAME / record.state).write_bytes(b"damaged")
+        await restart_replicas(replicas)
+
+    check_scenario(inject_faults)
+
+
+def test_record_that_peers_have_only_in_their_mirrors_does_not_block_the_majority():
+    async def inject_faults(replicas, workload, _):
+        leader, record = await stop_with_newest_leader(replicas, workload)
+        for machine in replicas.machines.values():
+            path = machine.state_directory / COMMIT_FILE_NAME
+            record_count = 2 if machine is leader else record.round - 1
+            path.write_bytes(b"".join(path.read_bytes().splitlines(keepends=True)[:record_count]))
+        await restart_replicas(replicas)
+
+    check_scenario(inject_faults)
+
+
+@pytest.mark.parametrize("phase", [Phase.WAITING, Phase.SEEDING])
+def test_hung_disk_of_the_newest_replica_does_not_block_the_majority(phase):
+    async def inject_faults(replicas, workload, _):
+        seed, _ = await stop_with_newest_leader(replicas, workload)
+        await restart_replicas(replicas)
+        await wait_until(lambda: seed.replica._assembly and get_status(seed).report.phase is phase, 0.0005)
+        disk_seconds, seed.disk_seconds = seed.disk_seconds, 1e6
+        await asyncio.sleep(STALL_SECONDS)
+        # `Disk` times its threads on the real clock.
+        seed.storage._disk._start_times[0] = time.monotonic() - STALL_SECONDS
+        await workload.wait_for_recovery([name for name in replicas.machines if name != seed.name])
+        seed.disk_seconds = disk_seconds
+        await replicas.kill_replica(seed.name)
+        replicas.start_replica(seed.name)
+
+    check_scenario(inject_faults)
+
+
+def test_record_with_a_damaged_format_version_is_fetched_again():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        await stop_replicas(replicas)
+        path = replicas.machines["replica-0"].state_directory / COMMIT_FILE_NAME
+        content = path.read_bytes()
+        path.write_bytes(re.sub(rb'"format_version":\d', b'"format_version":7', content, count=1))
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery()
+        assert path.read_bytes().startswith(content)
+
+    check_scenario(inject_faults)
+
+
+def test_seed_does_not_serve_without_a_blob_whose_only_holder_has_become_unreachable():
+    async def inject_faults(replicas, workload, _):
+        workload.has_whole_states = True
+        seed, _ = await stop_with_newest_leader(replicas, workload)
+        holder, other = (machine for machine in replicas.machines.values() if machine is not seed)
+        digest = read_commits(seed.state_directory)[0][1].state
+        for machine in (seed, other):
+            (machine.state_directory / BLOB_DIRECTORY_NAME / digest).replace(
+                holder.state_directory / BLOB_DIRECTORY_NAME / digest
+            )
+        seed.witness_path.unlink()
+        await restart_replicas(replicas)
+        await wait_until(lambda: seed.name in replicas.etcd.running)
+        await asyncio.sleep(0.1)
+        replicas.etcd.pause_member(seed.name, 0.5)
+        await replicas.kill_replica(holder.name)
+        await asyncio.sleep(5.0)
+        assert get_status(seed).wait_reason.startswith("waiting for retained blobs")
+        replicas.start_replica(holder.name)
+        await wait_until(lambda: get_status(seed).report.phase is Phase.SERVING)
+        assert digest in seed.storage.blobs.digests
+
+    check_scenario(inject_faults)
+
+
+def test_blobs_that_an_earlier_retention_pruned_do_not_count_as_missing():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=10)
+        await asyncio.sleep(2.0)
+        replicas.retention = RetentionSettings(checkpoint_interval=2)
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery()
+        await asyncio.sleep(3.0)
+        for machine in replicas.machines.values():
+            assert set(machine.storage.index.retained_blobs) - set(machine.storage.blobs.digests)
+            assert get_status(machine).missing_blob_count == 0
+
+    check_scenario(inject_faults)

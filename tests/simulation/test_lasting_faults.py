@@ -1,0 +1,38 @@
+"""Rounds commit although links between replicas stay cut or slow."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from tests.simulation.consensus import check_scenario, run_consensus_schedule
+from tests.simulation.history_faults import PERMANENT_SECONDS, PermanentLinkFaultScript
+from tests.simulation.links import Links
+from tests.simulation.scenario_steps import get_machines
+
+
+@pytest.mark.parametrize(("replica_count", "schedule_count"), [(3, 30), (5, 20)])
+def test_one_faulty_link_and_one_restart_do_not_stop_commits(replica_count, schedule_count):
+    outcomes = [
+        run_consensus_schedule(seed, PermanentLinkFaultScript, replica_count)
+        for seed in range(schedule_count)
+    ]
+    assert {seed: outcome.violations for seed, outcome in enumerate(outcomes) if outcome.violations} == {}
+    covered = {name for outcome in outcomes for name in outcome.coverage}
+    assert covered >= {"one_way_cut", "two_way_cut", "short_delay", "long_delay"}
+
+
+def test_leader_loses_its_main_port_to_one_follower_and_its_etcd_ports_to_the_other():
+    async def inject_faults(replicas, workload, rng):
+        replicas.etcd.links = Links(rng)
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        leader, *followers = (machine.name for machine in get_machines(replicas))
+        for links, name in zip((replicas.links, replicas.etcd.links), rng.sample(followers, 2), strict=True):
+            for direction in itertools.permutations((leader, name)):
+                links.block_link(*direction, PERMANENT_SECONDS)
+        workload.needs_all_replicas = False
+        await workload.wait_for_recovery(round_count=5)
+        await asyncio.sleep(40.0)
+
+    check_scenario(inject_faults, seed_count=5)

@@ -1,0 +1,128 @@
+"""Replicas rejoin while other replicas, or links between them, stay down."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from fallowmere.replication.reports import Phase
+from tests.simulation.consensus import check_scenario
+from tests.simulation.history_faults import PERMANENT_SECONDS
+from tests.simulation.scenario_steps import get_machines, get_status, wait_until
+
+
+def test_two_replicas_without_a_link_do_not_compete_for_the_third_forever():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=3)
+        replicas.etcd.join_delay_seconds = 0.5
+        *pair, third = (machine.name for machine in get_machines(replicas))
+        await replicas.kill_replica(third)
+        await workload.wait_for_recovery(pair, round_count=2)
+        for direction in itertools.permutations(pair):
+            replicas.links.block_link(*direction, PERMANENT_SECONDS)
+        await asyncio.sleep(6.0)
+        replicas.start_replica(third)
+        workload.needs_all_replicas = False
+        await workload.wait_for_recovery(round_count=30)
+
+    check_scenario(inject_faults, seed_count=5)
+
+
+def test_replica_rejoins_while_the_host_of_a_dead_one_does_not_resolve():
+    async def inject_faults(replicas, workload, rng):
+        await workload.wait_for_recovery(round_count=3)
+        dead_name, *names = rng.sample(list(replicas.machines), 5)
+        await replicas.kill_replica(dead_name)
+        replicas.etcd.unresolvable_names.add(dead_name)
+        await workload.wait_for_recovery(names, round_count=3)
+        await replicas.kill_replica(names[0])
+        replicas.start_replica(names[0])
+        await workload.wait_for_recovery(names)
+        replicas.etcd.unresolvable_names.clear()
+        replicas.start_replica(dead_name)
+
+    check_scenario(inject_faults, replica_count=5)
+
+
+def test_two_processes_of_five_restart_together_while_two_replicas_are_down():
+    async def inject_faults(replicas, workload, rng):
+        await workload.wait_for_recovery(round_count=3)
+        names = rng.sample(list(replicas.machines), 5)
+        await asyncio.gather(*map(replicas.kill_replica, names[3:]))
+        await workload.wait_for_recovery(names[:3], round_count=3)
+        await asyncio.gather(*map(replicas.kill_replica, names[:2]))
+        for name in names[:2]:
+            replicas.start_replica(name)
+        await workload.wait_for_recovery(names[:3], round_count=2)
+        for name in names[3:]:
+            replicas.start_replica(name)
+
+    check_scenario(inject_faults, replica_count=5)
+
+
+def test_machines_that_two_replicas_have_left_do_not_vouch_for_each_other():
+    async def inject_faults(replicas, workload, rng):
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        paused_name, *names = rng.sample(list(replicas.machines), 5)
+        replicas.pause_replica(paused_name, 30.0)
+        former_machines = {}
+        for name in names[:2]:
+            await replicas.kill_replica(name)
+            former_machines[name] = replicas.machines[name].read_files(with_witness=True)
+            replicas.machines[name].witness_path.unlink()
+            replicas.start_replica(name)
+            await workload.wait_for_recovery(names, round_count=3)
+        await asyncio.gather(*map(replicas.kill_replica, names))
+        for name, files in former_machines.items():
+            replicas.machines[name].restore_files(files)
+            replicas.start_replica(name)
+        await asyncio.sleep(40.0)
+        assert "rolled-back disk" in get_status(replicas.machines[names[0]]).wait_reason
+        for name in names[2:]:
+            replicas.start_replica(name)
+
+    check_scenario(inject_faults, replica_count=5)
+
+
+def test_joining_replica_does_not_remove_a_member_that_was_just_promoted():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        first, second = get_machines(replicas)[-2:]
+        await asyncio.gather(*map(replicas.kill_replica, (first.name, second.name)))
+        replicas.links.block_link(second.name, first.name, 10.0)
+        replicas.start_replica(first.name)
+        await wait_until(lambda: first.name in replicas.etcd.running, 0.0005)
+        member = replicas.etcd.running[first.name]
+        replicas.etcd.pause_member(first.name, 1.0)
+        replicas.start_replica(second.name)
+        await asyncio.sleep(10.0)
+        assert member.is_running
+
+    check_scenario(inject_faults, replica_count=5)
+
+
+@pytest.mark.parametrize("has_witness", [True, False])
+def test_leader_is_lost_while_a_replica_is_joining(has_witness):
+    """Without a witness, the joining replica cannot rule out that only the leader has a write."""
+
+    async def inject_faults(replicas, workload, rng):
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        leader, joining, other = get_machines(replicas)
+        await replicas.kill_replica(joining.name, loses_power=not has_witness)
+        await workload.wait_for_recovery([leader.name, other.name], round_count=5)
+        joining.disk_seconds = 0.03
+        replicas.start_replica(joining.name)
+        await wait_until(lambda: get_status(joining).report.phase is Phase.JOINING)
+        await asyncio.sleep(rng.uniform(0.0, 0.4))
+        await replicas.kill_replica(leader.name)
+        await asyncio.sleep(10.0)
+        if has_witness or get_status(joining).report.is_trusted:
+            await workload.wait_for_recovery([joining.name, other.name], round_count=2)
+        else:
+            assert get_status(joining).wait_reason.endswith(f"waiting for {leader.name}")
+        replicas.start_replica(leader.name)
+
+    check_scenario(inject_faults, seed_count=12)
