@@ -4,11 +4,24 @@ import asyncio
 import resource
 import socket
 
+import msgspec
+from aiohttp import WSMsgType
+
 from fallowmere.client.channel import UPLINK_TIMEOUT_SECONDS
+from fallowmere.config import load_node
+from fallowmere.protocol.bank_messages import ModelRequest
+from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.training.settings import TrainingSettings
+from fallowmere.transport.client import create_session
+from fallowmere.transport.frames import send_frame
+from fallowmere.transport.guard import REVOCATION_WAIT_SECONDS
+from fallowmere.transport.identity import Role
+from fallowmere.transport.routes import SESSION_PATH, WAIT_PARAMETER
 from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 from tests.support.bundles import HOST
+from tests.support.deployment import run_command
 from tests.support.proxied_deployment import BANKS, FAULTS
+from tests.support.tables import SCHEMA, write_bank
 
 
 def list_failures(deployment):
@@ -51,3 +64,42 @@ async def test_aggregator_accepts_more_connections_than_its_initial_descriptor_l
     await deployment.restart_member("bank-a")
     await deployment.wait_for_commits()
     assert not deployment.list_events("leaf", "accept_failed")
+
+
+async def test_bank_spends_no_budget_while_it_waits_for_the_coordinators_to_start(deployment):
+    write_bank(deployment.directory / "data")
+    await deployment.provision(schema=SCHEMA, banks=BANKS, budget=BudgetSettings(limit_bytes=400_000))
+    for name in ("root", "leaf", "bank-a", "coordinator-0"):
+        deployment.copy_bundle(name)
+    for name in ("root", "leaf", "bank-a"):
+        deployment.start_member(name)
+    await deployment.wait_until(lambda: "unavailable" in list_failures(deployment))
+    await asyncio.sleep(10 * REVOCATION_WAIT_SECONDS)
+    assert not deployment.list_events("bank-a", "budget_wait")
+    deployment.start_member("coordinator-0")
+    await deployment.wait_until(lambda: deployment.list_events("bank-a", "caught_up"))
+
+
+async def test_waiting_session_of_a_revoked_bank_gets_only_heartbeats(deployment):
+    await deployment.provision(schema=SCHEMA, banks=BANKS)
+    for name in ("coordinator-0", "root", "leaf", "bank-a"):
+        deployment.copy_bundle(name)
+    for name in ("coordinator-0", "root"):
+        deployment.start_member(name)
+    await deployment.wait_until(lambda: deployment.list_events("root", "leader_followed"))
+    exit_code, output = await run_command(
+        "provision", "revoke", deployment.output_directory, "bank-a", "--timeout", 200
+    )
+    assert exit_code == 0, output
+    await deployment.stop_process("coordinator-0")
+    write_bank(deployment.directory / "data")
+    for name in ("leaf", "bank-a"):
+        deployment.start_member(name)
+    await deployment.wait_until(lambda: "unavailable" in list_failures(deployment))
+    node = load_node(deployment.get_bundle("bank-a"))
+    url = f"{node.run.get_server('leaf').url}{SESSION_PATH}?job={node.run.get_policy().job}&{WAIT_PARAMETER}"
+    async with create_session(node.credentials, Role.AGGREGATOR) as session, session.ws_connect(url) as link:
+        await send_frame(link, ModelRequest())
+        deployment.start_member("coordinator-0")
+        frames = [frame async for frame in link if frame.type is WSMsgType.BINARY]
+    assert {msgspec.msgpack.decode(frame.data)[0] for frame in frames} - {"Refused"} == {"Heartbeat"}

@@ -45,7 +45,7 @@ async def run_aggregator(node: NodeConfig) -> None:
         state = AggregatorState(policy, upstream, node.state_directory)
         stack.enter_context(keep_final_statements(state.core, node.state_directory))
         proofs = ProofCache(node, policy.job, coordinator_session)
-        banks = BankConnections(state, proofs, UploadReceiver(state))
+        banks = BankConnections(state, proofs, UploadReceiver(state), node.revocations)
         refusal_counts = RefusalCounts(node.state_directory)
         telemetry = Telemetry(state.get_status, list_aggregator_metrics, refusal_counts)
 

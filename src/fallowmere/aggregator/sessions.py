@@ -19,6 +19,7 @@ from fallowmere.protocol.bank_session import BankSession, SessionAction
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.transport.frames import MAX_FRAME_BYTES, send_frame, split_chunks
 from fallowmere.transport.identity import Role
+from fallowmere.transport.revocations import Revocations
 from fallowmere.transport.server import get_peer, record_refusal, start_transfer
 
 # A bank for which a round waits gets heartbeats this often. The others share `IDLE_HEARTBEATS_PER_SECOND`.
@@ -40,10 +41,13 @@ MIN_MODEL_BYTES_PER_SECOND = 4e6
 class BankConnections:
     """Serves the banks of one aggregator."""
 
-    def __init__(self, state: AggregatorState, proofs: ProofCache, uploads: UploadReceiver) -> None:
+    def __init__(
+        self, state: AggregatorState, proofs: ProofCache, uploads: UploadReceiver, revocations: Revocations
+    ) -> None:
         self.state = state
         self.proofs = proofs
         self.uploads = uploads
+        self.revocations = revocations
         self.open_connections: set[_Connection] = set()
         self.joined_connections: dict[str, _Connection] = {}
         self.model_transfers = asyncio.Semaphore(CONCURRENT_MODEL_COUNT)
@@ -147,6 +151,9 @@ class _Connection:
 
     async def _receive_requests(self) -> None:
         first_request = await self._reader.receive_request()
+        await self._server.revocations.wait_until_current(None)
+        if self._peer.serial in self._server.revocations:
+            raise RefusalError(Reason.CERTIFICATE_REVOKED, f"the certificate of {self._peer.name} is revoked")
         if isinstance(first_request, messages.ModelRequest):
             return await self._answer_model_request()
         if not isinstance(first_request, messages.Join):

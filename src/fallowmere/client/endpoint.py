@@ -14,6 +14,7 @@ from fallowmere.client.channel import CHANNEL_ERRORS, Channel
 from fallowmere.client.meter import Meter
 from fallowmere.config import AggregatorConfig, NodeConfig
 from fallowmere.events import log_event
+from fallowmere.protocol.refusals import Reason
 from fallowmere.protocol.routing import SilenceEstimator
 from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES
 from fallowmere.transport.backoff import Backoff
@@ -21,7 +22,7 @@ from fallowmere.transport.client import create_session
 from fallowmere.transport.diagnosis import diagnose_failure
 from fallowmere.transport.frames import MAX_FRAME_BYTES
 from fallowmere.transport.identity import Role
-from fallowmere.transport.routes import SESSION_PATH
+from fallowmere.transport.routes import SESSION_PATH, WAIT_PARAMETER
 
 # A failure that cost less than a TLS handshake is retried after this fraction of the outage so far.
 HANDSHAKE_BYTES = 1000
@@ -99,10 +100,10 @@ class Endpoint:
         await self._meter.wait_for_room(REQUEST_OVERHEAD_BYTES)
         self._sent_bytes = 0
         self._session = self._session or self._create_session()
+        # Repeated requests to an aggregator that is still starting would use up the start reserve.
+        url = f"{self._url}&{WAIT_PARAMETER}" if self._logged_code == Reason.UNAVAILABLE else self._url
         try:
-            websocket = await self._session.ws_connect(
-                self._url, max_msg_size=MAX_FRAME_BYTES, autoping=False
-            )
+            websocket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES, autoping=False)
         except CHANNEL_ERRORS as error:
             self._record_failure(error)
             raise

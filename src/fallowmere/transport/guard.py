@@ -13,7 +13,7 @@ from fallowmere.protocol.refusals import PROTOCOL_VERSION, Reason, RefusalError
 from fallowmere.transport.identity import Identity, Role
 from fallowmere.transport.listener import Connection, Listener
 from fallowmere.transport.revocations import Revocations
-from fallowmere.transport.routes import HELLO_PATH, METRICS_PATH, STATUS_PATH
+from fallowmere.transport.routes import HELLO_PATH, METRICS_PATH, SESSION_PATH, STATUS_PATH, WAIT_PARAMETER
 from fallowmere.transport.wire import (
     REFUSAL_CONTENT_TYPE,
     VERSION_HEADER,
@@ -58,7 +58,7 @@ class Guard:
         try:
             self._check_certificate(peer)
             _check_version(request)
-            if not self._revocations.is_current and not _is_startup_request(peer, request.path):
+            if not self._revocations.is_current and not _is_startup_request(peer, request):
                 await self._wait_for_revocations()
                 self._check_certificate(peer)
             self._serving_connections.add(connection)
@@ -131,10 +131,11 @@ class Guard:
         return response
 
 
-def _is_startup_request(peer: Identity, path: str) -> bool:
-    """Return whether the request is needed to learn the revocations, or to see why a server has not yet."""
-    is_diagnosis = peer.role is Role.OPERATOR and path in (HELLO_PATH, STATUS_PATH, METRICS_PATH)
-    return is_diagnosis or peer.role is Role.COORDINATOR
+def _is_startup_request(peer: Identity, request: web.BaseRequest) -> bool:
+    """Return whether `request` serves to learn the revocations, to wait for them, or to diagnose the wait."""
+    is_diagnosis = peer.role is Role.OPERATOR and request.path in (HELLO_PATH, STATUS_PATH, METRICS_PATH)
+    is_waiting = request.path == SESSION_PATH and WAIT_PARAMETER in request.query
+    return is_diagnosis or is_waiting or peer.role is Role.COORDINATOR
 
 
 def _check_version(request: web.BaseRequest) -> None:

@@ -18,6 +18,9 @@ REVOCATIONS_PATH = "/v1/revocations"
 CERTIFICATES_PATH = "/v1/certificates"
 METRICS_PATH = "/metrics"
 
+# With this query parameter, a bank waits in a session for an aggregator that serves nobody yet.
+WAIT_PARAMETER = "wait"
+
 BLOB_ROUTE = BLOBS_PATH + "/{digest:[0-9a-f]{64}}"
 COMMIT_ROUTE = COMMITS_PATH + "/{round:[0-9]{1,15}}"
 
