@@ -16,3 +16,6 @@ word counts only in the last row. A last row without a known word is recognized 
 **Cost.** A second pass over a CSV file whose last row has a blank and the largest value of its block.
 
 **Tests.** `tests/data/test_exported_tables.py` and `tests/data/test_layout.py`.
+
+The independent tester of clients (a model) then showed that `online Total`, and `Average` after `Total`, were still scored. Both now count
+in the last row. Such a label in any other row is still read as a transaction, because it may be a merchant's name.

@@ -158,6 +158,8 @@ def test_quoted_cell_after_a_space(tmp_path, cell, expected):
         ("Итого,465.00,", ""),
         (",465,", ",,\n"),
         ("Exported by the risk team,,", ""),
+        ("online Total,12,", ""),
+        ("Average,15.5,", ""),
         ("Subtotal,465,", "t31,1,Shell\n"),
     ],
 )

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from functools import partial
 
 import numpy as np
 import pyarrow.csv
@@ -178,6 +179,34 @@ def test_complete_index_is_that_of_the_current_tables(location, caplog):
     assert "indexed earlier" in caplog.text
 
 
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize("is_appended", [False, True])
+def test_first_index_of_a_changing_table_is_completed_if_files_are_only_added(
+    location, monkeypatch, is_offline, is_appended
+):
+    (directory := location[0] / "train").mkdir()
+    (location[0] / "train.parquet").rename(directory / "0.parquet")
+    monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
+    file_numbers = list(range(1, 10))
+
+    def write_file(_):
+        pq.write_table(create_table(), directory / f"{file_numbers.pop() * is_appended}.parquet")
+
+    with BankIndexer(*location) as bank_indexer:
+        assert not bank_indexer.get_index().train.is_complete
+    # File times have the resolution of a kernel tick.
+    time.sleep(0.05)
+    write_file(0)
+    monkeypatch.setattr(time, "sleep", write_file)
+    get_index = partial(open_offline_index, *location) if is_offline else bank_indexer.get_complete_index
+    if is_appended:
+        assert count_classes(get_index()) == (FRAUD_COUNT, ROW_COUNT - FRAUD_COUNT)
+    else:
+        # A closed indexer does not wait for the table.
+        with pytest.raises(TableChangedError):
+            get_index()
+
+
 def test_build_is_repeated_after_a_transient_error(location, scheduling_policies, monkeypatch, caplog):
     monkeypatch.setattr(indexer, "RETRY_SECONDS", 0.1)
     open_index(*location)
@@ -282,7 +311,7 @@ def test_offline_index_of_a_new_table_leaves_the_caches_of_the_client(location):
 
 def test_table_that_changes_while_it_is_read_leaves_no_cache(location, monkeypatch):
     monkeypatch.setattr(
-        cache_builder, "compute_table_digest", lambda _: write_train(location[0], create_table())
+        cache_builder, "compute_table_digest", lambda *_: write_train(location[0], create_table())
     )
     with pytest.raises(TableChangedError):
         open_index(*location)

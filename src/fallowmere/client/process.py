@@ -108,7 +108,10 @@ async def _finish_run(
         if worker.node.predictions_path is not None:
             check_predictions_path(worker.node, output_path)
         read_stable_table(
-            data_directory, TEST, partial(trainer.write_predictions, model, parameters, output_path)
+            data_directory,
+            TEST,
+            partial(trainer.write_predictions, model, parameters, output_path),
+            indexer.closed,
         )
 
     await asyncio.to_thread(score_tables)

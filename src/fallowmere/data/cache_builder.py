@@ -43,11 +43,13 @@ _RowCount = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 class CacheBuilder:
     """Writes the cache of a training table, or of a validation table if not `with_source`."""
 
-    def __init__(self, table_path: Path, schema: Schema, with_source: bool) -> None:
-        self._table_path, self._schema = table_path, schema
+    def __init__(
+        self, table_path: Path, schema: Schema, with_source: bool, max_ctime_ns: int | None = None
+    ) -> None:
+        self._table_path, self._schema, self._max_ctime_ns = table_path, schema, max_ctime_ns
         self._strata_names = [schema.label, *([schema.source] if with_source else [])]
         self._names = [*schema.feature_columns, *self._strata_names]
-        self._table = ChunkedTable(table_path, schema, self._names)
+        self._table = ChunkedTable(table_path, schema, self._names, max_ctime_ns)
         self._can_skip_chunks = with_source and not self._table.is_clustered
         self._groups: dict[tuple[int, int], int] = {}
         self._sources: dict[int, tuple[int, int]] = {}
@@ -65,7 +67,7 @@ class CacheBuilder:
         if chunks is not None and class_counts.any(axis=0).all():
             limits, digest = MAX_PROVISIONAL_RECORD_COUNTS, None
         else:
-            limits, digest = MAX_RECORD_COUNTS, compute_table_digest(self._table_path)
+            limits, digest = MAX_RECORD_COUNTS, compute_table_digest(self._table_path, self._max_ctime_ns)
             names = [*self._strata_names, *sorted(self._table.fallible_names)]
             row_counts, class_counts = self._count_rows(self._table.chunks, names)
             chunks, class_counts = self._select_sufficient_chunks(class_counts)

@@ -51,9 +51,11 @@ class ChunkedTable:
         footer_metadata: The key-value metadata of a table that is one Parquet file.
     """
 
-    def __init__(self, table_path: Path, schema: Schema, names: Sequence[str]) -> None:
+    def __init__(
+        self, table_path: Path, schema: Schema, names: Sequence[str], max_ctime_ns: int | None = None
+    ) -> None:
         self._schema = schema
-        constants = list_file_constants(table_path)
+        constants = list_file_constants(table_path, max_ctime_ns)
         self._open_file = lru_cache(1)(partial(_open_file, constants, schema, names))
         self.fallible_names: set[str] = set()
         self.footer_metadata: dict[bytes, bytes] = {}

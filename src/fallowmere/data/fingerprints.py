@@ -9,20 +9,22 @@ from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
 
 
-def compute_table_signature(table_path: Path) -> str:
+def compute_table_signature(table_path: Path, max_ctime_ns: int | None = None) -> str:
     """Return a value that every write changes. Unlike mtime, ctime also changes under `cp -p`."""
     try:
-        statuses = {str(path.relative_to(table_path)): path.stat() for path in list_files(table_path)}
+        statuses = {
+            str(path.relative_to(table_path)): path.stat() for path in list_files(table_path, max_ctime_ns)
+        }
     except OSError as error:
         raise InputError(f"cannot read {error.filename}: {error.strerror}") from error
     files = [(name, status.st_size, status.st_ino, status.st_ctime_ns) for name, status in statuses.items()]
     return compute_digest(ascii(files).encode())
 
 
-def compute_table_digest(table_path: Path) -> str:
+def compute_table_digest(table_path: Path, max_ctime_ns: int | None = None) -> str:
     """Return the digest of every byte of a table and of its partition names. A copy has the same digest."""
     files = []
-    for path in list_files(table_path):
+    for path in list_files(table_path, max_ctime_ns):
         hasher = blake3()
         try:
             with path.open("rb") as file:

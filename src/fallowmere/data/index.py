@@ -15,7 +15,7 @@ from fallowmere.data.cache import CACHE_FORMAT_VERSION, TableCache, load_cache
 from fallowmere.data.fingerprints import compute_table_signature
 from fallowmere.data.layout import TRAIN, VALIDATION, require_table
 from fallowmere.data.schema import Schema
-from fallowmere.errors import FallowmereError
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.hashing import compute_digest
 
 INDEXED_TABLES = (TRAIN, VALIDATION)
@@ -38,10 +38,19 @@ class BankIndex:
 class CacheEntry:
     """The cache files of the current version of one table. Processes may share `cache_directory`."""
 
-    def __init__(self, bank_directory: Path, name: str, schema: Schema, cache_directory: Path) -> None:
+    def __init__(
+        self,
+        bank_directory: Path,
+        name: str,
+        schema: Schema,
+        cache_directory: Path,
+        max_ctime_ns: int | None = None,
+    ) -> None:
+        """With `max_ctime_ns`, the version is the table without the files that were written later."""
+        self._max_ctime_ns = max_ctime_ns
         self._name, self._schema, self._directory = name, schema, cache_directory
         self.table_path = require_table(bank_directory, name)
-        self.signature = compute_table_signature(self.table_path)
+        self.signature = compute_table_signature(self.table_path, max_ctime_ns)
         key = _compute_schema_key(schema) + self.signature[:_SIGNATURE_KEY_LENGTH]
         self._stem = f"{name}.{key}"
 
@@ -97,11 +106,13 @@ class CacheEntry:
             temporary_path.touch(mode=0o600)
             with temporary_path.open("wb") as file:
                 try:
-                    builder = CacheBuilder(self.table_path, self._schema, with_source=self._name == TRAIN)
+                    builder = CacheBuilder(
+                        self.table_path, self._schema, self._name == TRAIN, self._max_ctime_ns
+                    )
                     footer = builder.write_cache(file, self._directory, can_estimate)
                 finally:
                     # A concurrent write is the cause of whatever else went wrong.
-                    if compute_table_signature(self.table_path) != self.signature:
+                    if compute_table_signature(self.table_path, self._max_ctime_ns) != self.signature:
                         raise TableChangedError(f"{self.table_path} changed while it was read")
                 file.flush()
                 os.fsync(file.fileno())
@@ -130,6 +141,25 @@ def find_latest_index(schema: Schema, cache_directory: Path, can_estimate: bool 
 
     train, validation = map(find_latest_cache, INDEXED_TABLES)
     return BankIndex(schema, train, validation) if train and validation else None
+
+
+def complete_latest_index(
+    bank_directory: Path, schema: Schema, cache_directory: Path, output_directory: Path
+) -> BankIndex | None:
+    """Return the newest index in complete form, or None if the files that it stands for have changed.
+
+    Files that the training table has got since then are ignored. A new cache goes to `output_directory`.
+    """
+    index = find_latest_index(schema, cache_directory, can_estimate=True)
+    if index is None or index.train.is_complete:
+        return index
+    with suppress(InputError, TableChangedError, FileNotFoundError):
+        entry = CacheEntry(
+            bank_directory, TRAIN, schema, cache_directory, index.train.path.stat().st_mtime_ns
+        )
+        if entry.find_cache(can_estimate=True):
+            return BankIndex(schema, entry.relocate(output_directory).open_cache(), index.validation)
+    return None
 
 
 def list_entries(bank_directory: Path, schema: Schema, cache_directory: Path) -> list[CacheEntry]:

@@ -12,7 +12,14 @@ from typing import Self
 
 import msgspec
 
-from fallowmere.data.index import BankIndex, CacheEntry, TableChangedError, find_latest_index, list_entries
+from fallowmere.data.index import (
+    BankIndex,
+    CacheEntry,
+    TableChangedError,
+    complete_latest_index,
+    find_latest_index,
+    list_entries,
+)
 from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
@@ -37,6 +44,7 @@ class BankIndexer:
 
     def __init__(self, bank_directory: Path, schema: Schema, cache_directory: Path) -> None:
         self._bank_directory, self._schema, self._cache_directory = bank_directory, schema, cache_directory
+        self.closed = threading.Event()
         self._lock = threading.Lock()
         self._index: BankIndex | None = None
         self._indexed_signatures: list[str] = []
@@ -50,6 +58,7 @@ class BankIndexer:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.closed.set()
         with self._lock:
             self._next_build_time = float("inf")
             self._stop_build()
@@ -94,9 +103,14 @@ class BankIndexer:
             if index is self._index and index.train.is_complete and signatures == self._indexed_signatures:
                 return index
         while True:
-            with self._lock, suppress(TableChangedError):
-                self._stop_build()
-                return self._open_index(can_estimate=False)
+            try:
+                with self._lock:
+                    self._stop_build()
+                    return self._open_index(can_estimate=False)
+            except TableChangedError as error:
+                if self.closed.is_set():
+                    raise
+                _logger.warning("the final head waits for the table: %r", str(error))
 
     def _list_entries(self) -> list[CacheEntry]:
         return list_entries(self._bank_directory, self._schema, self._cache_directory)
@@ -122,6 +136,9 @@ class BankIndexer:
                 self._schema, *(entry.open_cache(can_estimate, keep_others=True) for entry in entries)
             )
         except (InputError, TableChangedError) as error:
+            if previous is None and not can_estimate and isinstance(error, TableChangedError):
+                directory = self._cache_directory
+                previous = complete_latest_index(self._bank_directory, self._schema, directory, directory)
             if previous is None:
                 raise
             self._adopt_index(previous, [])
@@ -219,7 +236,8 @@ def open_offline_index(bank_directory: Path, schema: Schema, cache_directory: Pa
         caches = (entry.find_cache() or entry.relocate(offline_directory).open_cache() for entry in entries)
         return BankIndex(schema, *caches)
     except (InputError, TableChangedError) as error:
-        if (previous := find_latest_index(schema, cache_directory)) is None:
+        previous = complete_latest_index(bank_directory, schema, cache_directory, offline_directory)
+        if previous is None:
             raise
         _logger.warning("the head is fitted to the rows that the client indexed earlier: %r", str(error))
         return previous

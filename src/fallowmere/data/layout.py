@@ -112,15 +112,18 @@ def scan_data_directory(data_directory: Path) -> tuple[list[str], list[Path]]:
     return bank_ids, skipped_paths
 
 
-def list_files(table_path: Path) -> list[Path]:
+def list_files(table_path: Path, max_ctime_ns: int | None = None) -> list[Path]:
     """Return each data file of a table once, in natural order: `part.2` precedes `part.10`."""
-    return list(list_file_constants(table_path))
+    return list(list_file_constants(table_path, max_ctime_ns))
 
 
-def list_file_constants(table_path: Path) -> dict[Path, dict[str, str | None]]:
+def list_file_constants(
+    table_path: Path, max_ctime_ns: int | None = None
+) -> dict[Path, dict[str, str | None]]:
     """Return `list_files`, each with the value of each column that the file itself need not store.
 
     A directory name such as `channel=online` gives one, and so does the log of a Delta Lake table.
+    Files of a directory that were written after `max_ctime_ns` are omitted.
     """
     try:
         if table_path.is_file():
@@ -129,7 +132,11 @@ def list_file_constants(table_path: Path) -> dict[Path, dict[str, str | None]]:
             raise InputError(f"{table_path} is a pipe or a device; a table must be a file or a directory")
         for parent in table_path.resolve().parents:
             check_plain_directory(parent, table_path)
-        constants = dict(_walk_directory(table_path, {}))
+        constants = {
+            path: values
+            for path, values in _walk_directory(table_path, {})
+            if max_ctime_ns is None or path.stat().st_ctime_ns <= max_ctime_ns
+        }
     except OSError as error:
         raise InputError(f"cannot read {error.filename or table_path}: {error.strerror}") from error
     paths = sorted(constants, key=_get_natural_key)

@@ -15,6 +15,8 @@ TOTALS_MESSAGE = "this is a totals row or a footer, not a transaction; delete it
 # `Total` is also a merchant, so only the last row is recognized by that word.
 _SUBTOTAL_LABEL = r"(sub[- ]?totals?|grand totals?|sous-total|zwischensumme|gesamtsumme|gesamtergebnis)"
 _TOTAL_LABEL = rf"({_SUBTOTAL_LABEL}|totals?|total[ei]|totaa?l|sum|summe|summa|suma|gesamt|ergebnis)"
+# The last of a spreadsheet's subtotals, such as `online Total`, or a statistic that follows the total.
+_SUMMARY_LABEL = r".+ (total|subtotal|ergebnis)|average|mean|median|count|minimum|maximum|mittelwert|anzahl"
 _NUMBER = re.compile(r"[-+(]?[\d.,' \u00a0\u202f]*(e[-+]?\d+)?[-)]?", re.IGNORECASE)
 # With fewer terms, a value can be their sum by chance.
 _MIN_TERM_COUNT = 10
@@ -33,7 +35,7 @@ def find_subtotal_row(cells: pa.RecordBatch) -> int | None:
 def has_totals_label(cells: Sequence[str]) -> bool:
     """Return whether the row `cells` starts with a word such as `Total`, and has only numbers and blanks."""
     values = [cell.strip() for cell in cells if cell.strip()]
-    label = rf"{_TOTAL_LABEL}( (rows|records|amount|général|general))?[\s:\d]*"
+    label = rf"({_TOTAL_LABEL}( (rows|records|amount|général|general))?|{_SUMMARY_LABEL})[\s:\d]*"
     return (
         0 < len(values) < len(cells)
         and re.fullmatch(label, values[0], re.IGNORECASE) is not None
