@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from msgspec.structs import replace
+from safetensors import SafetensorError
 
 from fallowmere.config import RUN_FILE_NAME, NodeConfig
 from fallowmere.errors import InputError
@@ -62,38 +63,39 @@ class StoredRunCheck:
             self.policy = replace(
                 run, rounds=apply_version_one_cohort(run.rounds, len(run.banks))
             ).get_policy()
-        if difference := await self._find_difference(first_record, head):
+        difference = await self._find_difference(first_record, head)
+        if cause := difference or await asyncio.to_thread(self._compare_warm_start, first_record, head):
             self.conflict = (
                 f"the stored run, at round {head.round}, has other settings than {RUN_FILE_NAME}: "
-                f"{difference}. To resume it, restore them. To start the next run, stop all servers, empty "
+                f"{cause}. To resume it, restore them. To start the next run, stop all servers, empty "
                 "their state directories, and only then start them"
             )
             log_event("stored_run_differs", cause=self.conflict)
-            if self._had_records:
+            if difference and self._had_records:
                 raise InputError(f"{self._node.state_directory}: {self.conflict}")
         self._is_checked = True
 
     async def _find_difference(self, first_record: CommitRecord, head: CommitRecord) -> str:
         training, schema = self._node.run.training, self._node.run.schema
-        if stored := first_record.settings:
-            difference = describe_differences(stored, describe_settings(training, schema))
-            if difference or training.warm_start is None:
-                return difference
-            digest = stored[WARM_START_DIGEST_KEY]
-            return await asyncio.to_thread(self._compare_warm_start, training.warm_start, digest, head.run_id)
+        if first_record.settings:
+            return describe_differences(first_record.settings, describe_settings(training, schema))
         # Records before format version 3 have only a digest of the settings, without `warm_start`.
         if head.model:
             return describe_model_differences(await self._replica.get_blob(head.model), training, schema)
         return JobDigests(training, schema).describe_differences(head.job)
 
-    def _compare_warm_start(self, path: str, expected_digest: str, run_id: str) -> str:
-        """Compare the file once for each state directory, because a later export may overwrite it."""
-        verified_path = self._node.state_directory / VERIFIED_RUN_FILE_NAME
-        if verified_path.exists() and verified_path.read_bytes() == run_id.encode():
+    def _compare_warm_start(self, first_record: CommitRecord, head: CommitRecord) -> str:
+        """Compare the file only if this state directory first meets the run after its end.
+
+        Only round 0 needs the file, and a later export may overwrite it, so it must never stop training.
+        """
+        path, expected = self._node.run.training.warm_start, first_record.settings.get(WARM_START_DIGEST_KEY)
+        verified_path, run_id = self._node.state_directory / VERIFIED_RUN_FILE_NAME, head.run_id.encode()
+        if not (path and expected) or (verified_path.exists() and verified_path.read_bytes() == run_id):
             return ""
-        # Only the creation of round 0 needs the file.
-        with suppress(OSError):
-            if compute_warm_start_digest(path) != expected_digest:
+        is_finished = head.model is not None and self.policy.is_final_round(head.round, head.metrics)
+        with suppress(OSError, SafetensorError):
+            if is_finished and compute_warm_start_digest(path) != expected:
                 return f"the file {path!r} of training.warm_start has other content than when that run began"
-            write_atomically(verified_path, run_id.encode())
+            write_atomically(verified_path, run_id)
         return ""

@@ -1,9 +1,9 @@
 """The settings that a run keeps from its start to its end, in a form that can be stored and compared."""
 
 from collections.abc import Mapping
-from pathlib import Path
 
 import msgspec
+from safetensors.numpy import load_file
 
 from fallowmere.data.schema import Schema
 from fallowmere.hashing import compute_digest
@@ -30,8 +30,8 @@ def describe_settings(settings: TrainingSettings, schema: Schema) -> dict[str, s
 
 
 def compute_warm_start_digest(path: str) -> str:
-    """Return the digest of the file `path`."""
-    return compute_digest(Path(path).read_bytes())
+    """Return the digest of the tensors in `path`. The order of an export's metadata varies."""
+    return compute_digest(*(tensor.tobytes() for _, tensor in sorted(load_file(path).items())))
 
 
 def describe_differences(stored: Mapping[str, str], configured: Mapping[str, str]) -> str:
