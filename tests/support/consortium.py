@@ -77,3 +77,14 @@ class Consortium(Deployment):
         exit_code, output = await self.export_model(name, output_name="warm-start")
         assert exit_code == 0, output
         return str(self.directory / "warm-start" / "model.safetensors")
+
+    async def audit_run(self):
+        """Stop all processes, collect their files, and return the exit code and the output of `audit`."""
+        await self.stop_members(*self.processes)
+        target = self.directory / "audit"
+        for name in (*self.servers, *self.banks):
+            role = self.server_roles.get(name, "client")
+            ignore = shutil.ignore_patterns("etcd")
+            shutil.copytree(self.get_state_directory(name), target / f"{role}s" / name, ignore=ignore)
+        shutil.copy(self.directory / "run.toml", target)
+        return await run_command("audit", target)

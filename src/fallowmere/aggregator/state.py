@@ -152,6 +152,7 @@ class AggregatorState:
             polling_bank_count=self.core.candidate_count,
             metered_bytes=self._metered_bytes,
             suspension=self.core.suspension,
+            banks_ahead=self.core.list_banks_ahead(),
         )
 
     def _create_accumulator(self, head: CommitRecord) -> Accumulator:

@@ -17,6 +17,7 @@ class AggregatorStatus(Struct, frozen=True, kw_only=True):
         leader_silence_seconds: The time since its latest directive, or since its start.
         metered_bytes: All bytes that banks have sent to this process.
         suspension: Why it sends its banks to other aggregators, if it does.
+        banks_ahead: The highest round of each waiting bank that has seen a later one than `head_round`.
     """
 
     head_round: int
@@ -24,6 +25,7 @@ class AggregatorStatus(Struct, frozen=True, kw_only=True):
     polling_bank_count: int
     metered_bytes: int
     suspension: str | None
+    banks_ahead: dict[str, int] = {}
 
 
 def list_aggregator_metrics(status: AggregatorStatus) -> Iterator[Metric]:

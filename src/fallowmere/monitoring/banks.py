@@ -22,6 +22,7 @@ class BankState(StrEnum):
     """What a bank is doing, the most urgent first."""
 
     REFUSED = "refused"
+    AHEAD = "ahead"
     MISSING = "missing"
     OUT_OF_BUDGET = "out_of_budget"
     LATE = "late"
@@ -65,7 +66,12 @@ class BankRow(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_absent(self) -> bool:
         """Whether the run lacks this bank."""
-        return self.state in (BankState.REFUSED, BankState.MISSING, BankState.NEVER_CONTRIBUTED)
+        return self.state in (
+            BankState.REFUSED,
+            BankState.AHEAD,
+            BankState.MISSING,
+            BankState.NEVER_CONTRIBUTED,
+        )
 
 
 def list_banks(observation: Observation, run_state: RunState) -> list[BankRow]:
@@ -123,4 +129,6 @@ def _get_bank_state(
         return BankState.UNKNOWN
     has_connected = last_round is not None or (status is not None and status.usage_bytes > 0)
     is_overdue = min(absence_seconds, observation.uptime_seconds) > max_absence_seconds
-    return BankState.MISSING if run_state is RunState.STALLED or is_overdue or not has_connected else state
+    if run_state is not RunState.STALLED and not is_overdue and has_connected:
+        return state
+    return BankState.AHEAD if name in observation.banks_ahead else BankState.MISSING

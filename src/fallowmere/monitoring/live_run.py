@@ -80,6 +80,12 @@ class LiveRun:
             leader=leader,
             uptime_seconds=max(report.uptime_seconds for report in reports),
             waiting_bank_counts={report.health.name: report.waiting_bank_count for report in reports},
+            banks_ahead={
+                bank: round_number
+                for report in reports
+                for bank, round_number in report.banks_ahead.items()
+                if leader and round_number >= leader.round
+            },
             refusal_ages=refusal_ages,
             answer_times=cache.answer_times,
             refusals=cache.refusals,

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from fallowmere.monitoring.banks import BankRow, list_banks
+from fallowmere.monitoring.banks import BankRow, BankState, list_banks
 from fallowmere.monitoring.forecast import estimate_remaining_seconds, get_round_limit
 from fallowmere.monitoring.formatting import format_duration
 from fallowmere.monitoring.observation import Observation
@@ -52,6 +52,8 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     def describe_absence(self) -> str:
         """Return the words that introduce `absent_banks`."""
         predicate = "never contributed" if self.state is RunState.FINISHED else "missing"
+        if any(bank.state is BankState.AHEAD for bank in self.banks):
+            predicate = "without work"
         return f"{len(self.absent_banks):,} of {format_count(len(self.banks), 'bank')} {predicate}"
 
     def describe_health(self, server: ServerHealth) -> str:

@@ -98,6 +98,8 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
             f"{format_duration(observation.run.budget.window_seconds)}.",
         )
     shortage = _find_shortage(leader, observation.unused_bank_counts)
+    if shortage and observation.banks_ahead:
+        shortage = _describe_lost_rounds(observation)
     cause, explanation = shortage or _describe_work(leader)
     if leader.attempt:
         explanation += f" This round has had {format_count(leader.attempt, 'aborted attempt')}."
@@ -143,6 +145,15 @@ def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> 
             f"{explanation} The leader does not use the aggregator of {counts}.",
         )
     return "too few banks", f"{explanation} It continues by itself once enough banks connect."
+
+
+def _describe_lost_rounds(observation: Observation) -> tuple[str, str]:
+    rounds = observation.banks_ahead.values()
+    return "the coordinators have lost rounds", (
+        f"They are at round {observation.committed_rounds:,}, and so give no work to "
+        f"{format_count(len(rounds), 'connected bank')} that saw later rounds, up to {max(rounds):,}. "
+        'Restore a newer copy, or follow "After a loss of rounds" in docs/operations.md.'
+    )
 
 
 def _describe_work(leader: LeaderStatus) -> tuple[str, str]:

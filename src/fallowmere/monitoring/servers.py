@@ -67,6 +67,7 @@ class ServerReport:
         origin: The digest of a coordinator's record of round 0.
         uptime_seconds: The age of a coordinator's process.
         waiting_bank_count: The banks that wait for work at an aggregator.
+        banks_ahead: As in `AggregatorStatus`.
         admission_refusals: As in `ServerStatus`.
         run_conflict: Why the run that a coordinator stores is not the one that it is configured for.
     """
@@ -78,6 +79,7 @@ class ServerReport:
     run_conflict: str | None = None
     uptime_seconds: float = 0.0
     waiting_bank_count: int = 0
+    banks_ahead: dict[str, int] = field(default_factory=dict)
     admission_refusals: dict[str, float] = field(default_factory=dict)
 
 
@@ -168,6 +170,7 @@ class Monitor:
             health,
             refusals=status.refusals_by_peer,
             waiting_bank_count=details.polling_bank_count,
+            banks_ahead=details.banks_ahead,
             admission_refusals=status.admission_refusals,
         )
 

@@ -193,6 +193,10 @@ class AggregatorCore:
         """Offer `bank` to the leader until `remove_candidate`, once the head has reached `highest_round`."""
         self._candidates.set_bank(bank, highest_round, work_seconds)
 
+    def list_banks_ahead(self) -> dict[str, int]:
+        """Return the highest round of each candidate that has seen a later one than the head."""
+        return self._candidates.list_banks_ahead()
+
     def remove_candidate(self, bank: str) -> None:
         """Stop offering `bank` to the leader, and close its unused grant."""
         self._candidates.remove_bank(bank)

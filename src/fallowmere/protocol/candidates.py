@@ -64,6 +64,13 @@ class CandidateTable:
             entry is not None and entry.highest_round <= self._head_round and bank not in self._declined_banks
         )
 
+    def list_banks_ahead(self) -> dict[str, int]:
+        """Return the highest round of each bank that has seen a later one than the head."""
+        rounds = {bank: entry.highest_round for bank, entry in self._banks.items()}
+        return {
+            bank: round_number for bank, round_number in rounds.items() if round_number > self._head_round
+        }
+
     def get_changes(self, base_version: int, now: float) -> CandidateChanges:
         """Return what a leader lacks that knows the table up to `base_version`."""
         for bank in sorted(self._dirty_banks):
