@@ -6,6 +6,8 @@ import pytest
 
 from fallowmere.data.reader import iterate_rows
 from fallowmere.errors import InputError
+from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.scorer import Scorer
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -40,3 +42,33 @@ def test_state_of_a_model_with_another_size_is_refused(data_directory, tmp_path,
     monkeypatch.setattr(table_model, "TABLE_SIZE", 32)
     with pytest.raises(InputError, match="has 128 embedding parameters"):
         ServerTrainer(settings, simulator.schema).load_state([simulator.result.state])
+
+
+@pytest.mark.parametrize("use", ["resume", "train", "personalize", "write_predictions", "export", "predict"])
+def test_edited_model_of_the_same_size_is_refused(data_directory, tmp_path, monkeypatch, use):
+    settings = TrainingSettings(model=MODEL_NAME)
+    simulator = Simulator(settings, data_directory, tmp_path / "cache")
+    snapshot = simulator.result.state
+    simulator.run_round(simulator.bank_ids)
+    model = simulator.get_model()
+    export_model(model, None, tmp_path / "export")
+
+    def use_stored_run():
+        restarted = Simulator(settings, data_directory, tmp_path / "cache")
+        client = restarted.clients["bank-a"]
+        {
+            "resume": lambda: restarted.server.load_state([snapshot]),
+            "train": lambda: client.train_on_view(simulator.get_view(), None),
+            "personalize": lambda: client.personalize_model(model, None),
+            "write_predictions": lambda: client.write_predictions(
+                model, model.parameters, tmp_path / "scores.csv"
+            ),
+            "export": lambda: export_model(model, None, tmp_path / "export"),
+            "predict": lambda: Scorer(load_export(tmp_path / "export")),
+        }[use]()
+
+    use_stored_run()
+    forward = table_model.Encoder.forward
+    monkeypatch.setattr(table_model.Encoder, "forward", lambda *arguments: forward(*arguments).relu())
+    with pytest.raises(InputError, match="computes other scores"):
+        use_stored_run()

@@ -42,7 +42,7 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
     tensors = {PARAMETERS_PREFIX + name: blocks[name] for name in EXPORTED_BLOCKS if name in blocks}
     tensors |= {SCALING_PREFIX + name: array for name, array in scaling.to_arrays().items()}
     metadata = {
-        name: msgspec.json.encode(value).decode() for name, value in msgspec.structs.asdict(header).items()
+        name: msgspec.json.encode(value).decode() for name, value in msgspec.to_builtins(header).items()
     }
     metadata |= {"format_version": EXPORT_FORMAT_VERSION, "bank": "" if bank is None else bank.name}
     files = {

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from fallowmere.bilevel.algorithm import VersionOneConversions
+from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.version_one import extract_version_one_model
 from fallowmere.bilevel.problem import OFFSETS, WEIGHTING, Arrays
 from fallowmere.bilevel.registry import SIZE_DEPENDENT_OPTIONS
@@ -33,6 +34,7 @@ from fallowmere.privacy.keys import CategoryKey
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.training.job import Learner, check_block_sizes, create_learner, restore_model
+from fallowmere.training.model_probe import ModelProbe, ProbeScores
 from fallowmere.training.settings import (
     HeadMode,
     TrainingSettings,
@@ -40,6 +42,7 @@ from fallowmere.training.settings import (
     list_version_one_variants,
     upgrade_settings,
 )
+from fallowmere.training.version_one_heads import FIT_OPTIONS
 
 _VERSION_ONE_PAYLOAD_FORMAT = 6
 _VERSION_ONE_SETTINGS = (
@@ -56,6 +59,7 @@ class ModelHeader(msgspec.Struct, frozen=True):
     schema: Schema
     round: int
     dimensions: Dimensions | None = None
+    probe_scores: ProbeScores = msgspec.UNSET
 
 
 class _CompressedGroups(msgspec.Struct, frozen=True):
@@ -91,6 +95,8 @@ class SharedModel:
         """Return the model that `parameters` belong to, or raise `InputError` if they no longer fit it."""
         model = restore_model(self.header.settings, self.header.schema, self.header.dimensions)
         check_block_sizes(self.header.settings, model, self.parameters)
+        probe = ModelProbe(self.header.settings.model, model, self.header.schema)
+        probe.check_scores(self.header.probe_scores)
         return model
 
 
@@ -176,16 +182,19 @@ def pack_model(
     )
     dense = {name: array for name, array in parameters.items() if name not in table_widths}
     encoded = np.frombuffer(msgspec.msgpack.encode(compressed), np.uint8)
-    groups = {} if version_one_state is None else {"version_one": _select_fit_arrays(version_one_state)}
+    groups = (
+        {} if version_one_state is None else {"version_one": _select_fit_arrays(version_one_state, header)}
+    )
     return pack_container(header, parameters=dense, compressed={"groups": encoded}, **groups)
 
 
-def _select_fit_arrays(arrays: Arrays) -> Arrays:
+def _select_fit_arrays(arrays: Arrays, header: ModelHeader) -> Arrays:
     """Return what `training.version_one_heads` reads of a version 1 model or state, besides its blocks."""
     fit_arrays = {name: arrays[name] for name in _VERSION_ONE_FIT_ARRAYS if name in arrays}
     if "positive_counts" in arrays:  # The default algorithm's state, whose model is a moving average.
         fit_arrays[WEIGHTING] = extract_version_one_model(arrays)[WEIGHTING]
-    return fit_arrays
+    options = FIT_OPTIONS | header.settings.options
+    return fit_arrays | {name: create_scalar(float(options[name])) for name in FIT_OPTIONS}
 
 
 def read_model_blob(blob: Buffer) -> SharedModel:
@@ -193,11 +202,11 @@ def read_model_blob(blob: Buffer) -> SharedModel:
     header, groups = unpack_container(blob, ModelHeader)
     parameters = groups["parameters"]
     if has_version_one(blob):
+        fit_arrays = _select_fit_arrays(parameters, header)
         header = msgspec.structs.replace(header, settings=upgrade_settings(header.settings))
         algorithm = create_learner(header.settings, header.schema).resize(None).algorithm
         if isinstance(algorithm, VersionOneConversions):
             parameters = algorithm.convert_model(parameters)
-        fit_arrays = _select_fit_arrays(groups["parameters"])
         return SharedModel(header, parameters, Scaling.from_arrays(groups["scaling"]), fit_arrays)
     compressed = msgspec.msgpack.decode(groups["compressed"]["groups"].data, type=_CompressedGroups)
     parameters |= {name: decompress_table(table) for name, table in compressed.tables.items()}

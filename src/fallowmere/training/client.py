@@ -36,8 +36,10 @@ from fallowmere.training.blobs import (
 )
 from fallowmere.training.first_round import compute_first_upload, is_first_round, is_key_optional
 from fallowmere.training.job import NUMERICAL_ERRORS, Learner, check_block_sizes, create_learner, create_rng
+from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.version_one_heads import calibrate_on_all_rows, personalize_default_model
+from fallowmere.training.version_one_heads import personalize_default_model
+from fallowmere.training.version_one_rows import restore_problem
 from fallowmere.training.views import View
 
 _logger = logging.getLogger(__name__)
@@ -70,6 +72,7 @@ class ClientTrainer:
         self._bank_directory = bank_directory
         self._job = JobDigests(settings, schema)
         self._learner = learner or create_learner(settings, schema)
+        self._probe = ModelProbe(settings.model, self._learner.model, schema)
 
     def train_on_view(
         self,
@@ -111,7 +114,9 @@ class ClientTrainer:
 
     def export_view_model(self, view: View) -> Buffer:
         """Return a model blob with the parameters of `view`, whose `arrays` must not be empty."""
-        header = ModelHeader(self._settings, self._schema, view.header.round, view.header.dimensions)
+        header = ModelHeader(
+            self._settings, self._schema, view.header.round, view.header.dimensions, view.header.probe_scores
+        )
         algorithm = self._learner.resize(header.dimensions).algorithm
         return pack_model(header, _get_view_model(algorithm, view.arrays), view.scaling, view.table_widths)
 
@@ -123,8 +128,11 @@ class ClientTrainer:
         model = model.decrypt_vocabulary(self._category_key)
         learner = self._learner.resize(model.header.dimensions)
         check_block_sizes(self._settings, learner.model, model.parameters)
+        self._probe.check_scores(model.header.probe_scores)
         bank = self.open_bank(model.scaling)
         problem = learner.model.create_problem(bank)
+        if model.version_one_arrays is not None:
+            problem = restore_problem(problem, self._bank_directory)
         private = self.read_private_arrays(private_state)
         rng = create_rng(self._settings.seed, "personalize", self._bank_id)
         with learner.limit_threads():
@@ -138,12 +146,7 @@ class ClientTrainer:
                 )
             else:
                 parameters = learner.algorithm.personalize(model.parameters, private, problem, rng)
-            is_version_one = model.version_one_arrays is not None
-            own = (
-                calibrate_on_all_rows(parameters, problem)
-                if is_version_one
-                else problem.calibrate(parameters)
-            )
+            own = problem.calibrate(parameters)
         return own | bank.train.scaling.list_own_arrays(model.scaling)
 
     def write_predictions(self, model: SharedModel, parameters: Arrays, output_path: Path) -> None:
@@ -156,6 +159,7 @@ class ClientTrainer:
             return
         learner = self._learner.resize(model.header.dimensions)
         check_block_sizes(self._settings, learner.model, parameters)
+        self._probe.check_scores(model.header.probe_scores)
         scaling = decrypt_scaling(model.scaling, self._category_key).restore_null_codes(parameters)
         batches = iterate_rows(test_path, self._schema, scaling)
         output_path.parent.mkdir(parents=True, exist_ok=True)
@@ -182,6 +186,7 @@ class ClientTrainer:
         arrays, scaling = decrypt_model(view.arrays, Scaling.from_arrays(view.scaling), self._category_key)
         if learner.dimensions is None:
             check_block_sizes(self._settings, learner.model, _get_view_model(learner.algorithm, view.arrays))
+            self._probe.check_scores(view.header.probe_scores)
         problem = learner.model.create_problem(self.open_bank(scaling))
         if work_share < 1:
             arrays = arrays | {WORK_SHARE: create_scalar(work_share)}

@@ -34,6 +34,7 @@ from fallowmere.training.first_round import (
     start_first_round,
 )
 from fallowmere.training.job import NUMERICAL_ERRORS, Learner, check_block_sizes, create_learner, create_rng
+from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.state import RoundResult, ServerState
 from fallowmere.training.state_deltas import (
@@ -64,6 +65,7 @@ class ServerTrainer:
         self._schema = schema
         self._job = JobDigests(settings, schema)
         self._learner = learner or create_learner(settings, schema)
+        self._probe = ModelProbe(settings.model, self._learner.model, schema)
 
     def check_job(self, job: str) -> None:
         """Raise `InputError` unless the digest `job` describes this trainer's settings and schema."""
@@ -88,7 +90,10 @@ class ServerTrainer:
                 scaling = start_first_round(scaling, self._job.current, choose_token_capacity(budget_bytes))
             state = ServerState()
             header = replace(
-                self._create_next_header(state), dimensions=learner.dimensions, budget_bytes=budget_bytes
+                self._create_next_header(state),
+                dimensions=learner.dimensions,
+                budget_bytes=budget_bytes,
+                probe_scores=self._probe.scores,
             )
             delta = _create_snapshot(header, learner.algorithm.initialize(parameters), scaling)
             return dataclasses.replace(self._create_result(state, delta, {}), settings=settings)
@@ -106,6 +111,7 @@ class ServerTrainer:
         if self._learner.dimensions is None:
             arrays = self._convert_arrays(state.header, state.get_arrays())
             check_block_sizes(self._settings, self._learner.model, self._learner.algorithm.get_model(arrays))
+            self._probe.check_scores(state.header.probe_scores)
         return state
 
     def merge_round(self, state: ServerState, total: IntegerSum, contributor_count: int) -> RoundResult:
@@ -157,7 +163,7 @@ class ServerTrainer:
         # Version 1 gave the banks exact tables, so its rounds are exported exactly.
         declarations = {} if header.needs_conversion else _get_download_segments(algorithm, arrays)
         return pack_model(
-            ModelHeader(self._settings, self._schema, header.round, header.dimensions),
+            ModelHeader(self._settings, self._schema, header.round, header.dimensions, header.probe_scores),
             algorithm.get_model(arrays),
             complete_scaling(self._schema, scaling),
             {name: entry.width for name, entry in declarations.items() if isinstance(entry, SparseRows)},
@@ -209,7 +215,12 @@ class ServerTrainer:
                 view_arrays = algorithm.get_view(arrays)
             layout = UploadLayout(segments, derive_seed(self._settings.seed, "rotation", header.round))
             view_header = ViewHeader(
-                header.job, header.round, layout, header.dimensions, needs_conversion=False
+                header.job,
+                header.round,
+                layout,
+                header.dimensions,
+                needs_conversion=False,
+                probe_scores=header.probe_scores,
             )
             publication = state.publisher.create_publication(
                 View(view_header, view_arrays, scaling),

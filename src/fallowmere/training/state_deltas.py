@@ -20,6 +20,7 @@ from fallowmere.hashing import Buffer
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.protocol.settings import FULL_BUDGET_BYTES
 from fallowmere.row_values import RowValues, overlay_rows
+from fallowmere.training.model_probe import ProbeScores
 
 # Bounds the memory that compacting a long chain takes.
 _MAX_LAYER_COUNT = 16
@@ -49,6 +50,7 @@ class StateHeader(msgspec.Struct, frozen=True):
     zero_sizes: dict[str, int] = {}
     view_digests: dict[str, str] = {}
     budget_bytes: int = FULL_BUDGET_BYTES
+    probe_scores: ProbeScores = msgspec.UNSET
 
     def check_parent(self, parent_round: int) -> None:
         """Raise `ContainerError` unless this blob applies to the state of `parent_round`, or -1 for none."""

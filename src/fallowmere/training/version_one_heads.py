@@ -19,17 +19,17 @@ from fallowmere.bilevel.problem import (
     BilevelProblem,
     Vector,
 )
-from fallowmere.data.rows import concatenate_rows
-from fallowmere.models.stratified import MAX_CALIBRATION_ROWS, StratifiedProblem, fit_shift
 
-# The default options of that release's default algorithm.
-_STEP_COUNT = 100
-_INNER_STEP = 0.5
+# The options of that release's default algorithm that the fit reads, with their defaults.
+FIT_OPTIONS = {
+    "head_fit_steps": 100,
+    "inner_step": 0.5,
+    "hypergradient_coefficient": 0.6,
+    "shrinkage": 0.2,
+    "max_direction_norm": 1.0,
+    "absence_decay": 0.7,
+}
 _STEP_SHARE = 0.5
-_TRUSTED_COEFFICIENT = 0.6
-_SHRINKAGE = 0.2
-_MAX_DIRECTION_NORM = 1.0
-_ABSENCE_DECAY = 0.7
 _MIN_FRESHNESS = 0.05
 
 
@@ -41,30 +41,21 @@ def personalize_default_model(
     return parameters | {HEAD: _fit_head(model, private, problem, rng)} if is_head_local else parameters
 
 
-def calibrate_on_all_rows(parameters: Arrays, problem: BilevelProblem) -> Arrays:
-    """Calibrate on the whole validation table, including the rows that are now held out."""
-    if not isinstance(problem, StratifiedProblem):
-        return problem.calibrate(parameters)
-    bank, classifier = problem.bank, problem.classifier
-    prior_shift = problem.compute_balance_shift() + math.log(get_scalar(parameters, POSITIVE_RATIO, 1.0))
-    rows = concatenate_rows([table.read(MAX_CALIBRATION_ROWS) for table in (bank.trusted, bank.held_out)])
-    shift = fit_shift(classifier.compute_logits(parameters, rows), float(rows.label.sum()), prior_shift)
-    return parameters | {HEAD: classifier.shift_logits(parameters[HEAD], shift)}
-
-
 def _fit_head(model: Arrays, private: Arrays, problem: BilevelProblem, rng: np.random.Generator) -> Vector:
     """Return the shared head plus the bank's stored residual, after averaged SGD steps on the residual."""
     full_residual = _restore_residual(model, private)
-    sample = problem.draw_sample(rng, _STEP_COUNT)
+    step_count, inner_step = int(get_scalar(model, "head_fit_steps")), get_scalar(model, "inner_step")
+    trusted_coefficient = get_scalar(model, "hypergradient_coefficient")
+    sample = problem.draw_sample(rng, max(step_count, 1))
     point = gather_blocks(sample.support, model | {OFFSETS: private.get(OFFSETS, model[OFFSETS])})
     average = residual = sample.support.gather(HEAD, full_residual)
-    step_size = _STEP_SHARE * _INNER_STEP / max(1.0, _INNER_STEP * get_scalar(model, "curvature"))
-    shrinkage = _SHRINKAGE / (1 + problem.batches_per_epoch)
-    for batch_index in range(_STEP_COUNT):
+    step_size = _STEP_SHARE * inner_step / max(1.0, inner_step * get_scalar(model, "curvature"))
+    shrinkage = get_scalar(model, "shrinkage") / (1 + problem.batches_per_epoch)
+    for batch_index in range(step_count):
         own_point = point | {HEAD: point[HEAD] + residual}
         gradient = sample.compute_train_gradient(own_point, batch_index)[HEAD]
-        gradient += _TRUSTED_COEFFICIENT * sample.compute_trusted_gradient(own_point, batch_index)[HEAD]
-        direction = clip_in_place(gradient, _MAX_DIRECTION_NORM) + shrinkage * residual
+        gradient += trusted_coefficient * sample.compute_trusted_gradient(own_point, batch_index)[HEAD]
+        direction = clip_in_place(gradient, get_scalar(model, "max_direction_norm")) + shrinkage * residual
         residual = np.subtract(residual, step_size * direction, dtype=np.float32)
         average = update_average(average, residual, compute_polynomial_decay(batch_index))
     return model[HEAD] + sample.support.scatter(HEAD, average, full_residual)
@@ -74,7 +65,7 @@ def _restore_residual(model: Arrays, private: Arrays) -> Vector:
     """Return the residual of the bank's last merged round, decayed by the rounds that it has missed since."""
     bank_round, model_round = get_scalar(private, "round"), get_scalar(model, "round")
     if private and get_scalar(model, "first_valid_round") <= bank_round < model_round:
-        freshness = math.pow(_ABSENCE_DECAY, model_round - bank_round - 1)
+        freshness = math.pow(get_scalar(model, "absence_decay"), model_round - bank_round - 1)
         if freshness >= _MIN_FRESHNESS:
             return np.float32(freshness) * private[f"residual/{HEAD}"]
     return np.zeros_like(model[HEAD])

@@ -24,6 +24,7 @@ from fallowmere.codec.view_parts import ViewPart, select_parts
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.row_values import allocate_table, overlay_rows
+from fallowmere.training.model_probe import ProbeScores
 
 ALGORITHM_GROUP, SCALING_GROUP = "algorithm", "scaling"
 _LAYER_OVERHEAD_BYTES = 200
@@ -44,6 +45,7 @@ class ViewHeader(msgspec.Struct, frozen=True):
     layout: UploadLayout
     dimensions: Dimensions | None = None
     needs_conversion: bool = True
+    probe_scores: ProbeScores = msgspec.UNSET
 
 
 class ViewChanges(msgspec.Struct, frozen=True):

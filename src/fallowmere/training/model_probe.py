@@ -1,0 +1,72 @@
+"""Detects that a custom model's code no longer computes the function that was trained.
+
+The job digest has only the model's name. A run therefore stores the model's scores for fixed rows under
+fixed parameters (journal/bug-edited-custom-model.md). The constants here are part of that stored format.
+"""
+
+from functools import cached_property
+from typing import TypeAlias
+
+import numpy as np
+from msgspec import UNSET, UnsetType
+
+from fallowmere.bilevel.problem import SCORED_BLOCKS
+from fallowmere.data.rows import Rows
+from fallowmere.data.schema import Schema
+from fallowmere.errors import InputError
+from fallowmere.models.fraud import FraudModel
+from fallowmere.models.model import Model
+
+ProbeScores: TypeAlias = tuple[float, ...] | UnsetType
+"""UNSET, which is not encoded, for a built-in model and for a run that began without a probe."""
+
+_ROW_COUNT, _CATEGORY_COUNT, _SEGMENT_COUNT = 16, 256, 2
+# Small parameters hide the nonlinearities of a narrow model, and large ones saturate a wide model's scores.
+_PARAMETER_SCALES = (0.03, 0.15, 0.75)
+# Processors round differently, and cancellation may amplify that in a single score.
+_TOLERANCE, _MAX_OUTLIER_COUNT = 1e-3, 1
+
+
+class ModelProbe:
+    """The probe of `model`, whose value of `training.model` is `name`."""
+
+    def __init__(self, name: str, model: Model, schema: Schema) -> None:
+        self._name, self._model, self._schema = name, model, schema
+
+    @cached_property
+    def scores(self) -> ProbeScores:
+        """What the present code computes."""
+        if isinstance(self._model, FraudModel):
+            return UNSET
+        # Unlike that of a Generator, this stream is the same in all versions of NumPy.
+        rng = np.random.RandomState(0)
+        rows = _create_rows(self._schema, rng)
+        blocks = {name: rng.standard_normal(self._model.block_sizes[name]) for name in SCORED_BLOCKS}
+        with np.errstate(all="ignore"):
+            scores = [
+                self._model.score({name: (scale * blocks[name]).astype(np.float32) for name in blocks}, rows)
+                for scale in _PARAMETER_SCALES
+            ]
+        return tuple(round(score, 6) for score in np.nan_to_num(np.concatenate(scores)).tolist())
+
+    def check_scores(self, stored: ProbeScores) -> None:
+        """Raise `InputError` if the code that gave `stored` computed another function."""
+        if stored is UNSET or self.scores is UNSET:
+            return
+        if np.count_nonzero(np.abs(np.subtract(self.scores, stored)) > _TOLERANCE) > _MAX_OUTLIER_COUNT:
+            raise InputError(
+                f"model {self._name!r} computes other scores from equal parameters than when its run began; "
+                "restore the code that it was trained with, or start a new run"
+            )
+
+
+def _create_rows(schema: Schema, rng: np.random.RandomState) -> Rows:
+    numeric = rng.standard_normal((_ROW_COUNT, schema.numeric_width)).astype(np.float32)
+    numeric[:, len(schema.numeric) :] = numeric[:, len(schema.numeric) :] > 1
+    return Rows(
+        numeric,
+        rng.randint(_CATEGORY_COUNT, size=(_ROW_COUNT, len(schema.categorical)), dtype=np.uint32),
+        rng.randint(_SEGMENT_COUNT, size=_ROW_COUNT, dtype=np.int64),
+        np.zeros(_ROW_COUNT, np.int64),
+        np.zeros(_ROW_COUNT, np.float32),
+    )
