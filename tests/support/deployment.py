@@ -33,7 +33,7 @@ class Deployment(ExitStack):
         self.directory = directory
         self.output_directory = directory / "consortium"
         self.processes = {}
-        self._module = module
+        self.program = (sys.executable, "-m", module)
         self._ports = self.enter_context(PortReservations())
         self.coordinators = tuple(
             CoordinatorConfig(
@@ -81,7 +81,7 @@ class Deployment(ExitStack):
     def start_process(self, role, name, *options):
         """Start `fallowmere ROLE BUNDLE_DIR`."""
         with (self.get_bundle(name) / "output.log").open("a") as log:
-            command = [sys.executable, "-m", self._module, role, self.get_bundle(name), *options]
+            command = [*self.program, role, self.get_bundle(name), *options]
             process = self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
         self.callback(process.wait)
         self.callback(process.kill)
@@ -114,13 +114,13 @@ class Deployment(ExitStack):
             for server in self.coordinators
         )
 
-    async def wait_until(self, condition):
+    async def wait_until(self, condition, poll_seconds=0.2):
         """Wait until `condition()` is true; fail as soon as a process has failed."""
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             while not condition():
                 for name, process in self.processes.items():
                     assert not process.poll(), (self.get_bundle(name) / "output.log").read_text()
-                await asyncio.sleep(0.2)
+                await asyncio.sleep(poll_seconds)
 
     async def wait_for_contribution(self, bank):
         """Wait until a round that is not open yet has merged a contribution of `bank`."""
