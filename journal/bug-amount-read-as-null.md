@@ -8,7 +8,7 @@ Found by the independent tester of scaling (a model).
 **Cause.** One bank's vote made a code null for the consortium. In float32, 100,000,000 equals the code 99,999,999.
 
 **Fix.** Each bank takes its codes from its own training table. They are stored with its fitted parameters, so that its predictions and
-exports agree even if the table changes. The shared scaling has only the codes of all banks. A power of ten from 1e8 to 1e12 is read as
+exports agree even if the table changes. The shared scaling has only the codes of all banks. Any other number with the float32 of such a code is read as
 the next float32, which keeps it apart from the code. A scaling of 9d71605 keeps its shared codes, because the model was trained on them.
 
 At first that next float32 also changed a row's hash, and so the held-out rows. A comparison with 9d71605 showed it, and is now

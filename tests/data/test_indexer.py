@@ -3,6 +3,7 @@
 import shutil
 import time
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow.csv
@@ -10,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from fallowmere.client.own_model import load_own_parameters
 from fallowmere.data import cache_builder, indexer, tables, versions
 from fallowmere.data.index import TableChangedError, list_entries, open_first_index, open_index
 from fallowmere.data.indexer import BankIndexer, open_offline_index
@@ -205,6 +207,39 @@ def test_first_index_of_a_changing_table_is_completed_if_files_are_only_added(
         # A closed indexer does not wait for the table.
         with pytest.raises(TableChangedError):
             get_index()
+
+
+@pytest.mark.parametrize("was_adopted", [False, True])
+def test_withdrawn_file_does_not_return_with_the_previous_rows(location, monkeypatch, was_adopted):
+    def poll_tables():
+        # File times have the resolution of a kernel tick.
+        time.sleep(0.05)
+        bank_indexer.get_index()
+
+    monkeypatch.setattr(indexer, "_MAX_LISTING_SHARE", float("inf"))
+    (location[0] / "train.parquet").unlink()
+    (directory := location[0] / "train").mkdir()
+    pq.write_table(create_table(100, 5), directory / "0.parquet")
+    with BankIndexer(*location) as bank_indexer:
+        bank_indexer.get_index()
+        pq.write_table(create_table(100, 100), directory / "1.parquet")
+        poll_tables()
+        list_entries(*location)[0].open_cache(keep_others=True)
+        if was_adopted:
+            poll_tables()
+        (directory / "1.parquet").unlink()
+        poll_tables()
+        (directory / "_started_1").touch()
+        assert count_classes(open_offline_index(*location)) == (5, 95)
+
+
+def test_head_that_is_fitted_to_previous_rows_is_reported_later(location, tmp_path, caplog):
+    model = SimpleNamespace(header=SimpleNamespace(round=1, schema=SCHEMA), parameters={})
+    open_index(*location)
+    (location[0] / "train.parquet").write_bytes(b"PAR1")
+    for _ in range(2):
+        load_own_parameters(model, tmp_path, location[0], dict)
+    assert "have changed since" in caplog.text
 
 
 def test_build_is_repeated_after_a_transient_error(location, scheduling_policies, monkeypatch, caplog):

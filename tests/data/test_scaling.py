@@ -174,3 +174,18 @@ def test_histogram_reveals_neither_the_shares_of_sources_nor_the_row_count():
         return count_records(records, SCHEMA)
 
     np.testing.assert_array_equal(count_bank(5001, 12), count_bank(7919, 300))
+
+
+@pytest.mark.parametrize(
+    ("values", "outliers"),
+    [
+        (np.linspace(1.709e9, 1.709e9 + 86_400, 5000), [1.5e9]),
+        (np.linspace(1.709e9, 1.709e9 + 86_400, 5000), np.linspace(1.6e9, 1.8e9, 50)),
+        (np.repeat(20_240_301 + np.arange(7), 700), []),
+        (np.repeat(202_401 + np.arange(6), 700), []),
+    ],
+    ids=["one old row", "backdated rows", "days", "months"],
+)
+def test_narrow_column_with_outliers_or_few_values_is_standardized(values, outliers):
+    scaled = scale_values(values, fit_banks(*[np.concatenate([values, outliers])] * 3))
+    assert (scaled.mean(), scaled.std()) == pytest.approx((0, 1), abs=0.4)

@@ -86,9 +86,10 @@ def test_null_code_is_null_only_at_its_bank(tmp_path, code):
         assert round_amount == pytest.approx(large, rel=1e-5) != null
 
 
-def test_round_limit_is_no_null_code(tmp_path):
-    simulator = train_banks(tmp_path, *[create_rows(amount=[*AMOUNTS, 1e8])] * 2)
-    limit, large = score_rows(tmp_path, simulator.get_model(), "bank-0", amount=[1e8, 1.1e8])
+@pytest.mark.parametrize("amount", [1e8, 1e9 + 10, 999_999_990])
+def test_round_limit_is_no_null_code(tmp_path, amount):
+    simulator = train_banks(tmp_path, *[create_rows(amount=[*AMOUNTS, amount])] * 2)
+    limit, large = score_rows(tmp_path, simulator.get_model(), "bank-0", amount=[amount, 1.1 * amount])
     assert limit == pytest.approx(large, rel=1e-5)
 
 

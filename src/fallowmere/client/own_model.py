@@ -15,7 +15,7 @@ import numpy as np
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME
 from fallowmere.codec.container import ContainerError, pack_container, unpack_container
-from fallowmere.data.versions import DataVersion, has_changed, identify_data
+from fallowmere.data.versions import DataVersion, has_changed, identify_indexed_data
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.hashing import compute_digest
@@ -53,10 +53,9 @@ def load_own_parameters(
     own = {
         name: array for name, array in parameters.items() if not np.array_equal(array, shared.get(name, ()))
     }
-    version = None
-    # A table may be missing while it is rewritten.
-    with suppress(InputError, OSError):
-        version = identify_data(data_directory, model.header.schema, state_directory / CACHE_DIRECTORY_NAME)
+    version = identify_indexed_data(
+        data_directory, model.header.schema, state_directory / CACHE_DIRECTORY_NAME
+    )
     path.parent.mkdir(parents=True, exist_ok=True)
     write_atomically(path, pack_container(_Header(digest, version), own=own))
     return parameters

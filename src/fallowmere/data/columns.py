@@ -38,10 +38,11 @@ def convert_numbers(batch: Batch, name: str) -> NDArray[np.float32]:
     precise = convert_precise_numbers(batch, name)
     with np.errstate(over="ignore"):
         numbers = precise.astype(np.float32)
-    magnitudes = np.abs(precise)
+    magnitudes = np.abs(numbers)
     if (magnitudes >= _ROUNDED_NULL_CODES[0]).any() and get_scalar_column(batch, name).type != pa.float32():
-        # The next float32 keeps a round amount apart from the code.
-        is_round = np.isin(magnitudes, _ROUNDED_NULL_CODES)
+        # The next float32 keeps an amount apart from the code that has the same float32.
+        is_round = np.isin(magnitudes, _ROUNDED_NULL_CODES.astype(np.float32))
+        is_round &= ~np.isin(np.floor(np.abs(precise)) + 1, _ROUNDED_NULL_CODES)
         numbers[is_round] = np.nextafter(numbers[is_round], 2 * numbers[is_round])
     return numbers
 

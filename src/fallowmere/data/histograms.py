@@ -45,6 +45,7 @@ MIN_BIN_DEVIATION = 3e-4
 # mean and spread down to the precision of float32. A bin has a weight, then a cosine and a sine for each.
 NARROW_DEVIATION, NARROW_PERIODS = 2 * MIN_BIN_DEVIATION, np.array([2.0**-8, 2.0**-13])
 NARROW_WIDTH = 1 + 2 * len(NARROW_PERIODS)
+_CORE_QUANTILES = np.array([0.02, 0.98])
 # A column is sparse if one value has this share of its weight.
 SPARSE_MODE_SHARE = 0.65
 
@@ -126,7 +127,7 @@ def _count_column(column: NDArray[np.float32]) -> tuple[Vector, Vector, Vector]:
     is_varied = counts.max(initial=0) < 0.9 * counts.sum()
     has_codes = find_null_codes(column, value_counts)
     summary = np.array([len(column) > 0, null_share, is_sentinel.any(), is_varied, *has_codes], np.float64)
-    values, counts = values[~is_sentinel], counts[~is_sentinel]
+    values, counts = _trim_narrow_column(values[~is_sentinel], counts[~is_sentinel])
     bins = _fill_bins(values, counts)
     return bins, summary, _fill_narrow_bins(values, counts, bins[:, 0])
 
@@ -140,18 +141,38 @@ def _locate_values(values: Vector) -> tuple[NDArray[np.int64], Vector]:
     return bins.astype(np.int64), offset
 
 
+def _is_narrow(offsets: Vector, counts: NDArray[np.intp]) -> bool:
+    """Return whether the `offsets` vary, but by less than the moments of a bin resolve."""
+    return bool(
+        counts.sum() >= _BULK_ROW_COUNT
+        and counts.max() < SPARSE_MODE_SHARE * counts.sum()
+        and np.cov(offsets, fweights=counts) < NARROW_DEVIATION**2
+    )
+
+
+def _trim_narrow_column(values: Vector, counts: NDArray[np.intp]) -> tuple[Vector, NDArray[np.intp]]:
+    """Drop the outliers of a column that is narrow without them. One would outweigh the spread of its bin."""
+    if len(values) == 0:
+        return values, counts
+    low, high = values[counts.cumsum().searchsorted(_CORE_QUANTILES * counts.sum())]
+    is_core = (values >= 2 * low - high) & (values <= 2 * high - low)
+    bins, offsets = _locate_values(values[is_core])
+    return (
+        (values[is_core], counts[is_core])
+        if _is_narrow(bins + offsets, counts[is_core])
+        else (values, counts)
+    )
+
+
 def _fill_narrow_bins(values: Vector, counts: NDArray[np.intp], shares: Vector) -> Vector:
     """Return the circular moments of the bin with the largest of `shares`, if it is narrow."""
     narrow, index = np.zeros((BIN_COUNT, NARROW_WIDTH)), shares.argmax()
     bins, offsets = _locate_values(values)
     offsets, counts = offsets[bins == index], counts[bins == index]
-    is_varied = len(counts) >= _MIN_DISTINCT_COUNT and counts.max() < SPARSE_MODE_SHARE * counts.sum()
-    if (
-        is_varied
-        and counts.sum() >= _BULK_ROW_COUNT
-        and np.cov(offsets, fweights=counts) < NARROW_DEVIATION**2
-    ):
-        points = np.exp(2j * np.pi * offsets / NARROW_PERIODS[:, None]) @ counts / counts.sum()
+    if _is_narrow(offsets, counts):
+        # The exact shares of few values would reveal the row count.
+        weights = _compute_shares(counts)
+        points = np.exp(2j * np.pi * offsets / NARROW_PERIODS[:, None]) @ weights
         narrow[index] = shares[index] * np.array([1, *(1 + points.real) / 2, *(1 + points.imag) / 2])
     return narrow.clip(0, 1)
 

@@ -149,7 +149,7 @@ class BankIndexer:
 
     def _update_index(self, index: BankIndex, entries: list[CacheEntry]) -> BankIndex:
         signatures = [entry.signature for entry in entries]
-        if signatures == self._indexed_signatures and index.train.is_complete:
+        if signatures == self._indexed_signatures == self._observed_signatures and index.train.is_complete:
             return index
         if signatures != self._observed_signatures:
             self._stop_build()
@@ -187,6 +187,8 @@ class BankIndexer:
             if new.is_complete:
                 # Another thread may still be reading the previous index.
                 entry.delete_other_caches([old.path, new.path])
+                # `find_latest_index` must find this cache, also if it is older than the previous one.
+                os.utime(new.path)
             if old.is_complete and old.table_digest != new.table_digest:
                 _logger.warning("%r has changed; training continues on its new rows", str(entry.table_path))
         log_event(

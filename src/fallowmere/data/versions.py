@@ -1,13 +1,16 @@
 """Tells whether a bank's labelled data has changed. Touching or copying a table is no change."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from fallowmere.data.fingerprints import compute_table_digest, compute_table_signature
 from fallowmere.data.index import INDEXED_TABLES, CacheEntry, list_entries
+from fallowmere.data.indexer import OFFLINE_DIRECTORY_NAME
 from fallowmere.data.layout import list_files, require_table
 from fallowmere.data.schema import Schema
+from fallowmere.errors import InputError
 
 MAX_HASHED_BYTES = 32_000_000
 
@@ -29,6 +32,19 @@ def identify_data(bank_directory: Path, schema: Schema, cache_directory: Path) -
         for entry in entries
     )
     return DataVersion(tuple(entry.signature for entry in entries), tuple(digests))
+
+
+def identify_indexed_data(bank_directory: Path, schema: Schema, cache_directory: Path) -> DataVersion:
+    """Return `identify_data`, or a version that matches no table if only earlier tables are indexed."""
+    unknown = DataVersion(("",) * len(INDEXED_TABLES), (None,) * len(INDEXED_TABLES))
+    # A table may be missing while it is rewritten.
+    with suppress(InputError, OSError):
+        if all(
+            entry.find_cache() or entry.relocate(cache_directory / OFFLINE_DIRECTORY_NAME).find_cache()
+            for entry in list_entries(bank_directory, schema, cache_directory)
+        ):
+            return identify_data(bank_directory, schema, cache_directory)
+    return unknown
 
 
 def has_changed(bank_directory: Path, version: DataVersion) -> bool:
