@@ -31,6 +31,7 @@ async def run_phases(deployment: Deployment, seconds: float, seed: int) -> None:
     await probe_running_servers(deployment, await injector.wait_for_recovery(round_count=4))
     await injector.inject_faults(seconds)
     await injector.force_skipped_round()
+    await injector.revoke_bank_unknown_to_aggregators()
     await injector.revoke_members()
     await injector.wait_for_recovery(round_count=3)
     recorder.add_event("healed", round=recorder.highest_round)

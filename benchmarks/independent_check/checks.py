@@ -158,6 +158,18 @@ def check_monotonic_rounds(record: Record) -> Iterator[str]:
             used_rounds[bank] = event["round"] - 1
 
 
+def check_catch_ups(record: Record) -> Iterator[str]:
+    """Budget and committed reads: each process of a real client catches up before it uploads."""
+    caught_up_banks = set()
+    for event in record.events:
+        if event["kind"] == "catch_up":
+            caught_up_banks.add(event["bank"])
+        elif event["kind"] == "exit":
+            caught_up_banks.discard(event["node"])
+        elif event.get("is_caught_up") and event["bank"] in set(record.real_banks) - caught_up_banks:
+            yield f"{event['bank']} skipped its catch-up at {event['aggregator']}"
+
+
 def check_signatures(record: Record) -> Iterator[str]:
     """Signatures: a coordinator has signed each proof, and no real client trains on a forged one."""
     authority = x509.load_pem_x509_certificate((record.get_bundle("operator") / "ca.pem").read_bytes())

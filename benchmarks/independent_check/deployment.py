@@ -37,6 +37,7 @@ class Deployment:
     Attributes:
         damaged_replicas: Those whose disk was wiped, rolled back or corrupted since all were last serving.
         forces_skipped_round: Tells the scripted banks to make the open round unusable.
+        forces_plain_uploads: Tells the scripted banks to answer each assignment with one new, valid payload.
         probe_bank: A bank that only provokes refusals.
     """
 
@@ -58,6 +59,7 @@ class Deployment:
         self.processes: dict[str, subprocess.Popen] = {}
         self.damaged_replicas: set[str] = set()
         self.forces_skipped_round = False
+        self.forces_plain_uploads = False
         self.unrevoked_replicas = list(COORDINATORS)
 
     async def provision(self, training: dict[str, str]) -> None:

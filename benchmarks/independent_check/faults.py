@@ -11,6 +11,7 @@ from collections.abc import Callable
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 
 import psutil
+from cryptography import x509
 
 from benchmarks.independent_check.deployment import AGGREGATORS, COORDINATORS, ROUNDS, Deployment
 
@@ -73,6 +74,30 @@ class FaultInjector:
         with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
             await self._wait_for_rounds(2)
         deployment.forces_skipped_round = False
+
+    async def revoke_bank_unknown_to_aggregators(self) -> None:
+        """Revoke a bank whose payload is in the open round, so that only the leader can leave it out."""
+        deployment = self._deployment
+        await self.wait_for_recovery(round_count=1)
+        deployment.forces_plain_uploads = True
+        # The scripted banks alone are fewer than the quorum.
+        with self._hold_links([(bank, name) for bank in deployment.real_banks for name in AGGREGATORS]):
+            await asyncio.sleep(1)
+            uploads = [event for event in deployment.recorder.events if event.get("answer") == "accepted"]
+            bank = next(
+                event["bank"] for event in uploads[::-1] if event["bank"] in deployment.scripted_banks
+            )
+            certificate = (deployment.bundles_directory / bank / "certificate.pem").read_bytes()
+            deployment.relay.hidden_serial = x509.load_pem_x509_certificate(
+                certificate
+            ).serial_number.to_bytes(8)
+            await self._revoke_names([bank])
+        record_count = max(len(deployment.read_log(name)) for name in COORDINATORS)
+        await self.wait_until(
+            lambda: any(deployment.read_log(name)[record_count:] for name in COORDINATORS),
+            f"round {record_count}",
+        )
+        deployment.relay.hidden_serial, deployment.forces_plain_uploads = b"", False
 
     async def revoke_members(self) -> None:
         """Revoke a bank and an aggregator while it is cut off, restart everything, and revoke the leader."""

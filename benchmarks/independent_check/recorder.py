@@ -110,8 +110,8 @@ class Tap:
                     self._store_plaintext(await self._requests.readuntil(b"\r\n\r\n"))
                     continue
                 match _decode_frame(self._store_plaintext(await _read_frame(prefix, self._requests))):
-                    case ["Join", highest_round, *_]:
-                        self._add_event("join", highest_round=highest_round)
+                    case ["Join", highest_round, _, _, is_caught_up, *_]:
+                        self._add_event("join", highest_round=highest_round, is_caught_up=is_caught_up)
                     case ["ModelRequest"]:
                         self._add_event("join", highest_round=0)
                     case ["Offer", *values]:
@@ -147,7 +147,11 @@ class Tap:
                         self._add_event("refusal", reason=reason, status=None)
                         if is_upload:
                             self._answer_upload(reason)
-                    case ["CatchUp", _, _, bytes(proof)] | ["Outcome", proof]:
+                    case ["CatchUp", _, _, proof, *_]:
+                        self._add_event("catch_up")
+                        if proof:
+                            self._add_notice("Outcome", proof, [])
+                    case ["Outcome", proof]:
                         self._add_notice("Outcome", proof, [])
                     case ["Prefetch" | "Assignment" | "Finished" as name, proof, *values]:
                         grant = dict(zip(("grant", "attempt"), values, strict=False))

@@ -74,11 +74,13 @@ class Relay:
     Attributes:
         cut_links: Bytes from the first node of a pair to the second are held while its count is positive.
         byte_rates: The bytes a second in each direction of each connection of a slowed node.
+        hidden_serial: A serial number that no aggregator gets to read, as 8 bytes.
     """
 
     def __init__(self, bundles_directory: Path, recorder: Recorder, banks: list[str]) -> None:
         self.cut_links: Counter[tuple[str, str]] = Counter()
         self.byte_rates: dict[str, float] = {}
+        self.hidden_serial = b""
         self._bundles_directory = bundles_directory
         self._recorder = recorder
         self._banks = banks
@@ -114,6 +116,7 @@ class Relay:
     async def _copy_streams(self, client: str, front: TlsStream, server: str, back: TlsStream) -> None:
         requests, responses = asyncio.Queue(), asyncio.Queue()
         tap = Tap(self._recorder, client, server) if client in self._banks else None
+        is_replica = client.startswith("coordinator")
 
         async def read_requests() -> None:
             # A bank's bytes are recorded when they leave it, even if the server is paused or cut off.
@@ -128,6 +131,8 @@ class Relay:
 
         async def read_responses() -> None:
             while plaintext := await back.read_plaintext():
+                if self.hidden_serial and not tap and not is_replica:
+                    plaintext = plaintext.replace(self.hidden_serial, b"\1" * 8)
                 responses.put_nowait(tap.filter_response_bytes(plaintext) if tap else plaintext)
             responses.put_nowait(b"")
 

@@ -59,6 +59,7 @@ class ScriptedBank:
         self._trainer = ClientTrainer(run.training, run.schema, name, *directories, category_key=key)
         self._trainer_lock = asyncio.Lock()
         self._highest_round = 0
+        self._has_offered_stale_payload = False
         self._previous_upload: tuple[dict, bytes] | None = None
 
     async def run(self) -> None:
@@ -110,8 +111,15 @@ class ScriptedBank:
         async with self._trainer_lock:
             payload, _ = await asyncio.to_thread(self._trainer.train_on_view, view, None, offer["attempt"])
         if self._deployment.forces_skipped_round:
+            if offer["attempt"] > ROUNDS["staleness_limit"] and not self._has_offered_stale_payload:
+                # The refusal uses up the grant, so the bank does this only once.
+                self._has_offered_stale_payload = True
+                stale_attempt = offer["attempt"] - ROUNDS["staleness_limit"] - 1
+                return await _upload_payload(socket, offer, payload, attempt=stale_attempt)
             return await _force_skipped_round(socket, offer, payload, len(view.header.layout.segments))
         upload = partial(_upload_payload, socket, offer)
+        if self._deployment.forces_plain_uploads:
+            return await upload(payload)
         old_offer, old_payload = self._previous_upload or (offer, payload)
         self._previous_upload = offer, payload
         if old_offer["round"] == offer["round"] and old_offer["attempt"] < offer["attempt"]:
@@ -167,10 +175,9 @@ class ScriptedBank:
 
 
 async def _force_skipped_round(socket: _Socket, offer: dict, payload: bytes, segment_count: int) -> None:
-    """Decline until attempt 0 is stale, offer `payload` for it, and then make any real update an outlier."""
+    """Decline until attempt 0 is stale, and then make any real update an outlier."""
     if offer["attempt"] <= ROUNDS["staleness_limit"]:
         return await _send_message(socket, "Decline")
-    await _upload_payload(socket, offer, payload, attempt=0)
     buckets = bytes([_TINY_NORM_BUCKET, 0]) * segment_count
     zeros = payload[:_HEADER_SIZE].ljust(len(payload) - len(buckets), b"\0")
     return await _upload_payload(socket, offer, zeros + buckets)

@@ -81,6 +81,9 @@ PLANTED_VIOLATIONS: dict[Callable, list[Plant]] = {
         _change_event("notice", blobs=[_UNKNOWN_DIGEST]),
     ],
     checks.check_monotonic_rounds: [_repeat_upload(round=1), _serve_old_round_after_wipe],
+    checks.check_catch_ups: [
+        lambda record: [join.update(is_caught_up=True) for join in record.select_events("join")]
+    ],
     checks.check_signatures: [
         _answer_forgery,
         lambda record: [notice.update(is_forged=False) for notice in record.select_events("notice")],
