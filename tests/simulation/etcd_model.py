@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.replication.errors import EtcdError, MemberExitedError
 from fallowmere.replication.etcd_client import REQUEST_TIMEOUT_SECONDS
+from fallowmere.replication.member import REQUEST_ROUND_TRIP_COUNT
 from fallowmere.replication.ports import Member, MemberStatus
 from tests.simulation.virtual_loop import current_process
 
@@ -123,6 +124,7 @@ class EtcdModel:
         self.rng = rng
         self.running = {}
         self.members = {}
+        self.min_timeouts = {}
         self.swaps_lost_until = self.watches_held_until = self.watch_gap_rate = 0.0
         self.batches_held_watches = False
         self.unresolvable_names = set()
@@ -154,6 +156,9 @@ class ModelLauncher:
 
     def get_client(self, name):
         return _ModelClient(self._model, self._name, name)
+
+    def set_round_trip(self, seconds):
+        self._model.min_timeouts[self._name] = REQUEST_ROUND_TRIP_COUNT * seconds
 
     async def can_resolve(self, member):
         return member.name not in self._model.unresolvable_names
@@ -290,7 +295,7 @@ class _ModelClient:
     async def _call_method(
         self, operation, timeout_seconds=REQUEST_TIMEOUT_SECONDS, needs_quorum=True, allows_learner=False
     ):
-        deadline = get_loop_time() + timeout_seconds
+        deadline = get_loop_time() + max(timeout_seconds, self._model.min_timeouts.get(self._source, 0.0))
 
         def run_operation(member, reply):
             try:

@@ -11,6 +11,7 @@ class CountingProxy:
     """Relays to `target_port`, or without one acts as an HTTP CONNECT proxy for loopback addresses."""
 
     def __init__(self, target_port=None, login=None, port=0, context=None):
+        self.host = self.target_host = HOST
         self.target_port = target_port
         self.login = login
         self.port = port
@@ -20,7 +21,9 @@ class CountingProxy:
         self._tasks = set()
 
     async def __aenter__(self):
-        self._server = await asyncio.start_server(self._handle_connection, HOST, self.port, ssl=self._context)
+        self._server = await asyncio.start_server(
+            self._handle_connection, self.host, self.port, ssl=self._context
+        )
         self.port = self._server.sockets[0].getsockname()[1]
         return self
 
@@ -38,7 +41,7 @@ class CountingProxy:
         self._tasks.add(asyncio.current_task())
         try:
             port = self.target_port or await self._accept_tunnel(reader, writer)
-            server_reader, server_writer = await asyncio.open_connection(HOST, port)
+            server_reader, server_writer = await asyncio.open_connection(self.target_host, port)
             try:
                 if not self.target_port:
                     writer.write(b"HTTP/1.1 200 Connection established\r\n\r\n")

@@ -57,6 +57,7 @@ class ReplicaCluster:
         self.names = [config.name for config in self.run.coordinators]
         self.processes = {}
         self.lines = []
+        self.timeout_seconds = WAIT_SECONDS
         self._options = options
         self._readers = []
         self._signal = Signal()
@@ -130,7 +131,7 @@ class ReplicaCluster:
         return [name for name in self.names if name != self.get_leader()]
 
     async def wait_until(self, predicate):
-        is_true = await self._signal.wait_until(predicate, WAIT_SECONDS)
+        is_true = await self._signal.wait_until(predicate, self.timeout_seconds)
         assert is_true, f"timed out in {self.directory}: {[self.get_status(name) for name in self.processes]}"
 
     async def wait_for_commits(self, count=3):

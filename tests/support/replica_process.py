@@ -41,6 +41,7 @@ class Options(msgspec.Struct):
     blob_size: int = 10_000
     ledger_megabytes: int = 0
     pause_seconds: float = 0.15
+    listen_host: str | None = None
     max_file_size: int | None = None
 
 
@@ -124,7 +125,7 @@ async def run_replica(node, options):
 
 def main():
     options = msgspec.json.decode(sys.argv[3], type=Options)
-    node = load_node(Path(sys.argv[1]), state_directory=Path(sys.argv[2]))
+    node = load_node(Path(sys.argv[1]), state_directory=Path(sys.argv[2]), listen_host=options.listen_host)
     if options.max_file_size is not None:
         # SIGUSR1 fills the disk: from then on, a write past this size fails as it would with ENOSPC.
         limits = (options.max_file_size, options.max_file_size)

@@ -3,7 +3,7 @@
 The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fields with default values.
 """
 
-from collections.abc import AsyncGenerator, Iterator, Mapping
+from collections.abc import AsyncGenerator, Callable, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import groupby
 from typing import Any, TypeVar
@@ -96,9 +96,21 @@ def create_etcd_session(credentials: Credentials) -> aiohttp.ClientSession:
 
 
 class EtcdClient:
-    """Talks to the member at `url`. `peer_urls` has the peer URL of each replica's member."""
+    """Talks to the member at `url`.
 
-    def __init__(self, session: aiohttp.ClientSession, url: str, peer_urls: Mapping[str, str]) -> None:
+    Args:
+        peer_urls: The peer URL of each replica's member.
+        get_min_timeout: Returns the seconds below which no request times out.
+    """
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        url: str,
+        peer_urls: Mapping[str, str],
+        get_min_timeout: Callable[[], float] = lambda: 0.0,
+    ) -> None:
+        self._get_min_timeout = get_min_timeout
         self._peer_urls = peer_urls
         self._session = session
         self._url = url
@@ -216,7 +228,7 @@ class EtcdClient:
             async with self._session.post(
                 f"{self._url}/v3/{method}",
                 data=msgspec.json.encode(body),
-                timeout=aiohttp.ClientTimeout(total=timeout_seconds),
+                timeout=aiohttp.ClientTimeout(total=max(timeout_seconds, self._get_min_timeout())),
             ) as response:
                 content = await response.read()
             if not response.ok:

@@ -34,15 +34,18 @@ DATA_DIRECTORY_NAME = "etcd"
 LOG_FILE_NAME = "etcd.log"
 CRL_FILE_NAME = "etcd.crl"
 PORT_WAIT_SECONDS = 5.0
+# A needless Raft election is cheap: it does not change the leading replica (journal/leadership.md).
+MIN_ELECTION_TIMEOUT_SECONDS = 0.5
+ELECTION_ROUND_TRIP_COUNT = 1.5
+# The handshakes of TCP and TLS, the request, its forwarding to the Raft leader, and its replication.
+REQUEST_ROUND_TRIP_COUNT = 5
 MAX_REQUEST_BYTES = 16 << 20
 # etcd preallocates two log segments of 64 MB.
 MIN_FREE_BYTES = 150_000_000
 _LOG_TAIL_CHARACTERS = 600
 
 _FIXED_FLAGS = {
-    # A needless Raft election is cheap: it does not change the leading replica (journal/leadership.md).
     "heartbeat-interval": 50,
-    "election-timeout": 500,
     "pre-vote": "true",
     # The directory is never read again, and an fsync queued behind a large blob would delay heartbeats.
     "unsafe-no-fsync": "true",
@@ -83,6 +86,7 @@ class MemberLauncher:
         self._executable = executable
         self._version = read_etcd_version(executable)
         self._session = session
+        self._round_trip_seconds = 0.0
         self._crl_path = maintain_crl(node.credentials, node.state_directory / CRL_FILE_NAME)
         self._data_directory = node.state_directory / DATA_DIRECTORY_NAME
         self._log_path = node.state_directory / LOG_FILE_NAME
@@ -95,7 +99,13 @@ class MemberLauncher:
         """Return the client for the member of the replica `name`."""
         url = self._get_local_url() if name == self._node.name else get_client_url(self._configs[name])
         peer_urls = {config.name: get_peer_url(config) for config in self._configs.values()}
-        return EtcdClient(self._session, url, peer_urls)
+        return EtcdClient(
+            self._session, url, peer_urls, lambda: REQUEST_ROUND_TRIP_COUNT * self._round_trip_seconds
+        )
+
+    def set_round_trip(self, seconds: float) -> None:
+        """Lengthen the timeouts of all clients and of the next member to fit a round trip of `seconds`."""
+        self._round_trip_seconds = seconds
 
     async def can_resolve(self, member: Member) -> bool:
         """Return whether the host name of `member` has an address."""
@@ -170,7 +180,11 @@ class MemberLauncher:
             "cert-file": credentials.certificate_path,
             "key-file": credentials.key_path,
         }
+        election_seconds = max(
+            MIN_ELECTION_TIMEOUT_SECONDS, ELECTION_ROUND_TRIP_COUNT * self._round_trip_seconds
+        )
         return {
+            "election-timeout": round(1000 * election_seconds),
             "name": self._config.name,
             "data-dir": self._data_directory,
             "listen-client-urls": _format_url(self._bind_address, self._config.etcd_client_port),

@@ -2,6 +2,7 @@
 
 import asyncio
 import heapq
+import math
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
@@ -26,6 +27,7 @@ RETRY_SECONDS = 0.1
 ROUND_TRIP_SAMPLE_COUNT = 50
 _TIMEOUT_SAMPLE_COUNT = 30
 _CURRENT_SAMPLE_COUNT = 3
+_CONNECTION_ROUND_TRIP_COUNT = 3
 
 _Result = TypeVar("_Result")
 
@@ -118,8 +120,13 @@ class Peers:
 
     async def call_peer(self, name: str, request: Callable[[PeerApi], Awaitable[_Result]]) -> _Result:
         """Make a short request to `name`. Raise `PeerError` if it fails or times out."""
+        # The request may need a new connection, to a peer whose round trip is long or still unknown.
+        connection_seconds = _CONNECTION_ROUND_TRIP_COUNT * (self.get_current_round_trip(name) or math.inf)
+        timeout_seconds = min(
+            max(self._failure_timeout_seconds, connection_seconds), MAX_FAILURE_TIMEOUT_SECONDS
+        )
         try:
-            async with asyncio.timeout(self._failure_timeout_seconds + MIN_FAILURE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds + MIN_FAILURE_TIMEOUT_SECONDS):
                 return await request(self._apis[name])
         except TimeoutError:
             raise PeerTimeoutError(f"a request to {name} timed out") from None

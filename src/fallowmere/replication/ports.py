@@ -218,6 +218,9 @@ class EtcdLauncher(Protocol):
     def get_client(self, name: str) -> EtcdApi:
         """Return the client for the member of the replica `name`."""
 
+    def set_round_trip(self, seconds: float) -> None:
+        """Lengthen the timeouts of all clients and of the next member to fit a round trip of `seconds`."""
+
     async def can_resolve(self, member: Member) -> bool:
         """Return whether the host name of `member` has an address."""
 

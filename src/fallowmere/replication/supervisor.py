@@ -48,6 +48,7 @@ MAX_SEED_FAILURE_COUNT = 5
 # How long the chosen replica has to begin a generation, and a seed to find the data that its disk lacks.
 SEED_TIMEOUT_SECONDS = 4.0
 UNJOINABLE_SECONDS = 10.0
+JOIN_ROUND_TRIP_COUNT = 20
 STALLED_DISK_REASON = "a file operation in the state directory does not return"
 # How long the first start waits for the round-trip times that say which replica should lead.
 MEASUREMENT_TIMEOUT_SECONDS = 0.8
@@ -204,14 +205,17 @@ class Supervisor:
             tasks.create_task(self._raise_when_start_hangs())
             if isinstance(decision, Seed):
                 self._set_phase(Phase.SEEDING)
+                self._etcd.set_round_trip(self._peers.get_majority_round_trip())
                 tasks.create_task(self._raise_when_superseded(decision.generation, None))
                 await self._seed_generation(decision)
             else:
+                reason = self.wait_reason if decision.generation == self.unjoinable_generation else None
                 self._set_phase(Phase.JOINING)
+                self.wait_reason = reason
                 # A random choice, because the member of one serving replica may be cut off from this one.
                 name = random.choice(decision.serving_names)
                 tasks.create_task(self._raise_when_superseded(decision.generation, name))
-                await self._join_generation(self._etcd.get_client(name), decision.generation)
+                await self._join_generation(name, decision.generation)
 
     async def _raise_when_start_hangs(self) -> None:
         while self.phase in (Phase.SEEDING, Phase.JOINING):
@@ -260,9 +264,13 @@ class Supervisor:
             raise SupersededError(verdict.reason)
         return [self._get_report(), *reports]
 
-    async def _join_generation(self, cluster: EtcdApi, generation: int) -> None:
+    async def _join_generation(self, serving_name: str, generation: int) -> None:
         """Replace this replica's former member by a learner, which gets its vote once it has caught up."""
+        cluster = self._etcd.get_client(serving_name)
+        self._etcd.set_round_trip(self._peers.get_current_round_trip(serving_name))
         members = await self._add_learner(cluster)
+        # The member keeps its election timeout, and the first samples after a start are too long.
+        self._etcd.set_round_trip(self._peers.get_current_round_trip(serving_name))
         learner = next(member for member in members if member.is_learner and member.name == self._name)
         async with self._etcd.run_member(generation, [member for member in members if member != learner]):
             # Since its report, the serving replica may have begun to seed the next generation. A vote there
@@ -358,13 +366,15 @@ class Supervisor:
 
         while True:
             await self._signal.wait_until(is_unjoinable)
-            if not await self._signal.wait_until(lambda: not is_unjoinable(), UNJOINABLE_SECONDS):
+            seconds = UNJOINABLE_SECONDS + JOIN_ROUND_TRIP_COUNT * self._peers.get_majority_round_trip()
+            if not await self._signal.wait_until(lambda: not is_unjoinable(), seconds):
                 raise UnjoinableError(f"no majority can join generation {generation}")
 
     async def _monitor_member(self, follower: Follower) -> None:
         leaderless_seconds = 0.0
         while True:
             start_time = get_loop_time()
+            self._etcd.set_round_trip(self._peers.get_majority_round_trip())
             try:
                 self.member_status = await self._client.get_status()
             except EtcdError:
