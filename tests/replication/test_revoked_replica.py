@@ -71,6 +71,7 @@ async def test_replica_that_lost_a_revocation_serves_no_state_until_it_has_caugh
             dict.fromkeys(list_revocation_keys(load_replica_node(tmp_path, revoked_name)), b"")
         )
     shutil.rmtree(tmp_path / wiped_name)
+    (load_replica_node(tmp_path, wiped_name).bundle_directory / "revoked.json").unlink()
     async with run_replica(tmp_path, wiped_name) as wiped, run_replica(tmp_path, revoked_name):
         await wait_until(lambda: wiped.get_status().reachable_peers)
         with (
