@@ -1,6 +1,7 @@
 """Who tries to lead, as a pure function."""
 
 from fallowmere.replication.election import can_lead, choose_successor, find_leader, get_claim_rank
+from fallowmere.replication.health import FOLLOWER_TRIAL_TIMEOUT_SECONDS, LEADER_TRIAL_TIMEOUT_SECONDS
 from fallowmere.replication.reports import Health, Phase, ProbeRequest, ProbeResult, ReplicaReport, Timings
 
 
@@ -45,6 +46,18 @@ def test_slow_disk_is_no_reason_to_hand_over_if_a_slow_processor_explains_it():
 
     assert choose_with_cpu(0.003) == ("b", "disk takes 0.100 s here and 0.001 s there")
     assert choose_with_cpu(0.1) is None
+
+
+def test_hung_disk_is_no_reason_to_hand_over_to_a_replica_whose_probe_timed_out():
+    request = ProbeRequest("id", 0, 1)
+
+    def choose_with_disk(seconds):
+        own = create_report("a", health=Health(Timings(disk=5.0)))
+        peer = create_report("b", probe_result=ProbeResult(request, Timings(disk=seconds)))
+        return choose_successor(own, ProbeResult(request, Timings(disk=LEADER_TRIAL_TIMEOUT_SECONDS)), [peer])
+
+    assert choose_with_disk(0.5) == ("b", "disk takes 5.000 s here and 0.500 s there")
+    assert choose_with_disk(FOLLOWER_TRIAL_TIMEOUT_SECONDS) is None
 
 
 def test_round_trips_behind_the_leaders_own_transfers_are_no_reason_to_hand_over():

@@ -90,9 +90,6 @@ def choose_successor(
     late_seconds = max(passive.cpu - SLOW_THRESHOLDS.cpu, 0.0) * WAKEUPS_PER_OPERATION
     confirmed = Timings(*(min(pair) - late_seconds for pair in zip(passive, probe.timings, strict=True)))
     confirmed = confirmed._replace(cpu=probe.timings.cpu if late_seconds else 0.0)
-    if passive.disk - late_seconds > HUNG_WRITE_SECONDS:
-        # The mirror's files can hang while the probe's file does not.
-        confirmed = confirmed._replace(disk=passive.disk)
     # On a slow link, every poll may wait behind the transfer of a round to each follower.
     queueing_seconds = (
         confirmed.transfer * len(peers) if confirmed.transfer > SLOW_THRESHOLDS.transfer else 0.0
@@ -106,8 +103,11 @@ def choose_successor(
             or _is_ineligible(report, result, probe, serving)
         ):
             continue
-        if parts := list_slower_parts(confirmed, result.timings):
-            own_seconds, other_seconds = getattr(confirmed, parts[0]), getattr(result.timings, parts[0])
+        # The mirror's files can hang while the probe's file does not. A probe that hangs too is cut short.
+        is_hung = passive.disk - late_seconds > HUNG_WRITE_SECONDS > result.timings.disk
+        timings = confirmed._replace(disk=passive.disk) if is_hung else confirmed
+        if parts := list_slower_parts(timings, result.timings):
+            own_seconds, other_seconds = getattr(timings, parts[0]), getattr(result.timings, parts[0])
             return report.name, f"{parts[0]} takes {own_seconds:.3f} s here and {other_seconds:.3f} s there"
         if report in central and not list_slower_parts(result.timings, probe.timings):
             return report.name, "its round trips to the other replicas are shorter"
