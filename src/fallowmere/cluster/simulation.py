@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import resource
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -21,7 +20,7 @@ from fallowmere.cluster.settings import REAL_WINDOW_SECONDS, SimulationSettings
 from fallowmere.cluster.summary import Summary, create_summary
 from fallowmere.cluster.topology import plan_run
 from fallowmere.errors import InputError
-from fallowmere.files import lock_directory, write_atomically
+from fallowmere.files import lock_directory, raise_descriptor_limit, write_atomically
 from fallowmere.monitoring.page import REPORT_FILE_NAME, write_report
 from fallowmere.protocol.settings import Policy
 from fallowmere.replication.binary import find_etcd
@@ -47,7 +46,7 @@ async def run_simulation(
     # Refuses a foreign directory before the lock writes to it.
     directory.read_manifest()
     _load_model(manifest, listener)
-    _raise_descriptor_limit()
+    raise_descriptor_limit()
     with lock_directory(directory.path), PortReservations() as reservations:
         if stored := directory.read_manifest():
             listener.report_message(f"Resuming after round {_check_resumption(directory, stored, manifest)}")
@@ -99,12 +98,6 @@ def _check_resumption(directory: RunDirectory, stored: Manifest, requested: Mani
             "Choose another output directory for a new run."
         )
     return history.committed_rounds
-
-
-def _raise_descriptor_limit() -> None:
-    """Allow a connection from each of 1,000 banks; the usual soft limit is 1,024."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def _describe_budget(policy: Policy) -> str:
