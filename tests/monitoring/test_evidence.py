@@ -50,6 +50,7 @@ def create_scored_result(fraud_count, caught_count):
         (1, 0, "unmeasured"),
         (1, 1, "unmeasured"),
         (30, 0, "unmeasured"),
+        (26, 1, "unmeasured"),
         (60, 0, "untrained"),
         (8, 4, "better_than_random"),
     ],

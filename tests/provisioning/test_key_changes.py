@@ -7,6 +7,7 @@ from cryptography import x509
 
 from fallowmere.config import AggregatorConfig, CoordinatorConfig, load_node
 from fallowmere.errors import InputError
+from fallowmere.privacy.keys import read_category_key
 from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.provisioning.lifecycle import (
     renew_certificates,
@@ -90,6 +91,8 @@ def test_new_run_gets_a_category_key_that_a_departed_bank_lacks(output, is_revok
     key = load_member(output, "bank-a").load_category_key()
     assert key == load_member(output, "bank-c").load_category_key() != former_key
     assert load_member(output, "bank-b").load_category_key() is None
+    (former_path,) = get_bundle_directory(output, "bank-a").glob("category-*.key")
+    assert read_category_key(former_path) == former_key
     provision(create_run(banks=banks, training=TrainingSettings(seed=2)), output)
     assert load_member(output, "bank-a").load_category_key() == key
 

@@ -2,9 +2,11 @@
 
 import asyncio
 import shutil
+from contextlib import aclosing
 
 import pytest
 
+from fallowmere.monitoring.observer import Observer
 from fallowmere.protocol.refusals import Reason
 from fallowmere.provisioning.lifecycle import renew_certificates, replace_key
 from fallowmere.provisioning.provision import get_bundle_directory
@@ -90,3 +92,11 @@ async def test_revocation_of_the_operator_can_be_repeated(cluster):
     await cluster.revoke_member("operator")
     leader = cluster.list_coordinators_by_term()[0]
     assert await cluster.get_refusal("operator", leader) is Reason.CERTIFICATE_REVOKED
+
+
+async def test_running_observer_refuses_a_revoked_server(cluster):
+    async with aclosing(Observer(cluster.output_directory)) as observer:
+        await observer.fetch_observation()
+        await cluster.revoke_member("leaf")
+        observation = await observer.fetch_observation()
+    assert not next(server for server in observation.servers if server.name == "leaf").is_reachable

@@ -3,7 +3,13 @@
 from contextlib import AsyncExitStack, aclosing
 from pathlib import Path
 
-from fallowmere.config import CERTIFICATE_FILE_NAME, NODE_FILE_NAME, OPERATOR_NAME, RUN_FILE_NAME
+from fallowmere.config import (
+    CERTIFICATE_FILE_NAME,
+    NODE_FILE_NAME,
+    OPERATOR_NAME,
+    REVOCATIONS_FILE_NAME,
+    RUN_FILE_NAME,
+)
 from fallowmere.files import is_directory_locked
 from fallowmere.monitoring.live_run import LiveRun
 from fallowmere.monitoring.observation import Observation
@@ -47,11 +53,11 @@ class Observer:
         return self._stored_run.read_observation()
 
     async def _fetch_live_observation(self) -> Observation:
-        # A resumed local run has new ports, and a deployment may have a new round count or certificate.
+        # A resumed local run has new ports, and a deployment may have new settings or certificates.
         bundle_times = [
             get_modification_time(directory / name)
             for directory in (self._layout.path, self._nested_bundle)
-            for name in (RUN_FILE_NAME, CERTIFICATE_FILE_NAME)
+            for name in (RUN_FILE_NAME, CERTIFICATE_FILE_NAME, REVOCATIONS_FILE_NAME)
         ]
         if self._live_run is None or bundle_times != self._bundle_times:
             await self.aclose()

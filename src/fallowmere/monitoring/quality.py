@@ -149,10 +149,13 @@ def _find_lack_of_evidence(observation: Observation, measurement: Measurement | 
         return "The run has not recorded how many frauds were scored, and there may be too few to judge."
     if _is_near_random(measurement.lift, measurement.recall):
         is_enough = fraud_count >= MIN_UNTRAINED_FRAUD_COUNT
+    elif measurement.recall is None:
+        is_enough = fraud_count >= MIN_FRAUD_COUNT
     else:
-        is_enough = (
-            fraud_count >= MIN_FRAUD_COUNT or (measurement.recall or 0) * fraud_count >= MIN_CAUGHT_COUNT
-        )
+        random_count = MAX_FALSE_POSITIVE_RATE * fraud_count
+        # Three standard deviations above the number of frauds that random scores catch.
+        min_caught_count = max(MIN_CAUGHT_COUNT, random_count + 3 * random_count**0.5)
+        is_enough = round(measurement.recall * fraud_count) >= min_caught_count
     if is_enough:
         return ""
     if measurement.basis is Basis.ROUNDS:

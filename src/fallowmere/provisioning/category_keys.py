@@ -24,9 +24,10 @@ def list_departed_serials(authority: Authority, run: RunConfig) -> frozenset[int
 
 
 def discard_category_key(authority_directory: Path, bundles_directory: Path) -> None:
-    """Delete the key from every bundle, so that `supply_category_key` generates another."""
+    """Set aside the key in every bundle, so that `supply_category_key` generates another."""
     for path in bundles_directory.glob(f"*/{CATEGORY_KEY_FILE_NAME}"):
-        path.unlink()
+        # This may be the only copy, and the earlier run's model is unreadable without it.
+        path.replace(path.with_stem(f"{path.stem}-{read_category_key(path).fingerprint:08x}"))
     (authority_directory / FINGERPRINT_FILE_NAME).unlink(missing_ok=True)
 
 
