@@ -14,4 +14,7 @@ collision that remains (0.006% for six values). A scaling of 9d71605 has no list
 
 **Cost.** An aggregator sees 18 instead of 10 bits of each segment's and source's hash. Export format 3.
 
+**Open.** The unused heads move a little, probably by quantization noise: unseen segments scored 0.0608 to 0.0622 in the tester's case.
+With 31 or more segments the small model has no unused head; `check-data` now warns above 31 values instead of 64, and a test is marked `xfail`.
+
 **Tests.** `tests/training/test_encodings.py`.

@@ -109,6 +109,21 @@ def test_remaining_collision_is_reported(tmp_path):
     assert "'origin': has a value whose hash" in run_command("check-data", tmp_path)
 
 
+MANY_SEGMENTS = [f"segment-{index}" for index in range(40)]
+
+
+def test_more_segments_than_heads_are_reported(tmp_path):
+    write_bank(tmp_path / "bank", create_rows(segment=MANY_SEGMENTS))
+    assert "has 40 values" in run_command("check-data", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="more than 31 segments leave no head for unseen ones")
+def test_unseen_segments_have_one_score_beside_many_trained_ones(tmp_path):
+    model = train_banks(tmp_path, *[create_rows(segment=MANY_SEGMENTS)] * 2).get_model()
+    scores = score_rows(tmp_path, model, "bank-0", segment=[f"new-{index}" for index in range(300)])
+    np.testing.assert_allclose(scores, scores[0], rtol=1e-5)
+
+
 def test_unseen_segments_get_no_trained_head(tmp_path):
     model = train_banks(tmp_path, create_rows(), create_rows(seed=1)).get_model()
     scores = score_rows(tmp_path, model, "bank-0", segment=[f"new-{index}" for index in range(300)])

@@ -10,6 +10,7 @@ import numpy as np
 from fallowmere.data.columns import ColumnError, convert_labels, convert_precise_numbers, hash_categories
 from fallowmere.data.comparison import find_foreign_codes, find_merged_groups, fit_reference
 from fallowmere.data.disagreements import ALL_NULL, MIN_ROW_COUNT, find_disagreements
+from fallowmere.data.group_ranks import GROUP_SLOT_COUNT
 from fallowmere.data.layout import TEST, TRAIN, VALIDATION, find_table, require_table
 from fallowmere.data.reader import has_labels
 from fallowmere.data.reservoir import DEFAULT_CAPACITY_BYTES, Reservoir
@@ -22,7 +23,6 @@ from fallowmere.errors import InputError
 # Distinct values are counted in a bitmap of their hashes, which is within 1% up to 300,000 values.
 _BITMAP_SIZE = 1 << 24
 _TOTAL_SAMPLE_BYTES = 200_000_000
-_LOW_CARDINALITY_LIMIT = 64
 _UNSEEN_WARNING_SHARE = 0.9
 
 
@@ -219,9 +219,9 @@ class _TableChecker:
                 self._add_warning(ALL_NULL, name)
             if summary.infinite_count:
                 self._add_warning(f"has {summary.infinite_count} infinite values, which are clipped", name)
-            if is_grouping and (summary.distinct_count or 0) > _LOW_CARDINALITY_LIMIT:
+            if is_grouping and (summary.distinct_count or 0) > GROUP_SLOT_COUNT:
                 self._add_warning(
-                    f"has {summary.distinct_count} values; the rarer ones share parameters", name
+                    f"has {summary.distinct_count} values; the rarer ones may share parameters", name
                 )
             if (share := (summary.unseen_count or 0) / report.row_count) > _UNSEEN_WARNING_SHARE:
                 self._add_warning(f"{share:.0%} of the rows have a value that no training row has", name)
