@@ -14,6 +14,7 @@ import msgspec
 from fallowmere.data.cache import CACHE_FORMAT_VERSION, TableCache, load_cache
 from fallowmere.data.fingerprints import compute_table_signature
 from fallowmere.data.layout import TRAIN, VALIDATION, require_table
+from fallowmere.data.rows import create_record_dtype
 from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.hashing import compute_digest
@@ -122,7 +123,9 @@ class CacheEntry:
 
 
 def _compute_schema_key(schema: Schema) -> str:
-    return compute_digest(msgspec.json.encode((CACHE_FORMAT_VERSION, schema)))[:16]
+    return compute_digest(
+        msgspec.json.encode((CACHE_FORMAT_VERSION, schema, create_record_dtype(schema).descr))
+    )[:16]
 
 
 def find_latest_index(schema: Schema, cache_directory: Path, can_estimate: bool = False) -> BankIndex | None:
