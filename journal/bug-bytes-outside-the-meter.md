@@ -18,3 +18,9 @@ record can prevent that.
 
 **Test.** `tests/client/test_unknown_usage.py`, `tests/provisioning/test_preflight_budget.py`, and
 `test_process_that_another_displaces_catches_up_again` in `tests/aggregator/test_slow_links.py`.
+
+**Still open.** Two expected failures, the last tests of `tests/client/test_unknown_usage.py` and
+`tests/protocol/test_charges.py`, show handshakes that no record holds: those of a bank that loses its disk before each
+catch-up, and those that an aggregator had not reported when it crashed. Both matter only once the bank's own meter is
+lost. Such a bank cannot tell its start from a first one without connecting, so only never connecting would close this.
+No payload is admitted on these bytes.

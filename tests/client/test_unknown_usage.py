@@ -71,3 +71,12 @@ def test_uptime_of_another_machine_expires_no_charge(tmp_path, clock, monkeypatc
     clock[0] += WINDOW_SECONDS + 10
     meter.count_bytes(60_000)
     meter.close()
+
+
+@pytest.mark.xfail(strict=True, reason="a bank without a disk must connect to learn what it has sent")
+def test_bank_that_loses_its_disk_before_each_catch_up_has_one_start_reserve(tmp_path_factory, clock):
+    times = []
+    for _ in range(3):
+        with open_client_meter(tmp_path_factory.mktemp("state"), create_policy(40_000_000)) as meter:
+            times += list_connection_times(meter, clock, WINDOW_SECONDS / 3)
+    assert len(times) * HANDSHAKE_BYTES <= get_start_reserve(40_000_000)

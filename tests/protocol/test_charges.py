@@ -169,3 +169,12 @@ def test_query_for_the_leaders_round_adds_no_bank_to_the_status():
     script.advance()
     assert script.cores["left"].get_bank_state(query_id)
     assert list(script.get_status().banks) == list("abc")
+
+
+@pytest.mark.xfail(strict=True, reason="a handshake is sent before any server can record it")
+def test_control_bytes_stay_charged_after_an_aggregator_crashes():
+    script = start_round()
+    script.cores["right"].meter_bytes("z", 2200, script.now)
+    script.cores["right"] = AggregatorCore(script.policy, "right again")
+    script.advance(3)
+    assert script.get_status().usage_by_bank.get("z") == 2200
