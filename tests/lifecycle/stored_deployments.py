@@ -50,6 +50,7 @@ class StoredDeployment(Consortium):
             "schema": msgspec.json.decode((self.data_directory / "schema.json").read_bytes()),
             "banks": self.banks,
             "rounds": {"count": self.round_count},
+            "retention": {"payloads": True},
             "training": {"head": "local"} if self.stage.endswith("private_heads") else {},
         }
         if self.stage == "small_budget":

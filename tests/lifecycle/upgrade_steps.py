@@ -22,6 +22,9 @@ async def check_upgrade(directory, commit, stage):
     with StoredDeployment(directory, commit, stage) as deployment:
         stored = await deployment.restore_stage()
         stored_records = deployment.list_commits()
+        # The bits of a stored training round depend on the processor that wrote the fixture.
+        for entry in (entry for record in stored_records[2:] for entry in record.contributions):
+            (deployment.get_state_directory(entry.bank) / "payloads" / entry.digest).unlink()
         await deployment.finish_run(*deployment.banks)
         exit_code, output = await deployment.export_model("bank-a")
         assert f"Exported round {deployment.round_count} " in output, output

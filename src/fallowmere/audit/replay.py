@@ -1,6 +1,7 @@
 """Promise 2, bit for bit: recomputes each round from its parent state and the banks' retained payloads."""
 
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -14,10 +15,14 @@ from fallowmere.codec.container import ContainerError
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import PayloadError
 from fallowmere.errors import FallowmereError
-from fallowmere.hashing import compute_digest
+from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.records import CommitRecord
+from fallowmere.training.first_round import is_first_round
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import ServerState
+from fallowmere.training.state_deltas import decode_delta
+
+_EARLIER_RELEASE_GAP = "not recomputed, because an earlier release merged it"
 
 
 class Replayer:
@@ -42,15 +47,15 @@ class Replayer:
         state, is_replayable = ServerState(), False
         for parent, record in pairwise(records):
             if record.format_version == 1:
-                self._findings.add_gap(
-                    "not recomputed, because an earlier release merged it", f"round {record.round}"
-                )
+                self._findings.add_gap(_EARLIER_RELEASE_GAP, f"round {record.round}")
                 continue
             is_replayable = True
             if state.round != parent.round and not self._load_round(state, records, parent):
                 self._findings.add_gap(
                     "not recomputed, for lack of the parent state", f"round {record.round}"
                 )
+            elif state.header.needs_conversion and not self._load_conversion_budget(record):
+                self._findings.add_gap("not recomputed, for lack of its state", f"round {record.round}")
             elif total := self._sum_payloads(parent, record):
                 self._compare_merge(state, total, record)
         if is_replayable and not self._findings.checked["recomputed rounds"]:
@@ -63,8 +68,7 @@ class Replayer:
         part_digests = {part.digest for part in target.view_parts} - state.part_digests
         blobs = {}
         for digest in (target.view, *part_digests, *(record.state for record in chain)):
-            copies = (read_verified(directory, digest) for directory in self._blob_directories)
-            if (blob := next(filter(None, copies), None)) is None:
+            if (blob := self._read_blob(digest)) is None:
                 return False
             blobs[digest] = blob
         try:
@@ -72,6 +76,19 @@ class Replayer:
         except ContainerError as error:
             self._findings.add_violation(f"the blobs of round {target.round} do not form a state: {error}")
         return state.round == target.round
+
+    def _read_blob(self, digest: str) -> Buffer | None:
+        copies = (read_verified(directory, digest) for directory in self._blob_directories)
+        return next(filter(None, copies), None)
+
+    def _load_conversion_budget(self, record: CommitRecord) -> bool:
+        """Give the trainer the budget under which `record` converted its parent, if its state exists."""
+        if (blob := self._read_blob(record.state)) is None:
+            return False
+        # A blob that is no state differs from the recomputed one.
+        with suppress(ContainerError):
+            self._trainer.conversion_budget_bytes = decode_delta(blob).header.budget_bytes
+        return True
 
     def _sum_payloads(self, parent: CommitRecord, record: CommitRecord) -> IntegerSum | None:
         total = IntegerSum(parent.layout)
@@ -112,7 +129,12 @@ class Replayer:
         ):
             state.apply_result(result)
             return
-        if others := self._leaders.arithmetics.get(record.round, set()) - {describe_arithmetic()}:
+        others = self._leaders.arithmetics.get(record.round, set()) - {describe_arithmetic()}
+        # The release of format version 2 fitted the scaling and converted states by other rules.
+        is_setup_round = state.header.needs_conversion or is_first_round(state.scaling)
+        if others and is_setup_round and record.format_version == 2:
+            self._findings.add_gap(_EARLIER_RELEASE_GAP, f"round {record.round}")
+        elif others:
             self._findings.add_gap(
                 f"recomputed with a different result, but by {describe_arithmetic()}, "
                 f"whereas the leader had {' or '.join(sorted(others))}",
