@@ -16,6 +16,10 @@ that a replica which was absent during an override archives its rounds and rejoi
 **What failed first.** The first version dropped a last record that the mirror could not verify before it wrote the archive.
 One of 200 schedules showed that this can be a committed round. Now every truncation follows the archive.
 
+**What remains.** Two of five replicas may return before the forced history has had a leader. Neither history then has a
+majority, and all wait with that cause until the operator moves one away. One of 600 schedules did this, because the script took
+a restored round for a new one. It now waits for that leader.
+
 **Cost.** One more etcd key and larger reports; no format version changes. Mirrors of 9d71605 have no ancestry, and are
 compared by their rounds alone. An archive keeps its blobs until the operator deletes it.
 

@@ -121,6 +121,9 @@ class Workload:
         for expectations in (self._digests, self._values, self._leaders, self._marks_by_epoch):
             expectations.clear()
 
+    def has_had_leader(self):
+        return bool(self._leaders)
+
     def check_property(self, name, holds, description):
         if not holds:
             self.outcome.violations.setdefault(name, f"at {get_loop_time():.3f} s: {description}")

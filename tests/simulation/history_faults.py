@@ -7,6 +7,7 @@ from fallowmere.replication.archive import ARCHIVE_DIRECTORY_NAME
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import read_commits
 from tests.simulation.consensus_faults import FaultScript
+from tests.simulation.scenario_steps import wait_until
 
 PERMANENT_SECONDS = 1e6
 HARMLESS_FAULTS = ("crash", "crash_of_all", "member_crash", "pause", "partition", "lagging_watches")
@@ -80,6 +81,8 @@ class AbandonedHistoryScript(FaultScript):
                 self._replicas.machines[name].restore_relative_files(backup)
                 self._replicas.start_replica(name, force_recovery=bool(absent_names))
         await self._workload.wait_for_recovery()
+        # A restored round is served at once. The history has a majority only when an epoch has begun in it.
+        await wait_until(self._workload.has_had_leader)
         await asyncio.sleep(self._rng.uniform(0.0, 3.0))
 
     def _check_rounds_kept(self, name, records, states):
