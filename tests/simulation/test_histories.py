@@ -1,6 +1,7 @@
 """A directory of another history erases no round, and an incomplete backup is refused unchanged."""
 
 import asyncio
+from pathlib import Path
 
 import pytest
 
@@ -10,7 +11,7 @@ from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from fallowmere.replication.mirror import MIRROR_FILE_NAME, STAGED_FILE_NAME
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.history_faults import AbandonedHistoryScript, LostStagedWriteScript, WholeStateScript
-from tests.simulation.scenario_steps import restart_replicas, stop_replicas
+from tests.simulation.scenario_steps import get_machines, restart_replicas, stop_replicas
 
 SCHEDULE_COUNT = 20
 
@@ -67,16 +68,27 @@ def test_abandoned_rounds_leave_a_log_only_under_the_override_and_are_archived()
     check_scenario(inject_faults)
 
 
-@pytest.mark.parametrize("has_checkpoint", [False, True])
 @pytest.mark.parametrize("replica_count", [1, 3])
-def test_backup_without_the_write_ahead_log_is_refused_unchanged(has_checkpoint, replica_count):
+def test_backup_without_the_write_ahead_log_restores_every_round(replica_count):
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=5)
+        backup = get_machines(replicas)[0].read_relative_files()
+        del backup[Path(f"{MIRROR_FILE_NAME}-wal")]
+        await restart_replicas(replicas, backup)
+
+    check_scenario(inject_faults, replica_count=replica_count)
+
+
+@pytest.mark.parametrize("has_old_mirror", [False, True])
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_backup_without_a_current_mirror_is_refused_unchanged(has_old_mirror, replica_count):
     async def inject_faults(replicas, workload, _):
         await workload.wait_for_recovery()
-        if has_checkpoint:
-            await restart_replicas(replicas)
+        old_mirror = (replicas.machines["replica-0"].state_directory / MIRROR_FILE_NAME).read_bytes()
         await workload.wait_for_recovery(round_count=4)
         backup = replicas.machines["replica-0"].read_relative_files()
-        incomplete = {path: item for path, item in backup.items() if path.name != f"{MIRROR_FILE_NAME}-wal"}
+        incomplete = {**backup, Path(MIRROR_FILE_NAME): old_mirror if has_old_mirror else b""}
+        del incomplete[Path(f"{MIRROR_FILE_NAME}-wal")]
         await restart_replicas(replicas, incomplete)
         await asyncio.sleep(15.0)
         names = (COMMIT_FILE_NAME, STAGED_FILE_NAME, BLOB_DIRECTORY_NAME)

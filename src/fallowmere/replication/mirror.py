@@ -162,6 +162,8 @@ class Mirror:
             yield
             checksum = _compute_checksum(self._entries_checksum, encoded_state)
             self._connection.execute("REPLACE INTO metadata VALUES (0, ?, ?)", (encoded_state, checksum))
+        # A backup that omits the write-ahead log is then complete.
+        self._connection.execute("PRAGMA wal_checkpoint").fetchall()
         self._publish_state(state)
 
     def _add_summary(self, state: MirrorState) -> MirrorState:
