@@ -17,6 +17,22 @@ server's shrinkage. The lead's case now gives about 4.0, 0.7 and 0.2 for the cle
 The factor on the shrinkage is part of the state. A run that 9d71605 began lacks it and keeps the strong shrinkage, with
 the new direction. A constant in the code would have changed the merge, and the audit of such a run would have failed.
 
+**A regression of the first fix (cd0e201).** Running the existing learning tests on five other seeds showed a loss of up to a
+quarter of the AP where two sources share their errors and nine of ten fraud labels are false. The latent classes had swapped: the
+fraud logit described the shared errors, and the clean source's false-positive logit the frauds. The overweighted trusted rows had
+prevented that. AP over that of the true model, in round 25 and at the end, on the two worst data sets with a global head:
+
+| Variant | 40,000 rows | 500,000 rows |
+| --- | --- | --- |
+| 9d71605 | 0.88, 0.95 | 0.99, 0.98 |
+| cd0e201 | 0.51, 0.75 | 0.87, 0.90 |
+| Full trusted weight on the head | 0.76, 0.72 | 0.89, 0.85 |
+| **A penalty on the false-positive logits of preferred sources** | 0.94, 0.73 | 0.97, 0.95 |
+
+The penalty removes the swap. The later decline has another cause: the few heavy labels repeat in every round, and the tables of an
+irrelevant column with 10,000 values fit them. A bank now reports fewer examples if most of its labels have lost their weight, which
+gained up to 6%. Three of twelve such runs still end 6-15% below round 25, and one run of 9d71605 ended 15% below. That is open.
+
 `explain` had omitted the factor by which a large bank prefers precise sources. It now calls `compute_source_rates`, as
 training does.
 

@@ -168,7 +168,7 @@ def test_training_on_small_banks_ranks_frauds_far_better_than_chance(
     create_federation, consortium, name, head, request
 ):
     if (name, head) == ("fednest", "global"):
-        request.applymarker(pytest.mark.xfail(reason="FedNest with a global head learns almost nothing here"))
+        request.applymarker(pytest.mark.xfail(reason="FedNest memorizes the bank's 19 trusted frauds"))
     test_training_ranks_frauds_far_better_than_chance(create_federation, consortium, name)
 
 

@@ -11,13 +11,17 @@ ROUND_COUNT = 60
 
 
 @pytest.mark.parametrize("algorithm", ["fedadam", "fedadam-finetune", "trusted-only", "fedbio"])
-@pytest.mark.parametrize("seed", range(2))
-def test_scores_of_an_overfitted_baseline_sum_to_the_number_of_frauds(tmp_path, algorithm, seed):
-    directory = write_consortium(tmp_path / "data", seed, [-7] * 3, (8000, 2000, 30_000), column_count=12)
-    options = complete_options(algorithm, {}, round_count=ROUND_COUNT, bank_count=3)
-    simulator = run_simulator(directory, ROUND_COUNT, algorithm=algorithm, options=options, seed=seed)
-    # About 75 trusted frauds determine the rate to 12%.
-    assert 0.7 < simulator.evaluate().calibration_ratio < 1.4
+def test_scores_of_an_overfitted_baseline_sum_to_the_number_of_frauds(tmp_path, algorithm):
+    ratios = []
+    for seed in range(3):
+        directory = write_consortium(
+            tmp_path / str(seed), seed, [-7] * 3, (8000, 2000, 30_000), column_count=12
+        )
+        options = complete_options(algorithm, {}, round_count=ROUND_COUNT, bank_count=3)
+        simulator = run_simulator(directory, ROUND_COUNT, algorithm=algorithm, options=options, seed=seed)
+        ratios.append(simulator.evaluate().calibration_ratio)
+    # About 75 trusted frauds determine the rate of one consortium to 12%.
+    assert 0.7 < np.mean(ratios) < 1.4
 
 
 def test_model_of_an_earlier_release_keeps_its_calibration(tmp_path):

@@ -18,6 +18,7 @@ from fallowmere.models.stratified import POSITIVE_SHARE, apply_sigmoid
 from fallowmere.training.quality import compute_bank_quality
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
+from tests.support.synthetic_banks import run_simulator
 
 # By source: the share of the legitimate rows with a large second column that are labelled as fraud.
 FALSE_POSITIVE_RATES = np.array([0.0, 0.15, 0.8])
@@ -87,6 +88,11 @@ def simulator(request, directory):
     return train_consortium(directory, 25, head=request.param)
 
 
+@pytest.fixture(scope="module", params=["global", "local"])
+def converged_simulator(request, directory):
+    return run_simulator(directory, head=request.param)
+
+
 @pytest.fixture(scope="module")
 def model():
     return create_fraud_model("small", create_schema(2, 2))
@@ -126,8 +132,8 @@ def test_small_consortium_with_irrelevant_columns_keeps_its_quality_in_a_long_ru
 
 
 @pytest.mark.parametrize("bank", ["rare", "frequent", "untrusted"])
-def test_calibrated_scores_sum_to_the_number_of_frauds(simulator, directory, bank):
-    rows, scores = score_test_rows(simulator, directory, bank)
+def test_calibrated_scores_sum_to_the_number_of_frauds(converged_simulator, directory, bank):
+    rows, scores = score_test_rows(converged_simulator, directory, bank)
     # About 130 trusted frauds determine the rate to 9%. The noisy labels overstate it several times.
     assert scores.mean() == pytest.approx(rows.label.mean(), rel=0.25)
 

@@ -1,6 +1,7 @@
 """The weights that the default algorithm learns for the sources of fraud labels."""
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from fallowmere.bilevel.default import FallowmereOptions
@@ -8,6 +9,7 @@ from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS
 from fallowmere.models.fraud.sampling import draw_training_rows
 from fallowmere.serving.explain import explain_labels
+from fallowmere.training.quality import compute_bank_quality
 from tests.support.synthetic_banks import SOURCES, open_local_bank, run_simulator, write_consortium
 
 # In each form, about 0%, 30% and 70% of the three sources' fraud labels are false.
@@ -16,6 +18,11 @@ FALSE_POSITIVE_RATES = {
     "by_column": lambda draw: (draw.values[1] > 1) * np.array([0, 0.075, 0.4])[draw.sources],
     "by_merchant": lambda draw: (draw.merchants < 20) * np.array([0, 0.12, 0.65])[draw.sources],
 }
+
+
+def compute_shared_rates(draw):
+    """Return false-positive rates at which nine of ten fraud labels are false, in the same rows."""
+    return (draw.values[1] > 1) * np.array([0, 0.15, 0.8])[draw.sources]
 
 
 def train_consortium(directory, seed, form, trusted_count=3000, **settings):
@@ -44,6 +51,24 @@ def test_weight_falls_with_the_share_of_false_labels(tmp_path, form, seed, head)
     clean, mixed, noisy = measure_applied_weights(train_consortium(tmp_path / "data", seed, form, head=head))
     assert noisy < mixed < clean
     assert noisy < clean / 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_errors_that_two_sources_share_are_not_learned_as_frauds(tmp_path, seed):
+    directory = write_consortium(
+        tmp_path / "data", seed, [-6] * 3, (150_000, 2000, 30_000), 2, compute_shared_rates
+    )
+    quality = run_simulator(directory, 30, head="global", seed=seed).evaluate(["bank-0"])
+    table = pq.read_table(directory / "bank-0" / "test.parquet")
+    best = compute_bank_quality(table["label"].to_numpy(), table["n0"].to_numpy())
+    assert quality.mean_average_precision > 0.95 * best.average_precision
+
+
+def test_horizon_shrinks_when_most_fraud_labels_lose_their_weight(tmp_path):
+    directory = write_consortium(tmp_path / "data", 0, [-6] * 3, (15_000, 3000, 1), 2, compute_shared_rates)
+    simulator = run_simulator(directory, 1)
+    horizons = [simulator.run_round(simulator.bank_ids)["horizon"] for _ in range(25)]
+    assert horizons[-1] < 0.99 * horizons[0]
 
 
 def test_weights_stay_equal_without_trusted_rows(tmp_path):

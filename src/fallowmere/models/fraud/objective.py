@@ -40,7 +40,12 @@ from fallowmere.models.fraud.sampling import (
     draw_training_rows,
     draw_validation_rows,
 )
-from fallowmere.models.fraud.source_weights import compute_weighting_direction, differentiate_uncorrected_loss
+from fallowmere.models.fraud.source_weights import (
+    compute_effective_share,
+    compute_weighting_direction,
+    differentiate_false_positive_penalty,
+    differentiate_uncorrected_loss,
+)
 from fallowmere.models.fraud.trusted import TrustedSample
 from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_mass, compute_secret_seed, score_logits
 
@@ -83,7 +88,8 @@ class FraudObjective:
             context.options.fraud_rows / max(noisy_count, 1)
         )
         self.example_count = max(noisy.example_count + self._trusted_weight * trusted.fraud_count, 1)
-        self.total_example_count = trusted.fraud_count + noisy_count
+        effective_share = compute_effective_share(bank.train, context.weighting)
+        self.total_example_count = effective_share * (trusted.fraud_count + noisy_count)
         self.secret_seed = compute_secret_seed(bank)
         self.data_version = zlib.crc32(repr((CACHE_FORMAT_VERSION, bank.train.strata)).encode()) % 2**24
         self.table_rows = self._rows.table_rows
@@ -127,7 +133,10 @@ class FraudObjective:
         head[0] *= self._network.head_scales[0]
         head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
         noise = np.zeros_like(point[NOISE])
-        noise.reshape(-1, len(features))[sources] = batch.likelihood.false_positive_gradient @ features.T
+        noise_gradient = batch.likelihood.false_positive_gradient + differentiate_false_positive_penalty(
+            batch.problem.observations, self._context.weighting[sources]
+        )
+        noise.reshape(-1, len(features))[sources] = noise_gradient @ features.T
         dense = {
             ENCODER: encoder,
             HEAD: head.ravel(),
