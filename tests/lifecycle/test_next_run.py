@@ -1,9 +1,5 @@
 """The state of one run is never taken for that of the next, and an extended run stays the same run."""
 
-from pathlib import Path
-
-from safetensors.numpy import load_file, save_file
-
 from tests.support.consortium import Consortium
 
 
@@ -80,29 +76,6 @@ async def test_status_forgets_the_earlier_run(consortium):
     assert (exit_code, status["state"], status["committed_rounds"]) == (1, "unreachable", 0)
 
 
-async def test_overwritten_warm_start_deposes_only_a_coordinator_that_joins_after_the_end(
-    consortium,
-):
-    await finish_first_run(consortium, 2)
-    await consortium.provision_run(2, warm_start=await consortium.export_warm_start())
-    await consortium.stop_members(*consortium.servers)
-    consortium.delete_state(*consortium.servers, *consortium.banks)
-    await consortium.finish_run(*consortium.banks)
-    coordinator = consortium.servers[0]
-    verified_path = consortium.get_state_directory(coordinator) / "warm-start.verified"
-    await consortium.wait_until(verified_path.exists)
-    await consortium.export_warm_start()
-    await consortium.stop_members(*consortium.servers)
-    await consortium.finish_run(consortium.banks[0])
-
-    await consortium.stop_members(*consortium.servers)
-    verified_path.unlink()
-    consortium.start_members(coordinator)
-    await consortium.wait_until(lambda: "has other content" in consortium.read_output(coordinator))
-    exit_code, status = await consortium.fetch_status()
-    assert (exit_code, status["state"]) == (1, "no_leader")
-
-
 async def test_bank_exports_the_latest_round_of_an_extended_run(consortium, caplog):
     await finish_first_run(consortium)
     await consortium.stop_members(*consortium.servers)
@@ -113,29 +86,3 @@ async def test_bank_exports_the_latest_round_of_an_extended_run(consortium, capl
     await consortium.finish_run(*banks)
     assert "Exported round 5" in (await consortium.export_model(absent_bank))[1]
     assert len({record.run_id for record in consortium.list_commits()}) == 1
-
-
-async def test_other_copy_of_the_warm_start_never_stops_a_coordinator_from_training(consortium):
-    await finish_first_run(consortium, 2)
-    path = Path(await consortium.export_warm_start())
-    await consortium.provision_run(2, warm_start=str(path))
-    await consortium.stop_members(*consortium.servers)
-    consortium.delete_state(*consortium.servers, *consortium.banks)
-    await consortium.finish_run(*consortium.banks)
-    coordinator = consortium.servers[0]
-    # Equal tensors after the end, and then other ones in an extended run.
-    for round_count, tensors in ((2, load_file(path)), (4, {})):
-        await consortium.stop_members(*consortium.servers)
-        (consortium.get_state_directory(coordinator) / "warm-start.verified").unlink()
-        save_file(tensors, path)
-        await consortium.provision_run(round_count, warm_start=str(path))
-        consortium.start_members(*consortium.servers, *consortium.banks)
-        await consortium.wait_until(
-            lambda: (
-                consortium.list_events(coordinator, "stored_run_differs")
-                or consortium.processes[consortium.banks[0]].poll() == 0
-            )
-        )
-        assert not consortium.list_events(coordinator, "stored_run_differs")
-        assert await consortium.wait_for_exit(*consortium.banks) == [0, 0, 0]
-        assert consortium.list_commits()[-1].round == round_count

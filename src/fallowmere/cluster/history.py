@@ -3,22 +3,25 @@
 import itertools
 import statistics
 from collections import deque
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.concurrency import Signal
+from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.settings import is_final_round
 from fallowmere.replication.commit_log import read_commits
+from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.transport.identity import Role
 
 TIMED_ROUND_COUNT = 9
 
 
 class CommitHistory:
-    """The longest history that any coordinator has recorded.
+    """The longest history that any coordinator has recorded, unless a majority contradicts it.
 
     Attributes:
         head: The latest record read.
@@ -34,6 +37,7 @@ class CommitHistory:
         self._commit_times: deque[float] = deque(maxlen=TIMED_ROUND_COUNT + 1)
         self._offsets: dict[Path, int] = {}
         self._rounds_by_name: dict[str, int] = {}
+        self._may_diverge = True
 
     @property
     def committed_rounds(self) -> int:
@@ -60,7 +64,7 @@ class CommitHistory:
     def read_new_records(self) -> list[CommitRecord]:
         """Return the records after `head` in order, and advance `head`."""
         records: dict[int, CommitRecord] = {}
-        for state_directory in self._directory.get_role_directory(Role.COORDINATOR).glob("*"):
+        for state_directory in self._list_agreeing_directories():
             offset = self._offsets.get(state_directory, 0)
             try:
                 appended, self._offsets[state_directory] = read_commits(state_directory, offset)
@@ -88,3 +92,12 @@ class CommitHistory:
         """Read the log of `name` from its start again, because its disk was replaced."""
         self._offsets.pop(self._directory.get_state_directory(Role.COORDINATOR, name), None)
         self._rounds_by_name.pop(name, None)
+
+    def _list_agreeing_directories(self) -> list[Path]:
+        directories = agreeing = list(self._directory.get_role_directory(Role.COORDINATOR).glob("*"))
+        if self._may_diverge:
+            # Without a majority, the replicas decide: they can tell damage from another history.
+            with suppress(InputError):
+                agreeing = list(read_stored_history(directories).logs)
+            self._may_diverge = agreeing != directories
+        return agreeing

@@ -16,7 +16,8 @@ from fallowmere.monitoring.observation import Observation, RunResult
 from fallowmere.monitoring.servers import ServerHealth
 from fallowmere.plurals import format_count
 from fallowmere.protocol.window import SlidingWindow
-from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
+from fallowmere.replication.commit_log import COMMIT_FILE_NAME
+from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.run_layout import RunLayout
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
@@ -54,23 +55,28 @@ class StoredRun:
 
 def _read_directory(layout: RunLayout) -> Observation:
     run = load_run(layout.config_path)
+    directories = {
+        server.name: layout.get_state_directory(Role.COORDINATOR, server.name) for server in run.coordinators
+    }
+    stored = read_stored_history(list(directories.values()))
+    stored.check_complete()
+    rounds = {path: len(log.records) - 1 for path, log in stored.logs.items()}
     try:
-        logs = {
-            server.name: read_commits(layout.get_state_directory(Role.COORDINATOR, server.name))[0]
-            for server in run.coordinators
-        }
         result = _read_result(layout, run)
     except msgspec.DecodeError as error:
-        raise InputError(f"a commit log or the summary in {layout.path} is damaged: {error}") from error
+        raise InputError(f"the summary in {layout.path} is damaged: {error}") from error
     history = History()
-    for record in max(logs.values(), key=len):
+    for record in stored.records:
         history.append_record(record)
     return Observation(
         run=run,
         time=time.time(),
         history=history,
         servers=[
-            *(_read_server(layout, Role.COORDINATOR, name, len(log) - 1) for name, log in logs.items()),
+            *(
+                _read_server(layout, Role.COORDINATOR, name, rounds.get(path))
+                for name, path in directories.items()
+            ),
             *(_read_server(layout, Role.AGGREGATOR, server.name, None) for server in run.aggregators),
         ],
         is_stored=True,

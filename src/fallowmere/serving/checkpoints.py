@@ -15,11 +15,9 @@ from fallowmere.config import RunConfig
 from fallowmere.data.bank import BankData
 from fallowmere.data.indexer import open_offline_index
 from fallowmere.errors import InputError
-from fallowmere.protocol.records import CommitRecord
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
-from fallowmere.replication.commit_log import COMMIT_FILE_NAME
-from fallowmere.replication.record_index import RecordIndex
 from fallowmere.replication.state_chain import read_state_chain
+from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.server import ServerTrainer
@@ -64,33 +62,14 @@ class LocalBank:
         return None if progress is None else progress.private_state
 
 
-def _read_intact_records(run: RunConfig, state_directory: Path) -> tuple[list[CommitRecord], int]:
-    """Return the hash chain at the start of a commit log, and the number of complete lines in that log."""
-    path = state_directory / COMMIT_FILE_NAME
-    lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
-    index = RecordIndex(run.retention)
-    records: list[CommitRecord] = []
-    for line in lines:
-        if (record := index.decode_successor(line)) is None:
-            # The damage may be in the previous line, which only this one's parent digest covers.
-            return records[:-1], len(lines)
-        index.append_record(record, line)
-        records.append(record)
-    return records, len(lines)
-
-
 def read_committed_model(
     run: RunConfig, state_directories: Sequence[Path], round_number: int | None
 ) -> SharedModel:
     """Return the model of `round_number`, by default the latest, from any of these coordinators."""
-    logs = {directory: _read_intact_records(run, directory) for directory in state_directories}
-    records = max((intact for intact, _ in logs.values()), key=len, default=[])
-    for directory, (intact, line_count) in logs.items():
-        if line_count > len(records) and (round_number is None or round_number >= len(records)):
-            raise InputError(
-                f"{directory / COMMIT_FILE_NAME} is damaged at round {len(intact)}. Start that coordinator, "
-                "which repairs it from its peers, or export from another coordinator"
-            )
+    history = read_stored_history(state_directories)
+    records = history.records
+    if round_number is None or round_number >= len(records):
+        history.check_complete()
     if not records:
         raise InputError("the run has no committed round yet")
     if round_number is None:
