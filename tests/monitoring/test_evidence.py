@@ -66,6 +66,15 @@ def test_verdict_needs_enough_frauds(fraud_count, caught_count, expected_verdict
     )
 
 
+def test_model_with_tied_top_scores_is_not_untrained():
+    labels = np.arange(10_000) < 200
+    scores = np.isin(np.arange(10_000), np.r_[:150, 200:500]).astype(float)
+    result = replace(create_result(0, 0), banks={"a": compute_bank_quality(labels, scores)})
+    quality = assess_run(round_count=40, result=result).quality
+    assert quality.verdict == "better_than_random"
+    assert quality.measurement.recall == pytest.approx(0.75 * 98 / 300)
+
+
 def test_loss_that_was_never_measured_is_no_evidence():
     history = create_history(40, get_metrics=lambda number: {"validation_loss": 0.0})
     quality = assess_run(round_count=40, history=history, result=create_result(0.12, 0.37)).quality

@@ -116,7 +116,7 @@ def _find_measurement(observation: Observation) -> Measurement | None:
             Basis.HELD_OUT if result.is_held_out else Basis.TEST,
             statistics.fmean(bank.average_precision for bank in banks),
             statistics.fmean(bank.fraud_rate for bank in banks),
-            statistics.fmean(bank.recall for bank in banks),
+            statistics.fmean(map(_get_recall, banks)),
             sum(bank.fraud_count or 0 for bank in banks) or None,
         )
     history = observation.history
@@ -132,6 +132,11 @@ def _find_measurement(observation: Observation) -> Measurement | None:
         history.find_metric(RECALL_METRIC),
         fraud_count or None,
     )
+
+
+def _get_recall(bank: BankQuality) -> float:
+    """Prefer `interpolated_recall`: `recall` is 0 if over 1% of the legitimate rows share the top score."""
+    return bank.recall if bank.interpolated_recall is None else bank.interpolated_recall
 
 
 def _find_lack_of_evidence(observation: Observation, measurement: Measurement | None) -> str:
@@ -211,7 +216,8 @@ def _describe_spread(banks: dict[str, BankQuality]) -> str:
         f"{max(precisions):.3f}, and the 10th percentile is {percentile:.3f}."
     )
     weak_count = sum(
-        _is_near_random(bank.average_precision / bank.fraud_rate, bank.recall) for bank in banks.values()
+        _is_near_random(bank.average_precision / bank.fraud_rate, _get_recall(bank))
+        for bank in banks.values()
     )
     if weak_count:
         description += f" At {format_count(weak_count, 'bank')} the model is close to random."

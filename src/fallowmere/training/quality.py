@@ -25,6 +25,8 @@ class BankQuality(msgspec.Struct, frozen=True):
     mean_score: float
     fraud_rate: float
     fraud_count: int | None = None
+    # The recall if tied rows are in random order, so that the false-positive rate is met exactly.
+    interpolated_recall: float | None = None
 
 
 class Quality(msgspec.Struct, frozen=True):
@@ -64,6 +66,11 @@ def compute_bank_quality(
         mean_score=float(scores.mean(dtype=np.float64)),
         fraud_rate=float(labels.mean()),
         fraud_count=int(labels.sum()),
+        interpolated_recall=float(
+            np.interp(
+                false_positive_rate * false_positives[-1], np.append(0, false_positives), np.append(0, recall)
+            )
+        ),
     )
 
 
