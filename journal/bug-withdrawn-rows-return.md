@@ -9,6 +9,7 @@ the deleted rows: a mean score of 0.357 instead of 0.037. A later export did not
 recorded with the version of the tables on disk, whichever rows it was fitted to.
 
 **Fix.** The client touches a cache file when it adopts it, also if the table returns to the version in use. A head that was fitted to
-other rows than the current ones is recorded with a version that matches no table, so each export warns.
+other rows than the current ones is recorded with the digests of that index. A version that matched no table, which I tried first,
+kept warning after the tables had returned to those rows.
 
 **Tests.** `test_withdrawn_file_*` and `test_head_that_is_fitted_to_previous_rows_is_reported_later` in `tests/data/test_indexer.py`.

@@ -240,6 +240,10 @@ def test_head_that_is_fitted_to_previous_rows_is_reported_later(location, tmp_pa
     for _ in range(2):
         load_own_parameters(model, tmp_path, location[0], dict)
     assert "have changed since" in caplog.text
+    caplog.clear()
+    write_train(location[0], TABLE)
+    load_own_parameters(model, tmp_path, location[0], dict)
+    assert not caplog.text
 
 
 def test_build_is_repeated_after_a_transient_error(location, scheduling_policies, monkeypatch, caplog):

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from fallowmere.data.fingerprints import compute_table_digest, compute_table_signature
-from fallowmere.data.index import INDEXED_TABLES, CacheEntry, list_entries
+from fallowmere.data.index import INDEXED_TABLES, CacheEntry, find_latest_index, list_entries
 from fallowmere.data.indexer import OFFLINE_DIRECTORY_NAME
 from fallowmere.data.layout import list_files, require_table
 from fallowmere.data.schema import Schema
@@ -35,8 +35,7 @@ def identify_data(bank_directory: Path, schema: Schema, cache_directory: Path) -
 
 
 def identify_indexed_data(bank_directory: Path, schema: Schema, cache_directory: Path) -> DataVersion:
-    """Return `identify_data`, or a version that matches no table if only earlier tables are indexed."""
-    unknown = DataVersion(("",) * len(INDEXED_TABLES), (None,) * len(INDEXED_TABLES))
+    """Return `identify_data`, or the digests of the latest index if only earlier tables are indexed."""
     # A table may be missing while it is rewritten.
     with suppress(InputError, OSError):
         if all(
@@ -44,7 +43,9 @@ def identify_indexed_data(bank_directory: Path, schema: Schema, cache_directory:
             for entry in list_entries(bank_directory, schema, cache_directory)
         ):
             return identify_data(bank_directory, schema, cache_directory)
-    return unknown
+    index = find_latest_index(schema, cache_directory)
+    digests = (index.train.table_digest, index.validation.table_digest) if index else (None, None)
+    return DataVersion(("", ""), digests)
 
 
 def has_changed(bank_directory: Path, version: DataVersion) -> bool:
