@@ -93,13 +93,22 @@ def test_held_out_split_survives_new_rows_another_order_new_labels_and_another_f
     np.testing.assert_array_equal(later[:2000], find_held_out_rows(directory / "validation.parquet", SCHEMA))
 
 
-def test_held_out_split_of_rows_with_equal_features_survives_another_order(tmp_path):
-    table, masks = create_table(1000).take(np.arange(5000) % 1000), []
-    for name, order in (("forward", np.arange(5000)), ("reversed", np.arange(5000)[::-1])):
-        directory = write_bank(tmp_path / name, validation=table.take(order))
-        masks.append(find_held_out_rows(directory / "validation.parquet", SCHEMA)[order])
-    np.testing.assert_array_equal(*masks)
-    assert masks[0].mean() == pytest.approx(0.1, abs=0.03)
+def test_equal_rows_are_split_too(tmp_path):
+    bank = open_bank(write_bank(tmp_path / "bank", validation=create_table().take([10] * 5000)))
+    assert bank.held_out.negative_count == pytest.approx(500, rel=0.15)
+
+
+@pytest.mark.parametrize("combination_count", [3, 500, 2000])
+def test_held_out_split_of_equal_features_survives_new_rows_and_another_order(tmp_path, combination_count):
+    table = create_table(2000).take(np.arange(6000) % combination_count)
+    ids, order = [f"t-{index}" for index in range(6000)], np.random.default_rng(0).permutation(6000)
+    with_list = table.append_column("tags", [[[1]] * 6000]).append_column("id", [ids])
+    directory = write_bank(tmp_path / "bank", validation=with_list.slice(0, 5000))
+    pyarrow.csv.write_csv(table.append_column("id", [ids]).take(order), tmp_path / "later.csv")
+    earlier = find_held_out_rows(directory / "validation.parquet", SCHEMA)
+    later = find_held_out_rows(tmp_path / "later.csv", SCHEMA)[np.argsort(order)]
+    np.testing.assert_array_equal(later[:5000], earlier)
+    assert earlier.mean() == pytest.approx(0.1, abs=0.02)
 
 
 def list_stopping_row_ids(directory, table):

@@ -1,18 +1,20 @@
 """Which rows are held out of training. A row's content decides, not its position."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.columns import restore_round_amounts
+from fallowmere.data.columns import ColumnError, hash_categories, restore_round_amounts
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import Records, get_hashes
 from fallowmere.data.schema import Schema
-from fallowmere.data.tables import read_batches
+from fallowmere.data.tables import list_column_names, read_batches
 
 HELD_OUT_SHARE = 0.1
 STOPPING_SHARE = 0.08
+MAX_UNSPLIT_ROW_COUNT = 4
 
 Keys = NDArray[np.uint64]
 
@@ -20,13 +22,36 @@ Keys = NDArray[np.uint64]
 def find_held_out_rows(validation_path: Path, schema: Schema) -> NDArray[np.bool_]:
     """Return whether each row of a validation table is held out, in row order.
 
-    Adding, removing, reordering or relabelling rows moves no row, so rows with equal features stay together.
+    The features decide. A frequent combination of them must be split, or every bank would hold out the same
+    few combinations. Its rows are told apart by their ids, and without those by their order.
     """
     batches = read_batches(validation_path, schema.feature_columns, schema=schema)
     keys = np.concatenate(
         [np.empty(0, np.uint64), *(_hash_features(encode_batch(batch, schema)) for batch in batches)]
     )
+    _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
+    if (is_frequent := counts[indices] > MAX_UNSPLIT_ROW_COUNT).any():
+        ids = _hash_row_ids(validation_path, schema, is_frequent)
+        keys[is_frequent] = _number_equal_keys(keys[is_frequent] + ids)
     return _mix_bits(keys) < np.uint64(HELD_OUT_SHARE * 2**64)
+
+
+def _hash_row_ids(table_path: Path, schema: Schema, mask: NDArray[np.bool_]) -> NDArray[np.uint32]:
+    """Return the hashes of the first column in which most of the rows `mask` differ, or else zeros."""
+    for name in list_column_names(table_path, schema):
+        if name in schema.feature_columns:
+            continue
+        with suppress(ColumnError):  # A column that cannot be read as text is no id.
+            parts = [
+                hash_categories(batch, name, seed=0)
+                if name in batch.columns.column_names
+                else np.zeros(len(batch.columns), np.uint32)
+                for batch in read_batches(table_path, schema.feature_columns, [name], schema)
+            ]
+            hashes = np.concatenate(parts)[mask]
+            if 2 * len(np.unique(hashes)) > len(hashes):
+                return hashes
+    return np.zeros(np.count_nonzero(mask), np.uint32)
 
 
 def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[np.bool_]:
@@ -35,11 +60,16 @@ def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[
     Equal rows are numbered and decided separately, so that training sees every frequent combination.
     Categories are ignored: a value that only this bank has must not affect its uploads.
     """
-    keys = _mix_bits(number_keys + labels)
+    keys = _number_equal_keys(_mix_bits(number_keys + labels))
+    return _mix_bits(keys) < np.uint64(STOPPING_SHARE * 2**64)
+
+
+def _number_equal_keys(keys: Keys) -> Keys:
+    """Add to each key the number of equal ones before it, in place, and return `keys`."""
     order = np.argsort(keys, kind="stable")
     sorted_keys = keys[order]
     keys[order] += (np.arange(len(keys)) - np.searchsorted(sorted_keys, sorted_keys)).astype(np.uint64)
-    return _mix_bits(keys) < np.uint64(STOPPING_SHARE * 2**64)
+    return keys
 
 
 def hash_numbers(records: Records) -> Keys:

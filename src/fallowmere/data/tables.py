@@ -198,6 +198,15 @@ def read_batches(
         raise EmptyTableError(table_path)
 
 
+def list_column_names(table_path: Path, schema: Schema) -> list[str]:
+    """Return the names of the columns that any file of a table has."""
+    names: dict[str, str] = {}
+    for path, partition in list_file_constants(table_path).items():
+        for name in filter(str.strip, TableFile(path, partition, (), schema=schema).available_names):
+            names.setdefault(normalize_column_name(name), name)
+    return list(names.values())
+
+
 def _read_columns(
     path: Path,
     reader: ParquetFile | CsvFile,

@@ -10,11 +10,11 @@ import pyarrow as pa
 from fallowmere.bilevel.problem import Vector
 from fallowmere.data.columns import ColumnError, convert_labels, convert_precise_numbers
 from fallowmere.data.held_out import find_held_out_rows
-from fallowmere.data.layout import VALIDATION, list_file_constants, require_table
+from fallowmere.data.layout import VALIDATION, require_table
 from fallowmere.data.output_paths import check_outside_tables
 from fallowmere.data.reader import write_batches
-from fallowmere.data.schema import Schema, normalize_column_name
-from fallowmere.data.tables import Batch, TableFile, read_batches
+from fallowmere.data.schema import Schema
+from fallowmere.data.tables import Batch, list_column_names, read_batches
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.paired_bootstrap import Labels, Scores
@@ -63,11 +63,7 @@ class EvaluationRows:
         if output_path.resolve().is_relative_to(self.path.parent.resolve()):
             raise InputError(f"{output_path} must be outside the bank's directory {self.path.parent}")
         check_outside_tables(output_path, self.path.parent)
-        names: dict[str, str] = {}
-        for path, partition in list_file_constants(self.path).items():
-            for name in filter(str.strip, TableFile(path, partition, (), schema=self.schema).available_names):
-                names.setdefault(normalize_column_name(name), name)
-        batches = self._read_batches((), list(names.values()))
+        batches = self._read_batches((), list_column_names(self.path, self.schema))
         tables = [pa.Table.from_batches([batch.columns]) for batch in batches]
         if not tables:
             raise InputError(f"no row of {self.path} is held out")
