@@ -9,12 +9,17 @@ Found by the independent tester of scaling (a model).
 
 **Fix.** Each bank takes its codes from its own training table. They are stored with its fitted parameters, so that its predictions and
 exports agree even if the table changes. The shared scaling has only the codes of all banks. Any other number with the float32 of such a code is read as
-the next float32, which keeps it apart from the code. A scaling of 9d71605 keeps its shared codes, because the model was trained on them.
+the next float32, so a bank does not adopt it as a code. A scaling of 9d71605 keeps its shared codes, because the model was trained on them.
 
 At first that next float32 also changed a row's hash, and so the held-out rows. A comparison with 9d71605 showed it, and is now
 `tests/serving/test_released_export.py`.
 
-**Cost.** A bank that has a code only in the rows that it scores gets a number for it. In a column that is stored as float32, the
+It also kept 1e9 from matching a code that a model already had. The independent tester of upgrades (a model) showed an export of 9d71605
+whose average precision fell from 0.486 to 0.115, and a model trained on float32 that scored the same rows differently as CSV.
+The step is now undone before scaling, so it affects only which codes a bank adopts.
+
+**Cost.** At a bank that writes 99,999,999 for null, 100,000,000 is null too.
+A bank that has a code only in the rows that it scores gets a number for it. In a column that is stored as float32, the
 round amount and the code cannot be told apart.
 
 **Tests.** `test_null_code_is_null_only_at_its_bank` and `test_round_limit_is_no_null_code` in `tests/training/test_encodings.py`.

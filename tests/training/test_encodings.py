@@ -77,13 +77,14 @@ AMOUNTS = np.random.default_rng(0).lognormal(3, 0.5, 99).tolist()
 def test_null_code_is_null_only_at_its_bank(tmp_path, code):
     tables = (create_rows(amount=[*AMOUNTS, *[missing] * 10]) for missing in (code, None, None))
     simulator = train_banks(tmp_path, *tables)
-    amounts = [code, None, code + 1, code + 100]
+    amounts = [code, None, int(np.float32(code)), code + 100]
     for bank_name, is_null in (("bank-0", True), ("bank-1", False), ("bank-0", True)):
-        coded, null, round_amount, large = score_rows(
+        coded, null, rounded_code, large = score_rows(
             tmp_path, simulator.get_model(), bank_name, amount=amounts
         )
         assert coded == pytest.approx(null if is_null else large, rel=1e-5)
-        assert round_amount == pytest.approx(large, rel=1e-5) != null
+        assert rounded_code == pytest.approx(coded, rel=1e-5)
+        assert null != pytest.approx(large, rel=1e-5)
 
 
 @pytest.mark.parametrize("amount", [1e8, 1e9 + 10, 999_999_990])

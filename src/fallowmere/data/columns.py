@@ -8,15 +8,13 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fallowmere.data.categories import format_categories, is_uuid_type
-from fallowmere.data.rows import hash_category
+from fallowmere.data.rows import ROUNDED_NULL_CODES, hash_category
 from fallowmere.data.spellings import unify_spellings
 from fallowmere.data.tables import Batch
 from fallowmere.data.text_numbers import TextValueError, parse_numbers
 from fallowmere.errors import InputError
 
 _FALSE_LABELS, _TRUE_LABELS = ("0", "false", "f", "no", "n"), ("1", "true", "t", "yes", "y")
-# float32 rounds the null codes 99,999,999 to 999,999,999,999 to these.
-_ROUNDED_NULL_CODES = 10.0 ** np.arange(8, 13)
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
@@ -39,20 +37,12 @@ def convert_numbers(batch: Batch, name: str) -> NDArray[np.float32]:
     with np.errstate(over="ignore"):
         numbers = precise.astype(np.float32)
     magnitudes = np.abs(numbers)
-    if (magnitudes >= _ROUNDED_NULL_CODES[0]).any() and get_scalar_column(batch, name).type != pa.float32():
-        # The next float32 keeps an amount apart from the code that has the same float32.
-        is_round = np.isin(magnitudes, _ROUNDED_NULL_CODES.astype(np.float32))
-        is_round &= ~np.isin(np.floor(np.abs(precise)) + 1, _ROUNDED_NULL_CODES)
+    if (magnitudes >= ROUNDED_NULL_CODES[0]).any() and get_scalar_column(batch, name).type != pa.float32():
+        # The next float32 keeps `find_null_codes` from taking a frequent amount for a code.
+        is_round = np.isin(magnitudes, ROUNDED_NULL_CODES.astype(np.float32))
+        is_round &= ~np.isin(np.floor(np.abs(precise)) + 1, ROUNDED_NULL_CODES)
         numbers[is_round] = np.nextafter(numbers[is_round], 2 * numbers[is_round])
     return numbers
-
-
-def restore_round_amounts(numbers: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Return `numbers` with the round amounts that `convert_numbers` has moved to the next float32."""
-    if not (np.abs(numbers) > _ROUNDED_NULL_CODES[0]).any():
-        return numbers
-    previous = np.nextafter(numbers, np.float32(0))
-    return np.where(np.isin(np.abs(previous), _ROUNDED_NULL_CODES.astype(np.float32)), previous, numbers)
 
 
 def convert_precise_numbers(batch: Batch, name: str) -> NDArray[np.float64]:

@@ -6,9 +6,9 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.columns import ColumnError, hash_categories, restore_round_amounts
+from fallowmere.data.columns import ColumnError, hash_categories
 from fallowmere.data.reader import encode_batch
-from fallowmere.data.rows import Records, get_hashes
+from fallowmere.data.rows import Records, get_hashes, restore_round_amounts
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import list_column_names, read_batches
 

@@ -15,6 +15,8 @@ SOURCE_HASH_SEED = 0
 # Sources and segments are identified by their hash modulo FINE_BUCKET_COUNT, or modulo HASH_BUCKET_COUNT in
 # a scaling that has no fine buckets.
 HASH_BUCKET_COUNT, FINE_BUCKET_COUNT = 1024, 2**18
+# float32 rounds the null codes 99,999,999 to 999,999,999,999 to these.
+ROUNDED_NULL_CODES = 10.0 ** np.arange(8, 13)
 
 
 def hash_category(text: str, seed: int) -> int:
@@ -39,6 +41,14 @@ def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
             ("is_stopping_row", "<u4"),
         ]
     )
+
+
+def restore_round_amounts(numbers: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Undo the step to the next float32 with which `convert_numbers` marks an amount as no null code."""
+    if not (np.abs(numbers) > ROUNDED_NULL_CODES[0]).any():
+        return numbers
+    previous = np.nextafter(numbers, np.float32(0))
+    return np.where(np.isin(np.abs(previous), ROUNDED_NULL_CODES.astype(np.float32)), previous, numbers)
 
 
 def get_hashes(records: Records, field: str, is_unified: bool) -> NDArray[np.uint32]:

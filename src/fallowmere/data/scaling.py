@@ -34,7 +34,15 @@ from fallowmere.data.histograms import (
     find_null_codes,
     split_counts,
 )
-from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, Rows, get_hashes, hash_category
+from fallowmere.data.rows import (
+    HASH_BUCKET_COUNT,
+    SOURCE_HASH_SEED,
+    Records,
+    Rows,
+    get_hashes,
+    hash_category,
+    restore_round_amounts,
+)
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import Vocabulary
 
@@ -155,6 +163,8 @@ class Scaling:
 
     def scale_numbers(self, numbers: NDArray[np.float32]) -> NDArray[np.float32]:
         """Return `Rows.numeric` for the raw `numbers`, which is [row_count, column_count]."""
+        # A code may have been rounded to float32 before it was written.
+        numbers = restore_round_amounts(numbers) if self.has_null_codes else numbers
         row_count, column_count = numbers.shape
         result = np.empty((row_count, 2 * column_count), np.float32)
         block_size = max(_BLOCK_VALUE_COUNT // max(column_count, 1), 1)

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.columns import convert_numbers, encode_categories
+from fallowmere.data.rows import restore_round_amounts
 from fallowmere.data.scaling import ENCODING_VERSION
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import read_batches
@@ -29,4 +30,4 @@ def read_onnx_inputs(
         for index, name in enumerate(schema.categorical):
             texts, text_indices = encode_categories(batch, name, is_unified)
             categorical[:, index] = np.array(texts, object)[text_indices]
-        yield {"numeric": numeric, "categorical": categorical}
+        yield {"numeric": restore_round_amounts(numeric), "categorical": categorical}
