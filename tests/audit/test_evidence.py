@@ -440,6 +440,17 @@ def test_request_under_an_earlier_budget(run, round_number, expected_status):
     assert_audit(run, expected_status)
 
 
+@pytest.mark.parametrize("first_bank_count", [3, 4])
+def test_default_quorum_before_a_fourth_bank_joined(run, first_bank_count):
+    settings = (run / "run.toml").read_text().replace("payloads = true", "payloads = false")
+    (run / "run.toml").write_text(
+        settings.replace("quorum = 3\n", "").replace("banks = [", 'banks = ["added",')
+    )
+    change_first_settings(run, bank_count=first_bank_count)
+    change_record(run, 2, quorum=2, contributions=get_records(run)[2].contributions[1:])
+    assert ("lower quorum than the 3 of run.toml" in audit(run)[1]) == (first_bank_count == 4)
+
+
 def test_budget_that_no_coordinator_enforced_is_inconclusive(run):
     for replica in REPLICAS:
         events = load_events(run / replica)

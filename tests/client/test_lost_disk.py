@@ -121,6 +121,7 @@ async def test_wiped_bank_sends_no_second_payload_while_a_paused_aggregator_hold
 
 
 async def test_wiped_bank_replaces_its_payload_only_once_that_is_stale(deployment, staleness_limit):
+    sent_bytes = sum(upload["size"] for upload in deployment.list_events("bank-a", "upload_answered"))
     open_round = await stall_round(deployment)
     deployment.processes["leaf"].send_signal(signal.SIGSTOP)
     (first_digest,) = list_accepted_digests(deployment, "bank-a", open_round)
@@ -135,6 +136,9 @@ async def test_wiped_bank_replaces_its_payload_only_once_that_is_stale(deploymen
     first_attempt = min(event["attempt"] for event in uploads if event["digest"] == first_digest)
     later_attempt = min(event["attempt"] for event in uploads if event["digest"] != first_digest)
     assert later_attempt - first_attempt > staleness_limit
+    catch_up = deployment.list_events("bank-a", "caught_up")[0]
+    assert catch_up["usage_bytes"] > sent_bytes > 0
+    assert catch_up["monotonic"] < deployment.list_events("bank-a", "upload_started")[0]["monotonic"]
     assert first_digest not in {entry.digest for entry in deployment.list_commits()[open_round].contributions}
 
 

@@ -108,9 +108,10 @@ class HonestClient(_Client):
                         self._accept_outcome(notice.pending_round)
                     self._progress = participant.accept_catch_up(self._progress, notice.state.head_round)
                     self._is_caught_up = True
-                case notices.SendOutcome() if self._progress.pending:
+                case notices.SendOutcome():
                     self._record_read(notice.round)
-                    self._accept_outcome(notice.round)
+                    if self._progress.pending:
+                        self._accept_outcome(notice.round)
                 case notices.SendPrefetch():
                     self._accept_round(notice.round)
                     channel.socket.send_message(PrefetchAck())

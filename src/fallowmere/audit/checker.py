@@ -79,7 +79,7 @@ class _Audit:
         durability.check_commits(chain, leaders, findings[Promise.DURABILITY])
         durability.check_blobs(chain, self._replicas, settings, findings[Promise.DURABILITY])
         rounds.check_contribution_lists(chain.records, settings, findings[Promise.AT_MOST_ONCE])
-        rounds.check_quorum(chain.records, leaders, self._run, findings[Promise.QUORUM])
+        rounds.check_quorum(chain.records, leaders, self._run, settings, findings[Promise.QUORUM])
         self._check_banks(chain, leaders, settings)
         self._replay_rounds(chain.records, leaders)
         if (traffic_path := self._layout.faults_directory / "traffic.jsonl").exists():

@@ -30,6 +30,7 @@ class SettingsLoaded(_Event, tag="settings_loaded"):
     window_seconds: float
     staleness_limit: int
     retention: RetentionSettings
+    bank_count: int
 
 
 class RevocationsLearned(_Event, tag="revocations_learned"):

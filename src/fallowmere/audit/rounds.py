@@ -29,14 +29,18 @@ def check_contribution_lists(
 
 
 def check_quorum(
-    records: Sequence[CommitRecord], leaders: LeaderEvidence, run: RunConfig, findings: Findings
+    records: Sequence[CommitRecord],
+    leaders: LeaderEvidence,
+    run: RunConfig,
+    history: SettingsHistory,
+    findings: Findings,
 ) -> None:
     """Check that every merged round has its quorum of banks' updates, and that no aborted attempt merged."""
-    settings = run.rounds
-    if records and records[0].format_version == 1:
-        settings = apply_version_one_cohort(settings, len(run.banks))
-    _, quorum = resolve_cohort(settings, len(run.banks))
     for record in records[1:]:
+        settings, configured_count = run.rounds, history.get_bank_count(record.round, len(run.banks))
+        if records[0].format_version == 1:
+            settings = apply_version_one_cohort(settings, configured_count)
+        quorum = settings.quorum or resolve_cohort(settings, configured_count)[1]
         findings.checked["merged rounds"] += 1
         # Records of version 1 list abstentions as contributions. Later sums cannot hold one.
         abstention_count = int(record.metrics.get("abstention_count", 0))

@@ -20,6 +20,7 @@ class RoundLimits(NamedTuple):
     budget: Budget
     staleness_limit: int
     retention: RetentionSettings
+    bank_count: int | None = None
 
 
 class SettingsHistory:
@@ -39,7 +40,7 @@ class SettingsHistory:
             for event in process.events:
                 if isinstance(event, SettingsLoaded):
                     budget = Budget(event.budget_bytes, event.window_seconds)
-                    limits = RoundLimits(budget, event.staleness_limit, event.retention)
+                    limits = RoundLimits(budget, event.staleness_limit, event.retention, event.bank_count)
                 elif isinstance(event, RoundCommitted) and limits:
                     self._limits_by_round[event.round] = limits
             self.candidates.add(limits or configured)
@@ -52,6 +53,10 @@ class SettingsHistory:
     def get_lowest_staleness_limit(self, round_number: int) -> int:
         """Return the lowest staleness limit that may have applied while `round_number` was open."""
         return min(limits.staleness_limit for limits in self._list_open_limits(round_number))
+
+    def get_bank_count(self, round_number: int, configured_count: int) -> int:
+        """Return the fewest banks from which the default quorum of `round_number` may have been derived."""
+        return min(limits.bank_count or configured_count for limits in self._list_limits(round_number))
 
     def get_budget(self, round_number: int) -> Budget | None:
         """Return the budget while `round_number` was open, or None if it may have changed in that time."""

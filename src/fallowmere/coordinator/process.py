@@ -52,6 +52,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
             window_seconds=policy.window_seconds,
             staleness_limit=policy.staleness_limit,
             retention=node.run.retention,
+            bank_count=len(node.run.banks),
         )
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = create_replica(node, compact_chain, force_recovery)
