@@ -10,6 +10,9 @@ Found by the independent tester of scaling (a model).
 the job digest, so computing them again would break a run that is extended or gains a bank. A repeated `provision` therefore keeps those
 of the previous bundles, and the audit reads them from round 0.
 
+**Follow-up.** An independent tester of upgrades (a model) lowered `rounds.count` from 200 to 40 before any start, and the bundles kept
+`pretraining_rounds = 180`. `provision` cannot know whether a run has started, so it now refuses that, and names both values.
+
 **Limit.** A stored deployment keeps the options that it began with.
 
 **Test.** `tests/provisioning/test_implicit_settings.py`.

@@ -37,3 +37,15 @@ def test_extended_run_keeps_its_options_and_the_next_run_gets_its_own(tmp_path):
     assert provision_run(tmp_path, 100, algorithm="fedadam-finetune") == first
     next_run = provision_run(tmp_path, 100, algorithm="fedadam-finetune", seed=1)
     assert (first.options["pretraining_rounds"], next_run.options["pretraining_rounds"]) == (40, 80)
+
+
+def test_lower_round_count_never_cuts_the_fine_tuning_silently(tmp_path):
+    provision_run(tmp_path, 200, algorithm="fedadam-finetune")
+    path = tmp_path / "run.toml"
+    path.write_text(path.read_text().replace("count = 200", "count = 40"))
+    output = run_command("provision", path, "--output", tmp_path / "consortium", exit_code=1)
+    assert "to 180 if that run has started, and otherwise to 20" in output
+    for round_count in (180, 20):
+        options = {"pretraining_rounds": round_count}
+        training = provision_run(tmp_path, 40, algorithm="fedadam-finetune", options=options)
+        assert training.options["pretraining_rounds"] == round_count

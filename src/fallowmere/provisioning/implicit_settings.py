@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fallowmere.bilevel.registry import SIZE_DEPENDENT_OPTIONS, complete_options
 from fallowmere.config import OPERATOR_NAME, RUN_FILE_NAME, RunConfig, load_run
+from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.protocol.settings import DEFAULT_ROUND_COUNT
 from fallowmere.provisioning.category_keys import FINGERPRINT_FILE_NAME
@@ -55,6 +56,7 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
         note = f"These bundles are for a new run, which needs empty state directories: {differences}."
         return CompletedRun(new_run, note)
     same_run = replace(run, training=previous.training)
+    _check_fine_tuning(same_run, new_run)
     if is_version_one and job_path.parent.exists():
         write_atomically(job_path, job)
         if run.rounds.count is None and previous.rounds.count == DEFAULT_ROUND_COUNT:
@@ -66,3 +68,15 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
         "For a new run with today's defaults, change training.seed."
     )
     return CompletedRun(same_run, note)
+
+
+def _check_fine_tuning(same_run: RunConfig, new_run: RunConfig) -> None:
+    """Only the operator knows whether a run that would now end before its fine-tuning has started."""
+    kept, default = (run.training.options.get("pretraining_rounds", 0) for run in (same_run, new_run))
+    round_count = same_run.rounds.count or DEFAULT_ROUND_COUNT
+    if int(kept) > int(default):
+        raise InputError(
+            f"the previous bundles have pretraining_rounds = {kept}, which cuts the fine-tuning of a run of "
+            f"{round_count} rounds. Set training.options.pretraining_rounds to {kept} if that run "
+            f"has started, and otherwise to {default}"
+        )
