@@ -13,6 +13,7 @@ import pytest
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.predict import predict_table
+from tests.support.commands import run_command
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "encodings_9d71605"
 TABLE_PATH = FIXTURE_DIRECTORY / "table.parquet"
@@ -36,3 +37,14 @@ def test_scores_are_unchanged_also_after_another_export(tmp_path, model):
 
 def test_held_out_rows_are_unchanged(model):
     assert find_held_out_rows(TABLE_PATH, model.header.schema).tolist() == EXPECTED["is_held_out"].to_pylist()
+
+
+def test_evaluation_omits_equal_rows_that_the_released_model_has_fitted(tmp_path, model):
+    table = pq.read_table(TABLE_PATH).take([0] * 3000)
+    pq.write_table(table, tmp_path / "without_ids.parquet")
+    # 9d71605 told equal rows apart by their order, as is still done without ids.
+    was_held_out = find_held_out_rows(tmp_path / "without_ids.parquet", model.header.schema)
+    (bank_directory := tmp_path / "bank").mkdir()
+    pq.write_table(table.append_column("id", [np.arange(3000)]), bank_directory / "validation.parquet")
+    run_command("evaluate", tmp_path, "--data", bank_directory, "--write-held-out", tmp_path / "rows.parquet")
+    assert was_held_out[pq.read_table(tmp_path / "rows.parquet")["id"].to_numpy()].all()

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.histograms import ValueCounts, count_values
-from fallowmere.data.rows import Records, get_hashes, hash_category
+from fallowmere.data.rows import Records, get_hashes, hash_category, restore_round_amounts
 from fallowmere.data.scaling import ColumnProfile, Scaling, compute_magnitude
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import Vocabulary
@@ -35,9 +35,10 @@ def find_disagreements(records: Records, schema: Schema, scaling: Scaling) -> di
     """Return a description, such as "is null in every row", for each column of `records` that disagrees."""
     if len(records) == 0:
         return {}
-    scaled = scaling.scale_numbers(records["numeric"])
+    numbers = restore_round_amounts(records["numeric"])
+    scaled = scaling.scale_numbers(numbers)
     descriptions = {
-        name: _describe_numbers(records["numeric"][:, index], scaled[:, index], scaling.get_profile(index))
+        name: _describe_numbers(numbers[:, index], scaled[:, index], scaling.get_profile(index))
         for index, name in enumerate(schema.numeric)
     }
     hashes = get_hashes(records, "categorical", scaling.unifies_spellings)

@@ -19,21 +19,26 @@ MAX_UNSPLIT_ROW_COUNT = 4
 Keys = NDArray[np.uint64]
 
 
-def find_held_out_rows(validation_path: Path, schema: Schema) -> NDArray[np.bool_]:
+def find_held_out_rows(
+    validation_path: Path, schema: Schema, is_earlier_model: bool = False
+) -> NDArray[np.bool_]:
     """Return whether each row of a validation table is held out, in row order.
 
     The features decide. A frequent combination of them must be split, or every bank would hold out the same
     few combinations. Its rows are told apart by their ids, and without those by their order.
+    With `is_earlier_model`, a row must also be held out if all equal rows are told apart by their order.
     """
     batches = read_batches(validation_path, schema.feature_columns, schema=schema)
     keys = np.concatenate(
         [np.empty(0, np.uint64), *(_hash_features(encode_batch(batch, schema)) for batch in batches)]
     )
+    limit = np.uint64(HELD_OUT_SHARE * 2**64)
+    was_held_out = _mix_bits(_number_equal_keys(keys.copy())) < limit if is_earlier_model else np.True_
     _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
     if (is_frequent := counts[indices] > MAX_UNSPLIT_ROW_COUNT).any():
         ids = _hash_row_ids(validation_path, schema, is_frequent)
         keys[is_frequent] = _number_equal_keys(keys[is_frequent] + ids)
-    return _mix_bits(keys) < np.uint64(HELD_OUT_SHARE * 2**64)
+    return (_mix_bits(keys) < limit) & was_held_out
 
 
 def _hash_row_ids(table_path: Path, schema: Schema, mask: NDArray[np.bool_]) -> NDArray[np.uint32]:

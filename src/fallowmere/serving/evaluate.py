@@ -87,9 +87,13 @@ class EvaluationRows:
                 yield selected
 
 
-def select_held_out_rows(bank_directory: Path, schemas: Sequence[Schema]) -> EvaluationRows:
+def select_held_out_rows(
+    bank_directory: Path, schemas: Sequence[Schema], has_earlier_model: bool = False
+) -> EvaluationRows:
     """Return the rows of a bank's validation table that training under each of `schemas` holds out."""
     path = require_table(bank_directory, VALIDATION)
     return EvaluationRows(
-        path, schemas[0], np.logical_and.reduce([find_held_out_rows(path, schema) for schema in schemas])
+        path,
+        schemas[0],
+        np.logical_and.reduce([find_held_out_rows(path, schema, has_earlier_model) for schema in schemas]),
     )

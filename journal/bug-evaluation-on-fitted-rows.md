@@ -1,0 +1,16 @@
+# `evaluate --data` scored a model of 9d71605 on rows that it had fitted
+
+Found by the independent tester of upgrades (a model).
+
+**Symptom.** With many equal feature rows, 330 of the 402 evaluated rows had not been held out of the model's run.
+
+**Cause.** 9d71605 split equal rows by their order. They are now split by their ids.
+
+**Fix.** For a model with an earlier scaling, `evaluate` uses the rows that both splits hold out, since the run may have been resumed.
+
+**Cost.** Such an evaluation has only a tenth of the held-out rows that have frequent features.
+
+**Open.** A head that is fitted anew to a stored round uses the new split, so its scores differ from those of 9d71605 (up to 0.019 in the
+tester's case). Stored heads and exports are not affected.
+
+**Test.** `test_evaluation_omits_equal_rows_that_the_released_model_has_fitted` in `tests/serving/test_released_export.py`.
