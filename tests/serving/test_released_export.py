@@ -48,3 +48,12 @@ def test_evaluation_omits_equal_rows_that_the_released_model_has_fitted(tmp_path
     pq.write_table(table.append_column("id", [np.arange(3000)]), bank_directory / "validation.parquet")
     run_command("evaluate", tmp_path, "--data", bank_directory, "--write-held-out", tmp_path / "rows.parquet")
     assert was_held_out[pq.read_table(tmp_path / "rows.parquet")["id"].to_numpy()].all()
+
+
+@pytest.mark.xfail(strict=True, reason="a head for a stored round of 9d71605 is fitted under the new split")
+def test_index_holds_out_the_equal_rows_that_the_released_run_held_out(tmp_path, model):
+    table, masks = pq.read_table(TABLE_PATH).take([0] * 300), []
+    for form in (table, table.append_column("id", [np.arange(300)])):
+        pq.write_table(form, tmp_path / "validation.parquet")
+        masks.append(find_held_out_rows(tmp_path / "validation.parquet", model.header.schema))
+    np.testing.assert_array_equal(*masks)
