@@ -10,9 +10,14 @@ from cryptography import x509
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.replication import member
-from fallowmere.replication.errors import EtcdError
+from fallowmere.replication.errors import EtcdError, PeerError
 from fallowmere.replication.etcd_client import EtcdClient, create_etcd_session
 from fallowmere.replication.leadership import LeadershipLostError
+from fallowmere.replication.peer_http import connect_peer
+from fallowmere.replication.reports import Watermark
+from fallowmere.replication.service import PeerService
+from fallowmere.transport.client import create_session
+from fallowmere.transport.identity import Role
 from tests.support.records import create_record
 from tests.support.replica_cluster import WAIT_SECONDS, provision_replicas
 from tests.support.replica_tasks import (
@@ -61,6 +66,33 @@ async def test_revoked_replica_gets_no_state_and_loses_its_member(tmp_path, is_l
         await wait_until(lambda: not revoked.get_status().reachable_peers)
     paths = filter(lambda path: path.is_file(), revoked_node.state_directory.rglob("*"))
     assert not any(b"secret-" in path.read_bytes() for path in paths)
+
+
+async def test_request_that_is_open_during_its_senders_revocation_is_not_acknowledged(tmp_path, monkeypatch):
+    wait_for_watermark, is_open, is_revoked = PeerService.wait_for_watermark, asyncio.Event(), asyncio.Event()
+
+    async def answer_after_revocation(self, target):
+        if target != Watermark():
+            return await wait_for_watermark(self, target)
+        is_open.set()
+        return await is_revoked.wait()
+
+    monkeypatch.setattr(PeerService, "wait_for_watermark", answer_after_revocation)
+    async with (
+        run_replicas(tmp_path, provision_replicas(tmp_path, 3)) as replicas,
+        asyncio.timeout(WAIT_SECONDS),
+    ):
+        name, leadership = await wait_for_leader(replicas)
+        revoked_name, follower_name = replicas.keys() - {name}
+        node = load_replica_node(tmp_path, revoked_name)
+        async with create_session(node.credentials, Role.COORDINATOR) as session:
+            peer = connect_peer(node.run.get_server(follower_name).url, session, session)
+            request = asyncio.create_task(peer.wait_for_watermark(Watermark()))
+            await is_open.wait()
+            await leadership.write(dict.fromkeys(list_revocation_keys(node), b""))
+            is_revoked.set()
+            with pytest.raises(PeerError):
+                await request
 
 
 async def test_replica_that_lost_a_revocation_serves_no_state_until_it_has_caught_up(tmp_path):

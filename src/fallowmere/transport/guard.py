@@ -63,6 +63,9 @@ class Guard:
                 self._check_certificate(peer)
             self._serving_connections.add(connection)
             response = await self._handler(request)
+            if peer.role is Role.COORDINATOR and not response.prepared:
+                # The answer may acknowledge a write that follows the revocation of its sender.
+                self._check_certificate(peer)
         except RefusalError as error:
             response = self._refuse_request(request, peer, error)
         except web.HTTPRequestEntityTooLarge as error:
