@@ -14,7 +14,8 @@ an acknowledged round of the older, or a generation in which the older saw a lea
 that a replica which was absent during an override archives its rounds and rejoins by itself.
 
 **What failed first.** The first version dropped a last record that the mirror could not verify before it wrote the archive.
-One of 200 schedules showed that this can be a committed round. Now every truncation follows the archive.
+One of 200 schedules showed that this can be a committed round. Now only a damaged line of a round that the mirror has reached
+is dropped without one.
 
 **What remains.** Two of five replicas may return before the forced history has had a leader. Neither history then has a
 majority, and all wait with that cause until the operator moves one away. One of 600 schedules did this, because the script took

@@ -12,4 +12,4 @@ at its word.
 if the checksummed mirror has reached that round in a known format. Otherwise it is still refused, and the file is unchanged.
 
 **Test.** `test_mirror_with_any_sector_zeroed_is_intact_or_counts_as_empty` in `tests/replication/test_storage.py`, and
-`test_record_with_a_damaged_format_version_is_fetched_again` in `tests/simulation/test_damaged_disks.py`.
+`test_record_with_a_damaged_digit_is_fetched_again` in `tests/simulation/test_damaged_disks.py`.

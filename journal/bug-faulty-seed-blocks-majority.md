@@ -15,4 +15,4 @@ chosen seed that does not begin within 4 s counts as unreachable, and the rest m
 **What failed first.** The tester's script passed with that much, but one of three simulated schedules still hung in a join:
 the replica with the hung disk was still a source of blobs. Reports now say that a disk is stalled, which ends transfers from it.
 
-**Test.** The three tests `..._does_not_block_the_majority` in `tests/simulation/test_damaged_disks.py`.
+**Test.** The tests `..._does_not_block_the_majority` in `tests/simulation/test_damaged_disks.py`.

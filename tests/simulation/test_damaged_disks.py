@@ -1,6 +1,7 @@
 """One damaged or hung disk does not stop a healthy majority, and is repaired from it."""
 
 import asyncio
+import itertools
 import re
 import time
 
@@ -8,12 +9,14 @@ import pytest
 
 from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.replication.archive import ARCHIVE_DIRECTORY_NAME
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from fallowmere.replication.disk import STALL_SECONDS
 from fallowmere.replication.reports import Phase
 from fallowmere.replication.writes import HEAD_KEY
 from tests.simulation.consensus import check_scenario
+from tests.simulation.history_faults import PERMANENT_SECONDS
 from tests.simulation.scenario_steps import (
     get_machines,
     get_status,
@@ -54,6 +57,27 @@ def test_damaged_blob_of_an_unacknowledged_round_does_not_block_the_majority():
     check_scenario(inject_faults)
 
 
+def test_override_recovers_from_a_damaged_seed_without_the_third_replica():
+    async def inject_faults(replicas, workload, _):
+        leader, record = await stop_with_newest_leader(replicas, workload)
+        (leader.state_directory / BLOB_DIRECTORY_NAME / record.state).write_bytes(b"damaged")
+        # The follower that stays away must not be the only one with an acknowledged write.
+        states = {
+            name: machine.storage.state
+            for name, machine in replicas.machines.items()
+            if machine is not leader
+        }
+        absent_name, other_name = sorted(
+            states, key=lambda name: (states[name].watermark, states[name].has_staged_write)
+        )
+        for name in (leader.name, other_name):
+            replicas.start_replica(name, force_recovery=True)
+        await workload.wait_for_recovery([leader.name, other_name], round_count=2)
+        replicas.start_replica(absent_name)
+
+    check_scenario(inject_faults)
+
+
 def test_record_that_peers_have_only_in_their_mirrors_does_not_block_the_majority():
     async def inject_faults(replicas, workload, _):
         leader, record = await stop_with_newest_leader(replicas, workload)
@@ -84,16 +108,18 @@ def test_hung_disk_of_the_newest_replica_does_not_block_the_majority(phase):
     check_scenario(inject_faults)
 
 
-def test_record_with_a_damaged_format_version_is_fetched_again():
+@pytest.mark.parametrize("field", [b'"format_version":', b'"epoch":'])
+def test_record_with_a_damaged_digit_is_fetched_again(field):
     async def inject_faults(replicas, workload, _):
         await workload.wait_for_recovery(round_count=4)
         await stop_replicas(replicas)
         path = replicas.machines["replica-0"].state_directory / COMMIT_FILE_NAME
         content = path.read_bytes()
-        path.write_bytes(re.sub(rb'"format_version":\d', b'"format_version":7', content, count=1))
+        path.write_bytes(re.sub(field + rb"\d", field + b"7", content, count=1))
         await restart_replicas(replicas)
         await workload.wait_for_recovery()
         assert path.read_bytes().startswith(content)
+        assert not path.with_name(ARCHIVE_DIRECTORY_NAME).exists()
 
     check_scenario(inject_faults)
 
@@ -115,10 +141,34 @@ def test_seed_does_not_serve_without_a_blob_whose_only_holder_has_become_unreach
         replicas.etcd.pause_member(seed.name, 0.5)
         await replicas.kill_replica(holder.name)
         await asyncio.sleep(5.0)
-        assert get_status(seed).wait_reason.startswith("waiting for retained blobs")
+        assert get_status(seed).report.phase is not Phase.SERVING
+        assert holder.name in get_status(seed).wait_reason
         replicas.start_replica(holder.name)
         await wait_until(lambda: get_status(seed).report.phase is Phase.SERVING)
         assert digest in seed.storage.blobs.digests
+
+    check_scenario(inject_faults)
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_seed_that_lacks_an_old_blob_and_a_link_does_not_block_the_majority(has_rebooted):
+    async def inject_faults(replicas, workload, rng):
+        workload.has_whole_states = True
+        seed, _ = await stop_with_newest_leader(replicas, workload)
+        digest = read_commits(seed.state_directory)[0][1].state
+        for machine in replicas.machines.values() if has_rebooted else [seed]:
+            (machine.state_directory / BLOB_DIRECTORY_NAME / digest).unlink(missing_ok=True)
+        if has_rebooted:
+            seed.witness_path.unlink()
+        await restart_replicas(replicas)
+        if has_rebooted:
+            await wait_until(lambda: seed.name in replicas.etcd.running)
+            await asyncio.sleep(0.1)
+            replicas.etcd.pause_member(seed.name, 0.5)
+        other_name = rng.choice([name for name in replicas.machines if name != seed.name])
+        for direction in itertools.permutations((seed.name, other_name)):
+            replicas.links.block_link(*direction, PERMANENT_SECONDS)
+        workload.needs_all_replicas = False
 
     check_scenario(inject_faults)
 

@@ -1,7 +1,10 @@
 """A directory of another history erases no round, and an incomplete backup is refused unchanged."""
 
 import asyncio
+import errno
+import os
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -47,7 +50,11 @@ def test_directory_of_a_run_with_only_round_zero_is_refused():
     check_scenario(inject_faults)
 
 
-def test_abandoned_rounds_leave_a_log_only_under_the_override_and_are_archived():
+@pytest.mark.parametrize("has_hard_links", [True, False])
+def test_abandoned_rounds_leave_a_log_only_under_the_override_and_are_archived(has_hard_links, monkeypatch):
+    if not has_hard_links:
+        monkeypatch.setattr(os, "link", mock.Mock(side_effect=OSError(errno.EXDEV, "cross-device link")))
+
     async def inject_faults(replicas, workload, _):
         await workload.wait_for_recovery()
         backup = replicas.machines["replica-0"].read_relative_files()

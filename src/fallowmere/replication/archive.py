@@ -17,7 +17,7 @@ _INCOMPLETE_NAME = ".incomplete"
 
 
 def write_archive(state_directory: Path, mirror: Mirror, digests: Iterable[str]) -> None:
-    """Durably copy `state_directory` to the next `abandoned/<number>`. The blobs `digests` are hard links."""
+    """Durably copy `state_directory` to the next `abandoned/<number>`. Of the blobs, it keeps `digests`."""
     parent = state_directory / ARCHIVE_DIRECTORY_NAME
     directory = parent / _INCOMPLETE_NAME
     with suppress(FileNotFoundError):
@@ -25,7 +25,9 @@ def write_archive(state_directory: Path, mirror: Mirror, digests: Iterable[str])
     (directory / BLOB_DIRECTORY_NAME).mkdir(parents=True)
     for digest in digests:
         with suppress(FileNotFoundError):
-            os.link(state_directory / BLOB_DIRECTORY_NAME / digest, directory / BLOB_DIRECTORY_NAME / digest)
+            _link_file(
+                state_directory / BLOB_DIRECTORY_NAME / digest, directory / BLOB_DIRECTORY_NAME / digest
+            )
     sync_directory(directory / BLOB_DIRECTORY_NAME)
     mirror.copy_database(directory / MIRROR_FILE_NAME)
     for name in (STAGED_FILE_NAME, COMMIT_FILE_NAME):
@@ -35,3 +37,11 @@ def write_archive(state_directory: Path, mirror: Mirror, digests: Iterable[str])
     sync_directory(parent)
     sync_directory(state_directory)
     log_event("history_archived", directory=str(path))
+
+
+def _link_file(source: Path, destination: Path) -> None:
+    try:
+        os.link(source, destination)
+    except OSError:
+        # The file system has no hard links, or `blobs/` is on another one.
+        write_atomically(destination, source.read_bytes())

@@ -1,6 +1,7 @@
 """Keeps the retained blobs, and no others, on this replica: catch-up, repair, scrubbing and pruning."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
@@ -18,6 +19,8 @@ from fallowmere.replication.writes import HEAD_KEY, Head, StagedWrite
 
 MAINTENANCE_INTERVAL_SECONDS = 1.0
 TRANSFER_STALL_SECONDS = 0.25
+# How long a starting replica retries a reachable peer that its recovery quorum does not need.
+UNDECIDED_TIMEOUT_SECONDS = 5.0
 CONCURRENT_BLOB_COUNT = 8
 RECENT_WRITE_COUNT = 4
 SCRUB_PAUSE_SECONDS = 0.2
@@ -151,19 +154,25 @@ class Blobs:
     async def restore_retained_blobs(
         self, is_quorum: Callable[[Set[str]], bool], on_delay: Callable[[str], None]
     ) -> None:
-        """Fetch each missing retained blob, unless all reachable peers lack it and those pass `is_quorum`.
+        """Fetch each missing retained blob, unless the peers that say that they lack it pass `is_quorum`.
 
         This disk may have held one of a blob's two copies. Once the replica serves, another disk may be lost.
         """
+        deadline = math.inf
 
         async def restore_blob(digest: str) -> None:
+            nonlocal deadline
             lacking_names: set[str] = set()
             while digest in self._storage.index.retained_blobs:
                 names = [name for name in self._peers.list_sources() if name not in lacking_names]
                 is_copied, undecided_names = await self._request_blob(digest, names)
                 lacking_names.update(set(names).difference(undecided_names))
-                if is_copied or (not undecided_names and is_quorum(lacking_names)):
+                if is_copied:
                     return
+                if is_quorum(lacking_names):
+                    if not undecided_names or get_loop_time() > deadline:
+                        return
+                    deadline = min(deadline, get_loop_time() + UNDECIDED_TIMEOUT_SECONDS)
                 awaited_names = sorted(set(self._peers.names) - lacking_names)
                 on_delay(f"waiting for retained blobs from {', '.join(awaited_names)}")
                 await asyncio.sleep(RETRY_SECONDS)

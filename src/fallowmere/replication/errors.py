@@ -12,7 +12,7 @@ class SupersededError(FallowmereError):
 
 
 class UnjoinableError(SupersededError):
-    """A generation has no serving majority, because replicas fail to join its etcd cluster."""
+    """A generation has no serving majority, because its seed does not serve or replicas fail to join."""
 
 
 class HistoryConflictError(FallowmereError):

@@ -234,7 +234,7 @@ def _discount_disks(
         replace(
             report,
             phase=Phase.WAITING,
-            is_trusted=False,
+            is_trusted=report.is_forced and report.name not in foreign_names,
             lineage=replace(report.lineage, predecessors=()),
             watermark=Watermark(),
             has_staged_write=False,

@@ -251,7 +251,10 @@ class History:
 
     async def _truncate_log(self, record_count: int, is_overridden: bool) -> None:
         is_unverified = (record_count, self._unverified_digest) == (self.tail.round, self.tail.digest)
-        await self._abandon_rounds(record_count, is_overridden or is_unverified)
+        if is_unverified and not is_overridden and record_count <= self.storage.state.summary.head.round:
+            await self.storage.truncate_records(record_count)
+        else:
+            await self._abandon_rounds(record_count, is_overridden or is_unverified)
 
     async def _abandon_rounds(self, first_round: int, is_overridden: bool) -> None:
         if first_round > self.tail.round:

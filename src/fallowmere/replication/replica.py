@@ -135,9 +135,9 @@ class Replica:
         assembly = self._get_assembly()
         if reads_state and not self._has_caught_up():
             # This disk may lack the revocation of `name`. A recovery quorum has a replica that refuses it.
-            own, peers = assembly.get_report(), list(assembly.peers.reports.values())
-            is_accepted = all(name == peer.name or name in peer.health.round_trips for peer in peers)
-            if not is_accepted or check_recovery_quorum(own, peers, [self._name, *assembly.peers.names]):
+            own, peers = assembly.get_report(), assembly.peers.reports.values()
+            accepting = [peer for peer in peers if name == peer.name or name in peer.health.round_trips]
+            if check_recovery_quorum(own, accepting, [self._name, *assembly.peers.names]):
                 raise RefusalError(
                     Reason.UNAVAILABLE, f"replica {self._name} does not know the revocations yet"
                 )

@@ -338,7 +338,7 @@ class Supervisor:
             async with open_task_group() as tasks:
                 tasks.create_task(follower.follow_changes())
                 if not self.is_trusted:
-                    await self._blobs.restore_retained_blobs(self._is_recovery_quorum, self._set_wait_reason)
+                    await self._restore_retained_blobs()
                 await self._storage.start_witness()
                 self._blobs.start_maintenance()
                 self._backoff.reset()
@@ -352,6 +352,19 @@ class Supervisor:
             self.member_status = MemberStatus()
             if self.phase not in (Phase.SEEDING, Phase.JOINING):
                 self._set_phase(Phase.WAITING)
+
+    async def _restore_retained_blobs(self) -> None:
+        """Fetch what this disk lacks. A seed that cannot do so withdraws, because the others wait for it."""
+        delay_start_time: float | None = None
+
+        def note_delay(reason: str) -> None:
+            nonlocal delay_start_time
+            self._set_wait_reason(reason)
+            delay_start_time = delay_start_time or get_loop_time()
+            if self.phase is Phase.SEEDING and get_loop_time() - delay_start_time > UNJOINABLE_SECONDS:
+                raise UnjoinableError(reason)
+
+        await self._blobs.restore_retained_blobs(self._is_recovery_quorum, note_delay)
 
     async def _raise_when_unjoinable(self, generation: int) -> None:
         """End a generation whose etcd cluster has a leader, but is too slow or cut off for those it needs."""
