@@ -1,0 +1,52 @@
+# The model's quality after the fixes to its weights and its stop
+
+Mean average precision (AP) in the simulator at 22792a8, with the defaults, on data seeds that no constant was chosen on.
+
+## The delivered model, seeds 21-25, both heads
+
+| Data | Against the best evaluated round | Predicted over actual frauds |
+| --- | --- | --- |
+| 3 banks of 1M rows at 4% fraud, every tenth round | At most 0.8% lower | 0.88-1.02 |
+| 20 typical banks, every fifth round | At most 2.6% lower (3.8% at 88f9dc1) | 0.95-1.15 |
+
+A source with mostly false fraud labels got 0.08-0.18 of a clean source's weight, in 30 runs with three forms of errors.
+
+With six banks, the ratio fell to 0.8 on development seeds, and once to 0.6 with ten. The trusted tables themselves had that few frauds.
+On the data below it is outside 0.8-1.25 for one `drifting` seed (1.4), and for `misconfigured`, where trusted labels are wrong too.
+
+## Against 9d71605, seeds 11-13
+
+20 banks, and 8 for `wide`. Single runs differ by up to 6% in either direction, and by more for `wide`.
+
+| Regime | Private heads | Global head |
+| --- | --- | --- |
+| typical | -0.6% | -0.4% |
+| conflicting | -1.5% | -1.8% |
+| corrupted | -1.4% | -0.4% |
+| clean | -0.2% | -0.1% |
+| disputed | -0.1% | -0.8% |
+| irregular | **-2.8%** | **-2.4%** |
+| drifting | -0.9% | -0.3% |
+| misconfigured | -1.1% | +0.1% |
+| wide | +3.8% | +7.3% |
+
+The loss on `irregular` appeared with cd0e201. The probable reason is that a small consortium has few fraud labels, and the
+weights discount some that the noise model could have used. The 600-bank job and the public data were not measured again.
+
+## The global head against 8a9433c
+
+The project lead (a model) had found AP 6-9% below that of 8a9433c on three consortia of 60 small banks. That did not repeat on
+`typical` seeds 31-33: 9d71605 is 5-10% above 8a9433c, and 22792a8 5-12%. The lead's own data was not used, so the finding is not refuted.
+
+## FedNest with a global head
+
+It reaches only 1.7 times the AP of random scores in the contract test on small banks. No defect was found: the ratio is 5.3 after 20
+rounds, and falls as AP on the 19 trusted frauds reaches 1. With FedBiO's `embedding_step` of 2.4 instead of 13, it ends at 6.9.
+
+## Open
+
+`tests/models/test_known_issues.py` shows three defects. An independent tester (a model) found the first two.
+
+- `explain` takes a source's false labels as independent of the score, so a rule that flags the riskiest rows looks exact. No fix was tried.
+- With 300 trusted rows, a baseline predicts 0.2 to 2.6 times a bank's frauds. It has no other unfitted rows to calibrate on.
+- The late overfitting of tables in [bug-source-weights-ignore-noise.md](bug-source-weights-ignore-noise.md).

@@ -1,0 +1,40 @@
+"""Open defects of the delivered model and of its explanation. See journal/model-after-fixes.md."""
+
+import pytest
+
+from fallowmere.bilevel.registry import complete_options
+from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.serving.explain import explain_labels
+from tests.models.test_fraud_model import write_banks
+from tests.support.synthetic_banks import open_local_bank, run_simulator, write_consortium
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="explain takes false labels as independent of the score")
+def test_explain_finds_the_errors_of_a_source_that_flags_all_risky_rows(tmp_path):
+    def compute_rates(draw):
+        return (draw.sources == 2) * (draw.probabilities > 0.1)
+
+    directory = write_consortium(tmp_path / "data", 0, [-7] * 3, (40_000, 5000, 1), 2, compute_rates)
+    entries = explain_labels(run_simulator(directory, 25).get_model(), open_local_bank(directory), 1).sources
+    # About two thirds of that source's fraud labels are false.
+    assert {entry.source: entry.error_rate for entry in entries if entry.label}["noisy"] > 0.5
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="300 rows do not determine an overfitted model's mean score")
+def test_baseline_is_calibrated_at_each_bank_with_few_trusted_rows(tmp_path):
+    directory = tmp_path / "data"
+    generate_data(directory, GeneratorSettings(bank_count=6, trusted_rows=300, test_frauds=100), 1)
+    options = complete_options("fedadam", {}, round_count=150, bank_count=6)
+    for bank in run_simulator(directory, 150, algorithm="fedadam", options=options).evaluate().banks.values():
+        assert 0.5 < bank.mean_score / bank.fraud_rate < 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the stop keeps the latest tables, which overfit here")
+def test_run_with_mostly_false_labels_keeps_its_quality_until_the_end(tmp_path):
+    banks = {"rare": (-7.5, 15_000), "typical": (-6, 2000), "frequent": (-5, 15_000), "untrusted": (-6, 1)}
+    write_banks(tmp_path, banks, 2, is_noisy=True)
+    for seed in range(1, 5):
+        early, final = (
+            run_simulator(tmp_path, count, head="global", seed=seed).evaluate() for count in (25, 150)
+        )
+        assert final.mean_average_precision > 0.97 * early.mean_average_precision, seed
