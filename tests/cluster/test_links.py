@@ -3,11 +3,13 @@ import os
 import socket
 import time
 from contextlib import ExitStack, asynccontextmanager, closing
+from pathlib import Path
+from unittest import mock
 
 from benchmarks.cluster.evidence import compute_peak_bytes
 from fallowmere.cluster.faults.links import LinkRule, LinkTable, Shaper
 from fallowmere.cluster.faults.network import TrafficRecord
-from fallowmere.cluster.faults.socket_owners import SocketOwners
+from fallowmere.cluster.faults.socket_owners import TABLE_READ_COUNT, SocketOwners
 
 A, B = frozenset({"a"}), frozenset({"b"})
 
@@ -86,6 +88,14 @@ def test_one_listing_attributes_all_open_connections_and_later_ones_get_another(
         assert owners.find_owner(first, address, {os.getpid(): "earlier"}) == "earlier"
         assert owners.find_owner(second, address, {}) == "earlier"
         assert owners.find_owner(connect(), address, {os.getpid(): "later"}) == "later"
+
+
+def test_waiting_lookups_of_closed_connections_share_the_reads_of_the_socket_table():
+    owners, accepted_at = SocketOwners(), time.monotonic()
+    with mock.patch.object(Path, "open", autospec=True, side_effect=Path.open) as open_file:
+        for port in range(1, 51):
+            assert owners.find_owner(("127.0.0.1", port), ("127.0.0.1", port), {}, accepted_at) is None
+    assert open_file.call_count == TABLE_READ_COUNT
 
 
 def test_peak_is_taken_over_sliding_windows():

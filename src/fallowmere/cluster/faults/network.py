@@ -77,11 +77,12 @@ class ProxyNetwork:
         if self._nodes[self._names_by_port[port]].child is None:
             # etcd redials a dead peer 40 times a second, and finding the source takes milliseconds.
             return
-        children = (self._nodes[server.name].child for server in self._run.servers)
-        names_by_pid = {child.pid: child.name for child in children if child}
+        accepted_at = time.monotonic()
         addresses = writer.get_extra_info("peername"), (ADVERTISED_HOST, port)
         async with self._owners_lock:
-            owner = await asyncio.to_thread(self._owners.find_owner, *addresses, names_by_pid)
+            children = (self._nodes[server.name].child for server in self._run.servers)
+            names_by_pid = {child.pid: child.name for child in children if child}
+            owner = await asyncio.to_thread(self._owners.find_owner, *addresses, names_by_pid, accepted_at)
         source = EXTERNAL_SOURCE if owner is None else owner
         await self._relay_connection(
             source, port, (reader, writer), await self._connect_backend(source, port)
