@@ -13,3 +13,6 @@ tell an undone edit from a third run with the first one's settings, and that run
 bank holds. The added bank therefore still exits, and names the cause, until it gets that file.
 
 **Test.** `test_new_run_gets_a_category_key_that_a_departed_bank_lacks` in `tests/provisioning/test_key_changes.py`.
+
+**Second check.** An independent tester of revocation (a model) showed that one damaged key then made `provision` fail
+halfway. Such a file becomes `category-invalid.key` (`test_damaged_category_key_can_be_replaced`).

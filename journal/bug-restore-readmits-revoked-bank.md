@@ -25,3 +25,8 @@ file at each aggregator, and one request per coordinator at each start of a serv
 
 **Test.** `test_restore_keeps_a_revocation_that_one_server_knows` in
 `tests/provisioning/test_restored_revocations.py`.
+
+**Second check.** An independent tester of revocation (a model) saw the revoked bank get an assignment in 4 of 8 restores
+in which only a follower knew. The future leader had refused that follower's report while it was catching up, and led
+before the retry. It now holds the report for up to 5 s. That narrows the race, and has no test of its own: a server that
+starts late still reports late.

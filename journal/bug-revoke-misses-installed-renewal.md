@@ -18,3 +18,6 @@ server has seen.
 
 **Test.** `test_revocation_covers_certificates_that_only_the_holder_has` in `tests/provisioning/test_key_changes.py`;
 its `rekey` case is expected to fail.
+
+**Second check.** An independent tester of revocation (a model) showed that the renewals of a certificate which only a
+server had seen were not covered. They are now.

@@ -22,7 +22,7 @@ PLANTED_BUGS = {
         Mutation(
             "fallowmere.aggregator.accumulator:Accumulator._include_payloads",
             "self._take_payload(key)",
-            "self._take_payload(key) and self._take_payload(next(iter(self._offsets)))",
+            "self._take_payload(key) and self._take_payload((next(iter(self._offsets)), ''))",
         ),
     ],
     "publish_before_commit": [

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings, Promise, Verdict
 from fallowmere.audit.rounds import check_quorum
+from fallowmere.audit.settings_history import Budget, RoundLimits, SettingsHistory
 from fallowmere.protocol.records import Contribution
-from fallowmere.protocol.settings import RoundSettings
+from fallowmere.protocol.settings import RetentionSettings, RoundSettings
 from tests.protocol.script import LAYOUT, POLICY
 from tests.support.records import create_initial_record
 
@@ -21,7 +22,7 @@ def test_18_of_600_banks_were_the_default_quorum_of_version_1(version, expected)
     contributions = tuple(Contribution(bank, "digest", 0) for bank in banks[:18])
     record = replace(initial, format_version=version, round=1, quorum=18, contributions=contributions)
     findings = Findings(Promise.QUORUM, "merged rounds")
-    check_quorum(
-        [initial, record], LeaderEvidence(), SimpleNamespace(banks=banks, rounds=RoundSettings()), findings
-    )
+    run = SimpleNamespace(banks=banks, rounds=RoundSettings())
+    history = SettingsHistory([], RoundLimits(Budget(1, 1), 1, RetentionSettings()))
+    check_quorum([initial, record], LeaderEvidence(), run, history, findings)
     assert findings.create_report().verdict is expected

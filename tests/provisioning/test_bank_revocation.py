@@ -28,6 +28,7 @@ async def test_restarted_servers_serve_nobody_until_they_know_the_revocations(cl
     wiped_names = "leaf", "root", cluster.coordinator_names[0]
     for name in wiped_names:
         await asyncio.to_thread(shutil.rmtree, cluster.get_state_directory(name))
+        (cluster.get_bundle(name) / "revoked.json").unlink()
     cluster.start_members(*wiped_names)
 
     async def wait_for_refusal(name, server_name):

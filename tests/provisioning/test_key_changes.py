@@ -153,3 +153,11 @@ def test_server_with_a_damaged_revocation_cache_starts_and_waits_for_the_list(ou
     assert not node.revocations.is_current
     node.revocations.add([17])
     assert 17 in load_member(output, "aggregator-0").revocations
+
+
+def test_damaged_category_key_can_be_replaced(output):
+    (get_bundle_directory(output, "bank-a") / "category.key").write_bytes(b"")
+    provision(create_run(), output, replaces_category_key=True)
+    assert (
+        load_member(output, "bank-a").load_category_key() == load_member(output, "bank-b").load_category_key()
+    )

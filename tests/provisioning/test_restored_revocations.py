@@ -34,10 +34,9 @@ async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_back
     await cluster.wait_for_contribution(revoked)
     cluster.output_directory = backup
     first_round = await cluster.revoke_member(revoked)
-    assert (
-        serial
-        in cluster.list_events(cluster.list_coordinators_by_term()[0], "certificates_revoked")[-1]["serials"]
-    )
+    event = cluster.list_events(cluster.list_coordinators_by_term()[0], "certificates_revoked")[-1]
+    # The second is the serial number of the certificate's next renewal.
+    assert {serial, serial + 1} <= set(event["serials"])
     await cluster.wait_for_rounds(5)
     assert revoked not in {entry.bank for entry in cluster.list_contributions(first_round)}
 

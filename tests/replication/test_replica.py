@@ -161,7 +161,14 @@ async def test_blobs_are_replicated_repaired_and_pruned(tmp_path, monkeypatch):
         assert await replicas[slow_name].get_blob(records[-1].state) == b"3"
         unread_path = tmp_path / fast_name / "blobs" / records[-2].state
         unread_path.write_bytes(b"corrupt")
-        await wait_until(lambda: unread_path.exists() and unread_path.stat().st_size == 1)
+
+        def is_repaired():
+            try:
+                return unread_path.stat().st_size == 1
+            except FileNotFoundError:
+                return False
+
+        await wait_until(is_repaired)
         with pytest.raises(RefusalError) as refusal:
             await replicas[fast_name].get_blob(compute_digest(b"abandoned"))
         assert refusal.value.reason is Reason.NOT_FOUND

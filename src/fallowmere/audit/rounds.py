@@ -38,7 +38,7 @@ def check_quorum(
     """Check that every merged round has its quorum of banks' updates, and that no aborted attempt merged."""
     for record in records[1:]:
         settings, configured_count = run.rounds, history.get_bank_count(record.round, len(run.banks))
-        if records[0].format_version == 1:
+        if 1 in (records[0].format_version, record.format_version):
             settings = apply_version_one_cohort(settings, configured_count)
         quorum = settings.quorum or resolve_cohort(settings, configured_count)[1]
         findings.checked["merged rounds"] += 1

@@ -13,6 +13,7 @@ from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.replica import Replica
+from fallowmere.transport.guard import REVOCATION_WAIT_SECONDS
 from fallowmere.transport.identity import Credentials, Role
 from fallowmere.transport.link import (
     CLOSE_TIMEOUT_SECONDS,
@@ -85,7 +86,8 @@ async def handle_revocation(election: Election, request: web.Request) -> web.Res
     """Answer once the revocation is durable."""
     peer = get_peer(request, Role.OPERATOR, Role.COORDINATOR, Role.AGGREGATOR)
     node = election.node
-    if peer.role is Role.COORDINATOR and not node.revocations.is_current:
+    # The request waits, so that it takes effect before this replica can lead.
+    if not await node.revocations.wait_until_current(REVOCATION_WAIT_SECONDS):
         raise RefusalError(
             Reason.UNAVAILABLE, f"{node.name} does not know yet whether {peer.name} is revoked"
         )

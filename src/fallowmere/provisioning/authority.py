@@ -131,12 +131,12 @@ class Authority:
         )
         self.add_issuance(issuance)
 
-    def revoke_certificates(self, name: str) -> None:
-        """Mark every certificate of `name` as revoked, with the renewals that the registry may lack."""
+    def revoke_certificates(self, name: str, unregistered_serials: Iterable[int] = ()) -> None:
+        """Revoke every certificate of `name`, its `unregistered_serials`, and the next renewals of each."""
+        serials = [serial for issuance in self.get_issuances(name) for serial in issuance.list_serials()]
         self.revoke_serials(
             get_renewal_serial(serial, renewal_count)
-            for issuance in self.get_issuances(name)
-            for serial in issuance.list_serials()
+            for serial in (*serials, *unregistered_serials)
             for renewal_count in range(UNREGISTERED_RENEWAL_COUNT + 1)
         )
 

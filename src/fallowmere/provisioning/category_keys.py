@@ -5,6 +5,7 @@ from concurrent.futures import Executor
 from pathlib import Path
 
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, RunConfig
+from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.privacy.keys import CategoryKey, encode_category_key, read_category_key
 from fallowmere.provisioning.authority import Authority
@@ -27,7 +28,10 @@ def discard_category_key(authority_directory: Path, bundles_directory: Path) -> 
     """Set aside the key in every bundle, so that `supply_category_key` generates another."""
     for path in bundles_directory.glob(f"*/{CATEGORY_KEY_FILE_NAME}"):
         # This may be the only copy, and the earlier run's model is unreadable without it.
-        path.replace(path.with_stem(f"{path.stem}-{read_category_key(path).fingerprint:08x}"))
+        try:
+            path.replace(path.with_stem(f"{path.stem}-{read_category_key(path).fingerprint:08x}"))
+        except InputError:
+            path.replace(path.with_stem(f"{path.stem}-invalid"))
     (authority_directory / FINGERPRINT_FILE_NAME).unlink(missing_ok=True)
 
 

@@ -187,7 +187,8 @@ def _revoke_at_servers(
             *(entry.serial for entry in authority.list_issuances()),
         }
         unknown_serials = {name: entries - known_serials for name, entries in presented_serials.items()}
-        authority.revoke_serials(serial for name in names for serial in unknown_serials.get(name, ()))
+        for name in names:
+            authority.revoke_certificates(name, presented_serials.get(name, ()))
         all_serials = authority.list_revoked_serials()
     if all_serials != serials:
         leader = asyncio.run(publish_revocations(operator, all_serials, timeout_seconds))
