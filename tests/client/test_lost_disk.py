@@ -153,8 +153,11 @@ async def test_wiped_bank_learns_its_usage_before_it_uploads(deployment):
     await deployment.stop_process("bank-b")
     start_bank(deployment, "bank-a")
     await deployment.wait_until(lambda: deployment.list_events("bank-a", "caught_up"))
-    assert not deployment.list_events("bank-a", "upload_started")
     await deployment.stop_process("bank-a")
+    catch_up = deployment.list_events("bank-a", "caught_up")[0]
+    assert catch_up["usage_bytes"] > sum(upload["size"] for upload in uploads)
+    for upload in deployment.list_events("bank-a", "upload_started"):
+        assert upload["monotonic"] > catch_up["monotonic"]
     charges = read_meter(deployment.get_state_directory("bank-a")).charges
     assert sum(byte_count for _, byte_count in charges) > sum(upload["size"] for upload in uploads) > 0
 
