@@ -25,6 +25,6 @@ trusted rows decide within the bound.
 
 ## Limits
 
-A source's false-positive rate is taken as constant, although a rule engine's depends on the features. That biases the
-estimated probabilities, and not the order within a source. The noise here is injected; real chargeback errors were not
+A source's false-positive rate is taken as constant, unless the source has clearly more fraud labels than its scores admit
+([bug-explain-clears-rule-source.md](bug-explain-clears-rule-source.md)). The noise here is injected; real chargeback errors were not
 available.

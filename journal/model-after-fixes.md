@@ -45,8 +45,7 @@ rounds, and falls as AP on the 19 trusted frauds reaches 1. With FedBiO's `embed
 
 ## Open
 
-`tests/models/test_known_issues.py` shows three defects. An independent tester (a model) found the first two.
+`tests/models/test_known_issues.py` shows two defects. An independent tester (a model) found the first.
 
-- `explain` takes a source's false labels as independent of the score, so a rule that flags the riskiest rows looks exact. No fix was tried.
 - With 300 trusted rows, a baseline predicts 0.2 to 2.6 times a bank's frauds. It has no other unfitted rows to calibrate on.
 - The late overfitting of tables in [bug-source-weights-ignore-noise.md](bug-source-weights-ignore-noise.md).

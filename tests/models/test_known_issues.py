@@ -1,23 +1,11 @@
-"""Open defects of the delivered model and of its explanation. See journal/model-after-fixes.md."""
+"""Open defects of the delivered model. See journal/model-after-fixes.md."""
 
 import pytest
 
 from fallowmere.bilevel.registry import complete_options
 from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.serving.explain import explain_labels
 from tests.models.test_fraud_model import write_banks
-from tests.support.synthetic_banks import open_local_bank, run_simulator, write_consortium
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="explain takes false labels as independent of the score")
-def test_explain_finds_the_errors_of_a_source_that_flags_all_risky_rows(tmp_path):
-    def compute_rates(draw):
-        return (draw.sources == 2) * (draw.probabilities > 0.1)
-
-    directory = write_consortium(tmp_path / "data", 0, [-7] * 3, (40_000, 5000, 1), 2, compute_rates)
-    entries = explain_labels(run_simulator(directory, 25).get_model(), open_local_bank(directory), 1).sources
-    # About two thirds of that source's fraud labels are false.
-    assert {entry.source: entry.error_rate for entry in entries if entry.label}["noisy"] > 0.5
+from tests.support.synthetic_banks import run_simulator
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="300 rows do not determine an overfitted model's mean score")

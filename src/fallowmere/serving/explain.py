@@ -21,11 +21,13 @@ from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, compute_source_ra
 from fallowmere.models.model import Model
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.serving.checkpoints import LocalBank
-from fallowmere.serving.label_noise import BIN_SCORES, count_scores, fit_label_noise
+from fallowmere.serving.label_noise import BIN_SCORES, Floats, count_scores, find_bins, fit_label_noise
+from fallowmere.serving.score_calibration import fit_score_calibration
 from fallowmere.training.blobs import SharedModel
 from fallowmere.training.job import restore_model
 
 WEIGHT_SAMPLE_SIZE = 20_000
+_CANDIDATE_DTYPE = np.dtype([("probability", float), ("score", float), ("path", object), ("row", int)])
 
 
 class SourceWeight(msgspec.Struct, frozen=True):
@@ -75,34 +77,43 @@ def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
     architecture = restore_model(model.header.settings, schema, model.header.dimensions)
     parameters = bank.personalize_model(model)
     scaling = model.scaling.restore_null_codes(parameters)
-    groups: defaultdict[tuple[str, int], _Group] = defaultdict(_Group)
+    trusted = bank.open_data(model).trusted.read(MAX_CALIBRATION_ROWS)
+    trusted_scores = architecture.score(parameters, trusted)
+    calibration = fit_score_calibration(trusted_scores, trusted.segment, trusted.label)
+    groups: defaultdict[str, list[_Group]] = defaultdict(
+        lambda: [_Group(label, suspect_count) for label in (0, 1)]
+    )
     column_names = [*schema.feature_columns, schema.label, schema.source]
     for batch in read_batches(require_table(bank.data_directory, TRAIN), column_names, schema=schema):
         rows = scaling.transform_records(encode_batch(batch, schema), schema)
         scores = architecture.score(parameters, rows)
+        probabilities = calibration.adjust_scores(scores, rows.segment)
         sources, source_indices = encode_categories(batch, schema.source, scaling.unifies_spellings)
         codes = 2 * source_indices + rows.label.astype(int)
         for code in np.unique(codes).tolist():
-            groups[sources[code // 2], code % 2].add_rows(
-                batch, scores, codes == code, code % 2, suspect_count
-            )
-    trusted = bank.open_data(model).trusted.read(MAX_CALIBRATION_ROWS)
+            groups[sources[code // 2]][code % 2].add_rows(batch, scores, probabilities, codes == code)
+    histograms = np.array([group.histogram for pair in groups.values() for group in pair])
     noise = fit_label_noise(
-        np.array([group.histogram for group in groups.values()]),
-        np.array([label for _, label in groups], bool),
-        architecture.score(parameters, trusted),
+        histograms.reshape(-1, 2, len(BIN_SCORES)),
+        calibration.adjust_scores(trusted_scores, trusted.segment),
         trusted.label,
     )
     weights = _compute_weights(architecture, model, bank)
     entries: list[SourceWeight] = []
     suspects: dict[int, list[SuspectLabel]] = {1: [], 0: []}
-    for index, ((source, label), group) in enumerate(groups.items()):
-        weight = weights.get((model.scaling.get_source_rank(source), label))
-        error_rate = np.average(noise.compute_error_probabilities(index, BIN_SCORES), weights=group.histogram)
-        entries.append(SourceWeight(source, label, int(group.histogram.sum()), weight, float(error_rate)))
-        for score, path, row in group.candidates:
-            probability = float(noise.compute_error_probabilities(index, np.array(score)))
-            suspects[label].append(SuspectLabel(path, row, source, label, score, probability))
+    for index, (source, pair) in enumerate(groups.items()):
+        for label, group in enumerate(pair):
+            if not (row_count := int(group.histogram.sum())):
+                continue
+            weight = weights.get((model.scaling.get_source_rank(source), label))
+            error_count = noise.compute_error_probabilities(index, label, BIN_SCORES) @ group.histogram
+            entries.append(SourceWeight(source, label, row_count, weight, float(error_count / row_count)))
+            errors = noise.compute_error_probabilities(index, label, group.candidates["probability"])
+            for candidate in np.argsort(-errors, stable=True)[:suspect_count]:
+                _, score, path, row = group.candidates[candidate].item()
+                suspects[label].append(
+                    SuspectLabel(path, row, source, label, score, float(errors[candidate]))
+                )
     entries.sort(key=lambda entry: (-entry.label, entry.error_rate, entry.source))
     top_suspects = (
         heapq.nlargest(suspect_count, found, attrgetter("error_probability")) for found in suspects.values()
@@ -111,19 +122,24 @@ def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
 
 
 class _Group:
-    """The scores of the rows with one source and label, and those of them that contradict it most."""
+    """The rows with one source and label: their histogram, and in each bin those that contradict it most."""
 
-    def __init__(self) -> None:
+    def __init__(self, label: int, candidates_per_bin: int) -> None:
+        self._sign, self._candidates_per_bin = 2 * label - 1, candidates_per_bin
         self.histogram = np.zeros(len(BIN_SCORES), np.intp)
-        self.candidates: list[tuple[float, str, int]] = []
+        self.candidates = np.empty(0, _CANDIDATE_DTYPE)
 
-    def add_rows(self, batch: Batch, scores: Vector, mask: NDArray[np.bool_], label: int, count: int) -> None:
-        """Add the rows `mask` of `batch`, and keep `count` candidates."""
-        scores, row_numbers = scores[mask], batch.row_numbers[mask]
-        self.histogram += count_scores(scores)
-        for index in np.argsort(scores if label else -scores)[:count]:
-            self.candidates.append((float(scores[index]), str(batch.path), int(row_numbers[index])))
-        self.candidates = sorted(self.candidates, reverse=not label)[:count]
+    def add_rows(self, batch: Batch, scores: Vector, probabilities: Floats, mask: NDArray[np.bool_]) -> None:
+        """Add the rows `mask` of `batch`. `probabilities` are the calibrated `scores`."""
+        self.histogram += count_scores(probabilities[mask])
+        added = np.empty(np.count_nonzero(mask), _CANDIDATE_DTYPE)
+        added["probability"], added["score"] = probabilities[mask], scores[mask]
+        added["path"], added["row"] = str(batch.path), batch.row_numbers[mask]
+        candidates = np.concatenate([self.candidates, added])
+        order = np.argsort(self._sign * candidates["probability"], stable=True)
+        bins = self._sign * find_bins(candidates["probability"][order])
+        ranks = np.arange(len(bins)) - np.searchsorted(bins, bins)
+        self.candidates = candidates[order[ranks < self._candidates_per_bin]]
 
 
 def _compute_weights(
