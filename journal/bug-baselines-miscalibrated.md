@@ -25,4 +25,9 @@ the default algorithm on eight consortia: its error there is that of the trusted
 **Limit.** Only the sum of the scores is calibrated; an overfitted baseline's single scores stay too extreme. A run that an
 earlier release began lacks the marker `RATE_CALIBRATION`, and exports the scores that it did before.
 
+**Failed attempts for few trusted rows.** On samples of 270 trusted rows, the 5th and 95th percentiles of the ratio are 0.32-2.23 for
+`fedadam` and 0.36-1.89 for `fedadam-finetune`. The posterior rate alone spans 0.75-2.05. A blend of both tables' shifts gave 0.42-1.88 and
+0.72-1.92, but lowered `fedadam` with 1,800 rows (median 0.84 to 0.79). A Gaussian fit of the logits gave 0.48-1.49 and 0.17-0.96, a kernel
+density 0.39-1.92 and 0.45-2.17, and the legitimate noisy rows 0.81-3.65 and 0.91-2.81. None was adopted.
+
 **Test.** `tests/models/test_baseline_calibration.py`.

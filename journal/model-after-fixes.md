@@ -49,3 +49,8 @@ rounds, and falls as AP on the 19 trusted frauds reaches 1. With FedBiO's `embed
 
 - With 300 trusted rows, a baseline predicts 0.2 to 2.6 times a bank's frauds. It has no other unfitted rows to calibrate on.
 - The late overfitting of tables in [bug-source-weights-ignore-noise.md](bug-source-weights-ignore-noise.md).
+
+In round 25 of 67, a bank without trusted rows can predict 1.26 times its frauds, where 9d71605 gave 1.12 with other BLAS kernels. That case of
+`test_calibrated_scores_sum_to_the_number_of_frauds` is now expected to fail. The converged model is tested with the same tolerance.
+
+With 430 columns instead of 17 on ten banks, three runs of 25 rounds kept 41%, 73% and 66% of the AP. The cause of the first was not found.

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import msgspec
 import numpy as np
 import pytest
+from threadpoolctl import threadpool_limits
 
 from fallowmere.bilevel.default import FallowmereOptions
 from fallowmere.bilevel.default.gradient_objective import GradientSource
@@ -30,6 +31,7 @@ def test_tempered_loss_rises_with_a_worse_ranking_but_not_with_overconfidence():
 
 
 @pytest.mark.parametrize(("seed", "head"), [(0, "local"), (1, "global"), (2, "local")])
+@threadpool_limits.wrap(limits=1)
 def test_run_with_many_irrelevant_columns_does_not_keep_an_early_model(tmp_path, seed, head):
     directory = write_consortium(tmp_path / "data", seed, [-9] * 3, (20_000, 500, 1), 600, lambda draw: 0.008)
     simulator = run_simulator(directory, 1, head=head, seed=seed)
