@@ -15,6 +15,7 @@ from fallowmere.config import AggregatorConfig, load_node
 from fallowmere.protocol.bank_messages import Heartbeat, Offer
 from fallowmere.protocol.routing import SilenceEstimator, rank_aggregators
 from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.transport.diagnosis import UplinkTimeoutError
 from fallowmere.transport.frames import send_frame
 from fallowmere.transport.routes import SESSION_PATH
 from fallowmere.transport.server import serve
@@ -84,6 +85,17 @@ async def test_upload_to_a_silent_aggregator_ends_and_the_bank_returns_later(clu
     with pytest.raises(ChannelReplacedError):
         await channel.receive_notice()
     await wait_for_aggregator(router, first)
+
+
+async def test_bank_returns_to_a_cut_uplink_only_if_no_other_aggregator_serves(cluster):
+    router, first, second = cluster
+    (await router.wait_for_channel()).fail(UplinkTimeoutError("no byte arrives"))
+    channel = await wait_for_aggregator(router, second)
+    notice = asyncio.create_task(channel.receive_notice())
+    assert not (await asyncio.wait([notice], timeout=4))[0]
+    second.is_serving = False
+    await wait_for_aggregator(router, first)
+    await asyncio.gather(notice, return_exceptions=True)
 
 
 async def test_bank_leaves_an_aggregator_that_does_not_serve(cluster):

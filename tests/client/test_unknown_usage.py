@@ -6,6 +6,7 @@ import time
 import pytest
 
 from fallowmere.client import meter as meter_module
+from fallowmere.client.endpoint import MAX_RETRY_SECONDS
 from fallowmere.client.meter import Meter, get_start_reserve, open_client_meter
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
@@ -80,3 +81,11 @@ def test_bank_that_loses_its_disk_before_each_catch_up_has_one_start_reserve(tmp
         with open_client_meter(tmp_path_factory.mktemp("state"), create_policy(40_000_000)) as meter:
             times += list_connection_times(meter, clock, WINDOW_SECONDS / 3)
     assert len(times) * HANDSHAKE_BYTES <= get_start_reserve(40_000_000)
+
+
+@pytest.mark.xfail(strict=True, reason="refused handshakes use up the start reserve")
+def test_bank_can_connect_within_the_retry_interval_after_many_refusals(tmp_path, clock):
+    with open_client_meter(tmp_path, create_policy(40_000_000)) as meter:
+        while not meter.get_delay(REQUEST_OVERHEAD_BYTES):
+            meter.count_bytes(6 * HANDSHAKE_BYTES)
+        assert meter.get_delay(REQUEST_OVERHEAD_BYTES) <= MAX_RETRY_SECONDS

@@ -87,6 +87,18 @@ def test_null_code_is_null_only_at_its_bank(tmp_path, code):
         assert null != pytest.approx(large, rel=1e-5)
 
 
+@pytest.mark.parametrize(
+    "code",
+    [9999, pytest.param(99_999_999, marks=pytest.mark.xfail(strict=True, reason="both have one float32"))],
+)
+def test_amount_after_a_null_code_is_not_null(tmp_path, code):
+    tables = (create_rows(amount=[*AMOUNTS, *[missing] * 10]) for missing in (code, None, None))
+    model = train_banks(tmp_path, *tables).get_model()
+    for bank_name in ("bank-1", "bank-0"):
+        round_amount, large = score_rows(tmp_path, model, bank_name, amount=[code + 1, code + 100])
+        assert round_amount == pytest.approx(large, rel=1e-5)
+
+
 @pytest.mark.parametrize("amount", [1e8, 1e9 + 10, 999_999_990])
 def test_round_limit_is_no_null_code(tmp_path, amount):
     simulator = train_banks(tmp_path, *[create_rows(amount=[*AMOUNTS, amount])] * 2)

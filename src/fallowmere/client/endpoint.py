@@ -19,7 +19,7 @@ from fallowmere.protocol.routing import SilenceEstimator
 from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import create_session
-from fallowmere.transport.diagnosis import diagnose_failure
+from fallowmere.transport.diagnosis import UplinkTimeoutError, diagnose_failure
 from fallowmere.transport.frames import MAX_FRAME_BYTES
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import SESSION_PATH, WAIT_PARAMETER
@@ -51,6 +51,7 @@ class Endpoint:
     Attributes:
         round_trip_seconds: The result of `measure_round_trip`, once it has succeeded.
         retry_at: The monotonic time before which no channel is opened.
+        uplink_failed_at: The monotonic time at which the bank's bytes last failed to arrive, or 0.
     """
 
     def __init__(
@@ -65,6 +66,7 @@ class Endpoint:
         self.channel: Channel | None = None
         self.round_trip_seconds: float | None = None
         self.retry_at = 0.0
+        self.uplink_failed_at = 0.0
         self._node = node
         self._aggregator = aggregator
         self._url = f"{aggregator.url}{SESSION_PATH}?job={job}"
@@ -153,6 +155,8 @@ class Endpoint:
             _logger.warning("aggregator %s: %r. %s", self.name, diagnosis.cause, diagnosis.advice)
         now = time.monotonic()
         self._failing_since = self._failing_since or now
+        if isinstance(error, UplinkTimeoutError):
+            self.uplink_failed_at = now
         if self._sent_bytes >= HANDSHAKE_BYTES:
             self.retry_at = now + self._backoff.draw_delay()
         else:

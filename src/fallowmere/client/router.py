@@ -145,7 +145,8 @@ class Router:
     def _rank_endpoints(self) -> list[Endpoint]:
         round_trips = {name: endpoint.round_trip_seconds for name, endpoint in self._endpoints.items()}
         names = rank_aggregators(self._node.name, round_trips, self._node.run.parents)
-        return [self._endpoints[name] for name in names]
+        # Heartbeats do not show that a cut uplink has healed, and each lost upload is charged in full.
+        return sorted((self._endpoints[name] for name in names), key=lambda item: item.uplink_failed_at)
 
     def _list_unmeasured_endpoints(self) -> list[Endpoint]:
         # A bank with a proxy makes no direct connection.
