@@ -161,6 +161,13 @@ def test_quoted_cell_after_a_space(tmp_path, cell, expected):
         ("online Total,12,", ""),
         ("Average,15.5,", ""),
         ("Subtotal,465,", "t31,1,Shell\n"),
+        pytest.param(
+            "online Total,12,",
+            "t31,1,Shell\n",
+            marks=pytest.mark.xfail(
+                strict=True, reason="a group's subtotal is recognized only in the last row"
+            ),
+        ),
     ],
 )
 def test_totals_row_is_refused_with_its_number(tmp_path, row, later_rows):

@@ -121,3 +121,9 @@ def test_schedules_violate_no_property(script_type, expected_coverage):
     outcomes = [run_consensus_schedule(seed, script_type) for seed in range(SCHEDULE_COUNT)]
     assert {seed: outcome.violations for seed, outcome in enumerate(outcomes) if outcome.violations} == {}
     assert {name for outcome in outcomes for name in outcome.coverage} >= expected_coverage
+
+
+@pytest.mark.xfail(strict=True, reason="neither history has a majority")
+def test_forced_history_goes_on_if_absent_replicas_return_before_its_first_leader(monkeypatch):
+    monkeypatch.setattr("tests.simulation.consensus.Workload.has_had_leader", lambda _: True)
+    assert run_consensus_schedule(1026, AbandonedHistoryScript).violations == {}
