@@ -63,7 +63,7 @@ def test_hung_disk_is_no_reason_to_hand_over_to_a_replica_whose_probe_timed_out(
 def test_round_trips_behind_the_leaders_own_transfers_are_no_reason_to_hand_over():
     request = ProbeRequest("id", 0, 1)
 
-    def choose_with_transfer(seconds):
+    def choose_with_transfer(seconds, commit_seconds=None):
         probe = ProbeResult(request, Timings(transfer=seconds))
         peers = [
             create_report(
@@ -74,11 +74,15 @@ def test_round_trips_behind_the_leaders_own_transfers_are_no_reason_to_hand_over
             )
             for name, other in ("bc", "cb")
         ]
-        own = create_report("a", health=Health(probe.timings, {"b": 0.1, "c": 0.1}))
+        own = create_report(
+            "a", health=Health(Timings(transfer=commit_seconds or seconds), {"b": 0.1, "c": 0.1})
+        )
         return choose_successor(own, probe, peers)
 
     assert choose_with_transfer(0.02) == ("b", "its round trips to the other replicas are shorter")
     assert choose_with_transfer(2.0) is None
+    assert choose_with_transfer(2.0, commit_seconds=0.02) is None
+    assert choose_with_transfer(0.02, commit_seconds=2.0) is None
 
 
 def test_later_epoch_identifies_the_leader():

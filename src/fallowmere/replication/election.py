@@ -91,9 +91,8 @@ def choose_successor(
     confirmed = Timings(*(min(pair) - late_seconds for pair in zip(passive, probe.timings, strict=True)))
     confirmed = confirmed._replace(cpu=probe.timings.cpu if late_seconds else 0.0)
     # On a slow link, every poll may wait behind the transfer of a round to each follower.
-    queueing_seconds = (
-        confirmed.transfer * len(peers) if confirmed.transfer > SLOW_THRESHOLDS.transfer else 0.0
-    )
+    transfer_seconds = max(passive.transfer, probe.timings.transfer) - late_seconds
+    queueing_seconds = transfer_seconds * len(peers) if transfer_seconds > SLOW_THRESHOLDS.transfer else 0.0
     serving, central = select_serving(own, peers), list_central_candidates(own, peers, queueing_seconds)
     for report in sorted(serving[1:], key=lambda report: (count_more_central(report, serving), report.name)):
         result = report.probe_result
