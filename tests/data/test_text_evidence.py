@@ -146,3 +146,20 @@ def test_id_that_is_rounded_to_any_digit_count_is_refused(tmp_path, number_forma
 )
 def test_exact_id_with_an_exponent_is_read(tmp_path, text, expected):
     assert read_values(write_table(tmp_path, ",", id=[text]), "id") == [expected]
+
+
+@pytest.mark.parametrize("separator", [";", "\t", "|"])
+@pytest.mark.parametrize("texts", [["12.500"], ["12.500", "1.234"], ["2.472", "450"]])
+def test_three_decimals_without_evidence_are_refused(tmp_path, separator, texts):
+    with pytest.raises(InputError, match=r"table, column 'amount', row 2: .*thousands separator"):
+        read_values(write_table(tmp_path, separator, amount=texts), "amount")
+
+
+@pytest.mark.parametrize("separator", [",", ";", "\t", "|", None])
+@pytest.mark.parametrize(
+    "columns",
+    [{"amount": ["12.500", "0.250"]}, {"amount": ["12.500", "1200.000"]}, {"fee": ["7", "0.5"]}],
+)
+def test_three_decimals_with_evidence_are_fractions(tmp_path, separator, columns):
+    path = write_table(tmp_path, separator, **{"amount": ["12.500"]} | columns)
+    assert read_values(path, "amount")[0] == 12.5

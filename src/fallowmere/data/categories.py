@@ -149,8 +149,7 @@ def _has_thousands_separator(index: int, text: str, mark: str, name: str, marks:
         return True
     file_mark = marks.find_file_mark()
     if file_mark == mark:
-        # With tabs or pipes, only numeric columns without a fraction leave the point as the default.
-        is_default = marks.separator in ("\t", "|") and mark == "." and not marks.is_proved(".")
+        is_default = mark == "." and marks.is_point_assumed()
         if not (is_default and marks.has_value(name, SHORT_INTEGER) and marks.has_value(name, PADDED_GROUP)):
             return False
         file_mark = None

@@ -94,6 +94,10 @@ class DecimalMarks:
         marks = list(filter(self.is_proved, _OTHER_MARK))
         return marks[0] if len(marks) == 1 else None
 
+    def is_point_assumed(self) -> bool:
+        """Return whether the file has tabs or pipes, as in every locale, and no proof of a decimal point."""
+        return self.separator in ("\t", "|") and not self.is_proved(".")
+
     def _get_scan(self, names: tuple[str, ...], patterns: tuple[str, ...]) -> ColumnScan:
         if (names, patterns) not in self._scans:
             self._scans[names, patterns] = ColumnScan(self._read_columns, names, patterns)
@@ -164,7 +168,8 @@ def _choose_mark(text: pa.Array, name: str, marks: DecimalMarks) -> str:
     if not is_ambiguous.true_count:
         return mark or "."
     if mark is None:
-        if not (marks.has_value(name, SHORT_INTEGER) and marks.has_value(name, PADDED_GROUP)):
+        is_mixed = marks.has_value(name, SHORT_INTEGER) and marks.has_value(name, PADDED_GROUP)
+        if not is_mixed and not marks.is_point_assumed():
             mark = marks.find_file_mark()
         # Only a file with semicolons shows that `12,500` is a fraction.
         mark = None if mark == "," and marks.separator != ";" else mark
