@@ -15,6 +15,17 @@ show disjoint ranges. Seeking inside a CSV file would be quicker, but could land
 **Cost.** A client with such a table, or with at most 12 files or row groups, builds the complete index before it connects.
 journal/first-sample.md has 6.2 s instead of 0.6 s for 2M rows of CSV, and the time grows with the rows.
 
-**Open.** CSV files have no statistics, so a table of many CSV files that is sorted across them by a category is still sampled by file.
+**Second fix.** The first one left three cases, of which the fixer (a model) found the last two by reading its rule:
 
-**Tests.** `test_index_of_a_sorted_table_has_every_merchant` in `tests/data/test_indexer.py`; the open case is marked `xfail` there.
+| Table | Why it was still sampled | Now |
+| --- | --- | --- |
+| More than 12 CSV files, sorted across them | CSV has no statistics | No CSV file is skipped |
+| Sorted Parquet in which one value fills over three quarters of the row groups | The rule compared quartiles of the ranges | Any two ordered ranges count |
+| Parquet that is bucketed by a hash of the merchant | The ranges overlap | The values of two sampled row groups are compared |
+
+Comparing sampled CSV files would have kept their quick start, but cannot see a rare value that has a file of its own.
+The cost above now applies to every CSV table, and to Parquet with a category that is constant in some row groups only.
+The sample cache has version 4, so that no client keeps an index that lacks values. A generated table of 3M rows is still sampled.
+
+**Tests.** `test_index_of_a_sorted_table_has_every_merchant` and `test_index_of_a_sorted_table_has_its_rare_segments` in
+`tests/data/test_indexer.py`.

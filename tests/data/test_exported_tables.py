@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.data import csv_files
 from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
 from tests.support.commands import run_command
@@ -161,13 +162,10 @@ def test_quoted_cell_after_a_space(tmp_path, cell, expected):
         ("online Total,12,", ""),
         ("Average,15.5,", ""),
         ("Subtotal,465,", "t31,1,Shell\n"),
-        pytest.param(
-            "online Total,12,",
-            "t31,1,Shell\n",
-            marks=pytest.mark.xfail(
-                strict=True, reason="a group's subtotal is recognized only in the last row"
-            ),
-        ),
+        ("online Total,12,", "t31,1,Shell\n"),
+        ("Total for online:,12,", "t31,1,Shell\n"),
+        (",465,Shell Ergebnis", "t31,1,Shell\n"),
+        ("Total,465,", "t31,1,Shell\n"),
     ],
 )
 def test_totals_row_is_refused_with_its_number(tmp_path, row, later_rows):
@@ -177,3 +175,16 @@ def test_totals_row_is_refused_with_its_number(tmp_path, row, later_rows):
         read_column(tmp_path)
     write_files(tmp_path, {"a.csv": f"{text}t31,466,\n"})
     assert len(read_column(tmp_path)) == 31
+
+
+@pytest.mark.parametrize("block_size", [50, csv_files.BLOCK_BYTES])
+def test_subtotal_is_told_from_a_merchant_by_the_whole_file(tmp_path, monkeypatch, block_size):
+    monkeypatch.setattr(csv_files, "BLOCK_BYTES", block_size)
+    text = "merchant,id,zip\nRelais Total,12,\nTotal,3,\n" + "Shell,1,75001\n" * 30 + "Shell,2,\n"
+    write_files(tmp_path, {"a.csv": text})
+    assert len(read_column(tmp_path)) == 33
+    write_files(tmp_path, {"a.csv": text + "Relais,12,75002\n"})
+    with pytest.raises(InputError, match="row 2: this is a totals row"):
+        read_column(tmp_path)
+    write_files(tmp_path, {"a.csv": text + "Relais,12,75002\nRelais Total,5,75003\n"})
+    assert len(read_column(tmp_path)) == 35

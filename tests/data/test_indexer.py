@@ -101,9 +101,8 @@ def test_first_index_finds_the_frauds_in_any_layout(location, layout):
         "row groups",
         "sorted row groups",
         "partitioned",
-        pytest.param(
-            "csv files", marks=pytest.mark.xfail(strict=True, reason="CSV files have no statistics")
-        ),
+        "csv files",
+        "hash buckets",
     ],
 )
 @pytest.mark.parametrize("open_any_index", [open_first_index, open_index])
@@ -121,6 +120,9 @@ def test_index_of_a_sorted_table_has_every_merchant(location, monkeypatch, layou
         (directory / "train").mkdir()
         for index, batch in enumerate(table.to_batches(1000)):
             pyarrow.csv.write_csv(batch, directory / "train" / f"{index}.csv")
+    elif layout == "hash buckets":
+        buckets = np.tile(np.arange(100), 2)[table["merchant"].to_numpy()]
+        write_train(directory, table.take(np.argsort(buckets)), 2000)
     elif layout == "csv":
         pyarrow.csv.write_csv(table, directory / "train.csv")
     else:
@@ -128,6 +130,25 @@ def test_index_of_a_sorted_table_has_every_merchant(location, monkeypatch, layou
             directory, table, {"row groups": 1000, "sorted row groups": 20_000}.get(layout, ROW_COUNT)
         )
     assert len(set(open_any_index(*location).train.read_records(10_000)["categorical"][:, 0])) == 200
+
+
+@pytest.mark.parametrize("layout", ["csv files", "row groups", "partitioned"])
+@pytest.mark.parametrize("open_any_index", [open_first_index, open_index])
+def test_index_of_a_sorted_table_has_its_rare_segments(location, monkeypatch, layout, open_any_index):
+    monkeypatch.setattr(cache_builder, "MAX_RECORD_COUNTS", (400, 20_000))
+    segments = np.repeat(list("abcde"), [ROW_COUNT - 4000, *[1000] * 4])
+    directory, table = location[0] / "train", replace_column(TABLE, SCHEMA.segment, segments)
+    (location[0] / "train.parquet").unlink()
+    if layout == "partitioned":
+        pq.write_to_dataset(table, directory, partition_cols=[SCHEMA.segment], row_group_size=1000)
+    elif layout == "csv files":
+        directory.mkdir()
+        for index, batch in enumerate(table.to_batches(1000)):
+            pyarrow.csv.write_csv(batch, directory / f"{index}.csv")
+    else:
+        write_train(location[0], table)
+    records = open_any_index(*location).train.read_records(10_000)
+    assert len(set(records["categorical"][:, SCHEMA.segment_index])) == 5
 
 
 def test_complete_index_counts_every_row_and_decodes_only_enough(location, monkeypatch):

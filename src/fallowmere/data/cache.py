@@ -18,7 +18,7 @@ from fallowmere.data.rows import Records, create_record_dtype
 from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError
 
-CACHE_FORMAT_VERSION = 3
+CACHE_FORMAT_VERSION = 4
 _FOOTER_SIZE = struct.Struct("<Q")
 
 Counts = Sequence[int] | NDArray[np.integer]

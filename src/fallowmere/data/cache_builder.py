@@ -50,7 +50,10 @@ class CacheBuilder:
         self._strata_names = [schema.label, *([schema.source] if with_source else [])]
         self._names = [*schema.feature_columns, *self._strata_names]
         self._table = ChunkedTable(table_path, schema, self._names, max_ctime_ns)
-        self._can_skip_chunks = with_source and not self._table.is_clustered
+        # A CSV file has no statistics, so only reading it shows which values it holds.
+        self._can_skip_chunks = with_source and all(
+            chunk.row_group is not None for chunk in self._table.chunks
+        )
         self._groups: dict[tuple[int, int], int] = {}
         self._sources: dict[int, tuple[int, int]] = {}
         self._is_held_out = None if with_source else find_held_out_rows(table_path, schema)
@@ -89,12 +92,12 @@ class CacheBuilder:
 
     def _select_provisional_chunks(self) -> list[Chunk] | None:
         chunks = self._table.chunks
-        cell_count = sum(chunk.cost for chunk in chunks) * len(self._names)
+        cell_count = sum(chunk.row_count for chunk in chunks) * len(self._names)
         if cell_count <= PROVISIONAL_CELL_COUNT or not self._can_skip_chunks:
             return None
         share = PROVISIONAL_CELL_COUNT / cell_count
         selected = select_chunks(chunks, share, MIN_PROVISIONAL_CHUNK_COUNT)
-        return selected if len(selected) < len(chunks) else None
+        return selected if len(selected) < len(chunks) and self._table.is_representative(selected) else None
 
     def _select_sufficient_chunks(self, class_counts: Vector) -> tuple[list[Chunk], Vector]:
         """Return chunks that hold MAX_RECORD_COUNTS rows of each class or all, and their class counts."""
@@ -107,6 +110,8 @@ class CacheBuilder:
             if row.any()
         }
         chunks = select_chunks(list(counts), share, MIN_CHUNK_COUNT)
+        if not self._table.is_representative(chunks):
+            return self._table.chunks, class_counts
         return chunks, np.array([counts[replace(chunk, weight=1.0)] for chunk in chunks])
 
     def _read_strata(

@@ -4,6 +4,8 @@ import math
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
+from itertools import permutations
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
@@ -11,14 +13,18 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fallowmere.data.columns import hash_categories
 from fallowmere.data.layout import list_file_constants
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, EmptyTableError, ParquetFile, TableFile
 
-# Parsing a row of CSV takes about this many times as long as decoding it from Parquet.
-_CSV_ROW_COST = 8
 # A small kind, such as the frauds of a table that is sorted by label, may take this part of the budget.
 _MIN_KIND_SHARE = 0.25
+# The ranges of smaller row groups can be disjoint by chance.
+_MIN_RANGE_ROW_COUNT = 100
+# A table is grouped by a column if this share of a chunk's rows repeats a value that another chunk lacks.
+# In random order the expected share is below 0.15, for chunks of one size and any frequencies.
+_MIN_GROUPED_SHARE = 0.3
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,7 +32,7 @@ class Chunk:
     """A row group of a Parquet file, or a CSV file.
 
     Attributes:
-        row_count: Estimated for a CSV file.
+        row_count: 0 for a CSV file, whose rows are not counted in advance.
         kind: The labels and sources that the chunk holds, as far as its metadata tells.
         weight: The number of the table's rows that each row read from this chunk stands for.
     """
@@ -36,11 +42,6 @@ class Chunk:
     row_count: int
     kind: Hashable
     weight: float = 1.0
-
-    @property
-    def cost(self) -> int:
-        """The time to read the chunk, in rows of Parquet."""
-        return self.row_count * (_CSV_ROW_COST if self.row_group is None else 1)
 
 
 class ChunkedTable:
@@ -59,6 +60,7 @@ class ChunkedTable:
         self._open_file = lru_cache(1)(partial(_open_file, constants, schema, names))
         self.fallible_names: set[str] = set()
         self.footer_metadata: dict[bytes, bytes] = {}
+        self._partition_values: dict[str, set[str | None]] = {}
         self._category_ranges: dict[tuple[str, type], list[tuple[Any, Any]]] = {}
         self.chunks = [chunk for path in constants for chunk in self._list_chunks(path)]
         if not self.chunks and all(self._open_file(path).is_empty for path in constants):
@@ -72,13 +74,27 @@ class ChunkedTable:
             for batch in self._open_file(chunk.path).read_batches(names, chunk.row_group):
                 yield chunk, batch
 
-    @property
-    def is_clustered(self) -> bool:
-        """Whether the table is sorted or partitioned by a category, so that some chunks lack most values."""
-        for ranges in self._category_ranges.values():
-            minimums, maximums = map(sorted, zip(*ranges, strict=True))
-            if minimums[-1 - len(ranges) // 4] > maximums[len(ranges) // 4]:
-                return True
+    def is_representative(self, sample: Sequence[Chunk]) -> bool:
+        """Return False if the rows may be arranged by a category, so that `sample` lacks its values."""
+        return not (
+            any(len(values) > 1 for values in self._partition_values.values())
+            or any(map(_has_ordered_ranges, self._category_ranges.values()))
+            or self._has_grouped_values(sample)
+        )
+
+    def _has_grouped_values(self, sample: Sequence[Chunk]) -> bool:
+        """Compare a chunk from each end of `sample`. Statistics do not show a partitioning by hash."""
+        count, names = math.ceil(len(sample) / 4), self._schema.categorical
+        batches = [
+            next(self.read_chunks([max(chunks, key=attrgetter("row_count"))], names))[1]
+            for chunks in (sample[:count], sample[-count:])
+        ]
+        for name in names:
+            columns = [np.unique_counts(hash_categories(batch, name, 0)) for batch in batches]
+            for (hashes, counts), (other_hashes, _) in permutations(columns):
+                is_missing = ~np.isin(hashes, other_hashes, assume_unique=True)
+                if (counts[is_missing] - 1).sum() > _MIN_GROUPED_SHARE * counts.sum():
+                    return True
         return False
 
     def _add_range(self, name: str, minimum: object, maximum: object) -> None:
@@ -92,11 +108,12 @@ class ChunkedTable:
         partition = tuple(map(file.partition.get, strata_names))
         category_names = {file.stored_names[name]: name for name in schema.categorical}
         for stored_name in category_names.keys() - reader.column_names:
-            self._add_range(category_names[stored_name], *[file.partition[stored_name] or ""] * 2)
+            values = self._partition_values.setdefault(category_names[stored_name], set())
+            values.add(file.partition[stored_name])
         if not isinstance(reader, ParquetFile):
             self.fallible_names.update(schema.feature_columns)
             if not reader.is_empty:
-                yield Chunk(path, None, reader.estimated_row_count, partition)
+                yield Chunk(path, None, 0, partition)
             return
         types = dict(zip(reader.column_names, reader.arrow_schema.types, strict=True))
         for name in schema.feature_columns:
@@ -109,10 +126,17 @@ class ChunkedTable:
         }
         for index, row_count in enumerate(reader.row_counts):
             read_ranges = partial(_read_ranges, reader.metadata.row_group(index), leaves)
-            for stored_name, bounds in read_ranges(category_names).items():
-                self._add_range(category_names[stored_name], *bounds)
+            if row_count >= _MIN_RANGE_ROW_COUNT:
+                for stored_name, bounds in read_ranges(category_names).items():
+                    self._add_range(category_names[stored_name], *bounds)
             if row_count:
                 yield Chunk(path, index, row_count, (partition, tuple(read_ranges(strata_names).values())))
+
+
+def _has_ordered_ranges(ranges: Sequence[tuple[Any, Any]]) -> bool:
+    """Return whether `ranges` differ, and one of them ends where another starts or earlier."""
+    minimums, maximums = zip(*ranges, strict=True)
+    return len(set(ranges)) > 1 and bool(min(maximums) <= max(minimums))
 
 
 def _read_ranges(

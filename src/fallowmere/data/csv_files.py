@@ -9,7 +9,7 @@ import zipfile
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import IO
 
@@ -20,7 +20,13 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from fallowmere.data.schema import normalize_column_name
-from fallowmere.data.totals import TOTALS_MESSAGE, find_subtotal_row
+from fallowmere.data.totals import (
+    TOTALS_MESSAGE,
+    find_group_labels,
+    find_group_subtotal,
+    find_subtotal_row,
+    has_group_word,
+)
 from fallowmere.data.xz_streams import XzReader
 from fallowmere.errors import InputError
 
@@ -47,11 +53,11 @@ class CsvFile:
         raw_lines = sample.splitlines(keepends=True)
         whole_lines = raw_lines[:-1] if len(sample) == _SAMPLE_BYTES else raw_lines
         lines = [line.decode("utf-8-sig") for line in whole_lines[:_SAMPLE_LINE_COUNT]]
-        self._path = path
+        self._path, self._has_group_label = path, False
         self.last_cells: list[str] = []
         self.is_empty = len(sample) < _SAMPLE_BYTES and not sample.removeprefix(codecs.BOM_UTF8).strip()
         if self.is_empty:
-            self.column_names, self.separator, self.estimated_row_count = list(expected_names), ",", 0
+            self.column_names, self.separator = list(expected_names), ","
             return
         self._header_index, self.separator = _find_header(path, lines, expected_names)
         rows = _read_cells(lines[self._header_index :], delimiter=self.separator)
@@ -69,16 +75,26 @@ class CsvFile:
             self._cell_count = len(first_row)
         else:
             self._padding_indices = range(0)
-        is_compressed = path.suffix.lower() in (*_ARROW_CODECS, ".xz", ".zip")
-        sample_size = len(zlib.compress(sample, 1) if is_compressed else sample)
-        sample_count = path.stat().st_size / sample_size if len(sample) == _SAMPLE_BYTES else 1
-        self.estimated_row_count = round(len(raw_lines) * max(sample_count, 1))
 
     def read_columns(self, names: Sequence[str]) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         """Yield batches of the columns `names` as text, with the number of each row."""
         if self.is_empty:
             return
         last_row = None
+        for cells, row_numbers in self._read_rows():
+            if self._has_group_label and self._group_subtotal_row is not None:
+                raise InputError(f"{self._path}, row {self._group_subtotal_row}: {TOTALS_MESSAGE}")
+            last_row = cells.slice(len(cells) - 1)
+            columns = {name: cells.column(self.column_names.index(name)) for name in names}
+            yield pa.record_batch(columns), row_numbers
+        if last_row is not None:
+            self.last_cells = [column[0].as_py() for column in last_row.columns[: len(self.column_names)]]
+
+    @cached_property
+    def _group_subtotal_row(self) -> int | None:
+        return find_group_subtotal(self._read_rows, self._cell_count)
+
+    def _read_rows(self) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         next_row, remainder, is_last = self._header_index + 2, b"", False
         with _open_stream(self._path) as stream:
             stream.read(self._header_size)
@@ -89,16 +105,12 @@ class CsvFile:
                 if text:
                     cells, row_numbers, next_row = self._parse_rows(text, next_row)
                     if len(cells):
-                        last_row = cells.slice(len(cells) - 1)
-                        columns = {name: cells.column(self.column_names.index(name)) for name in names}
-                        yield pa.record_batch(columns), row_numbers
+                        yield cells, row_numbers
                 if len(remainder) > (0 if is_last else BLOCK_BYTES):
                     raise InputError(
                         f"{self._path}, row {next_row}: a quoted value does not end before a separator or a "
                         f"line break; {_QUOTING_ADVICE}"
                     )
-        if last_row is not None:
-            self.last_cells = [column[0].as_py() for column in last_row.columns[: len(self.column_names)]]
 
     def _parse_rows(self, text: bytes, first_row: int) -> tuple[pa.RecordBatch, NDArray[np.int64], int]:
         """Return the rows of `text` that are not blank, their numbers, and the number of the next row."""
@@ -139,6 +151,8 @@ class CsvFile:
             cells, row_numbers = cells.filter(~is_blank), row_numbers[~is_blank]
         if (index := find_subtotal_row(cells)) is not None:
             raise InputError(f"{self._path}, row {row_numbers[index]}: {TOTALS_MESSAGE}")
+        if not self._has_group_label and has_group_word(text):
+            self._has_group_label = bool((find_group_labels(cells) >= 0).any())
         return cells, row_numbers, next_row
 
     def _check_line_breaks(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:

@@ -1,7 +1,7 @@
 """Recognizes the totals rows that spreadsheets and reports add to a CSV file."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -9,17 +9,22 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fallowmere.data.text_numbers import DecimalMarks, TextValueError, parse_numbers
+from fallowmere.data.text_numbers import GROUP_SEPARATORS, DecimalMarks, TextValueError, parse_numbers
 
 TOTALS_MESSAGE = "this is a totals row or a footer, not a transaction; delete it"
-# `Total` is also a merchant, so only the last row is recognized by that word.
+# `Total` is also a merchant, so that word alone identifies only the last row.
 _SUBTOTAL_LABEL = r"(sub[- ]?totals?|grand totals?|sous-total|zwischensumme|gesamtsumme|gesamtergebnis)"
 _TOTAL_LABEL = rf"({_SUBTOTAL_LABEL}|totals?|total[ei]|totaa?l|sum|summe|summa|suma|gesamt|ergebnis)"
 # The last of a spreadsheet's subtotals, such as `online Total`, or a statistic that follows the total.
 _SUMMARY_LABEL = r".+ (total|subtotal|ergebnis)|average|mean|median|count|minimum|maximum|mittelwert|anzahl"
-_NUMBER = re.compile(r"[-+(]?[\d.,' \u00a0\u202f]*(e[-+]?\d+)?[-)]?", re.IGNORECASE)
+# Subtotals that could be merchants: `Total`, `online Total`, `Total for online`. The groups capture `online`.
+_GROUP_WORD = r"(?:(?:sub-?)?totals?|total[ei]|totaal|sum|summe|suma|gesamt|ergebnis|average|count)"
+_GROUP_LABEL = rf"(?i)^\s*(?:(.+?)[\s:-]+{_GROUP_WORD}|{_GROUP_WORD}(?:[\s:-]+(?:for |of )?(.+?))?)[\s:]*$"
+_NUMBER = re.compile(rf"[-+(]?[\d.,{GROUP_SEPARATORS}]*(e[-+]?\d+)?[-)]?", re.IGNORECASE)
 # With fewer terms, a value can be their sum by chance.
 _MIN_TERM_COUNT = 10
+
+RowReader = Callable[[], Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]]
 
 
 def find_subtotal_row(cells: pa.RecordBatch) -> int | None:
@@ -30,6 +35,64 @@ def find_subtotal_row(cells: pa.RecordBatch) -> int | None:
             if has_totals_label([cell[index].as_py() for cell in cells.columns]):
                 return int(index)
     return None
+
+
+def has_group_word(text: bytes) -> bool:
+    """Return whether `find_group_labels`, which is slower, could find a label in the rows `text`."""
+    return bool(pc.match_substring_regex(pa.scalar(text), rf"(?i)\b{_GROUP_WORD}\b").as_py())
+
+
+def find_group_labels(cells: pa.RecordBatch) -> NDArray[np.intp]:
+    """Return for each row the column of its only text, if that is like `online Total`, and otherwise -1."""
+    text_counts, text_columns = np.zeros(len(cells), np.intp), np.full(len(cells), -1)
+    for index, column in enumerate(cells.columns):
+        is_text = ~_match_cells(column, rf"(?i)^\s*{_NUMBER.pattern}\s*$")
+        text_counts += is_text
+        text_columns[is_text] = index
+        if (text_counts > 1).all():
+            break
+    label_columns = np.full(len(cells), -1)
+    for index in np.unique(text_columns[text_counts == 1]).tolist():
+        label_columns[(text_counts == 1) & _match_cells(cells[index], _GROUP_LABEL)] = index
+    return label_columns
+
+
+def find_group_subtotal(read_rows: RowReader, cell_count: int) -> int | None:
+    """Return the number of a row of `find_group_labels` that the whole file shows to be no transaction.
+
+    All rows with its label are blank in a column that the transactions always fill. If the label names
+    another value of its column, as `online Total` names `online`, they need only fill it mostly.
+    """
+    labels: dict[tuple[int, str], tuple[int, NDArray[np.bool_]]] = {}
+    blank_counts, row_count = np.zeros(cell_count, np.int64), 0
+    for cells, row_numbers in read_rows():
+        label_columns = find_group_labels(cells)
+        is_blank = np.column_stack([_match_cells(column, r"^\s*$") for column in cells.columns])
+        blank_counts += is_blank[label_columns < 0].sum(axis=0)
+        row_count += int((label_columns < 0).sum())
+        for row_index in np.flatnonzero(label_columns >= 0).tolist():
+            index = int(label_columns[row_index])
+            key = index, cells[index][row_index].as_py()
+            row_number, is_always_blank = labels.get(key, (int(row_numbers[row_index]), is_blank[row_index]))
+            labels[key] = row_number, is_always_blank & is_blank[row_index]
+    groups: dict[int, dict[str, int]] = {}
+    for (index, label), (row_number, is_always_blank) in labels.items():
+        if row_count and (is_always_blank & (blank_counts == 0)).any():
+            return row_number
+        group = re.sub(_GROUP_LABEL, r"\1\2", label)
+        if group and (is_always_blank & (blank_counts < row_count / 2)).any():
+            groups.setdefault(index, {}).setdefault(group, row_number)
+    for cells, _ in read_rows() if groups else ():
+        for index, group_rows in groups.items():
+            for value in pc.utf8_trim_whitespace(pc.unique(cells[index])).to_pylist():
+                if value in group_rows:
+                    return group_rows[value]
+    return None
+
+
+def _match_cells(column: pa.Array, pattern: str) -> NDArray[np.bool_]:
+    matches: NDArray[np.bool_] = pc.match_substring_regex(column, pattern).to_numpy(zero_copy_only=False)
+    return matches
 
 
 def has_totals_label(cells: Sequence[str]) -> bool:
