@@ -10,4 +10,5 @@ waiting, although they had `--force-recovery`.
 **Fix.** It counts as a wiped disk with the override.
 
 **Test.** `test_override_recovers_from_a_damaged_seed_without_the_third_replica` in `tests/simulation/test_damaged_disks.py`. Its
-first version sometimes left out the only other holder of a logged round. The seed then still waits, and names the blob.
+first version sometimes left out the only other holder of a logged round. That case is
+bug-override-waits-for-damaged-round.md.
