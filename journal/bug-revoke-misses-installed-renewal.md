@@ -13,11 +13,10 @@ That guess was wrong: a bank's connection lasts for the whole run.
 next four. Rejected: keeping the serial number, which X.509 forbids. Cost: five serial numbers per revoked bank in
 each proof instead of one, 9 bytes each.
 
-Still open: a `rekey`, a fifth renewal or a renewal by 9d71605 that the operator has no record of and that no running
+bug-revoke-misses-unseen-key.md covers `rekey`. Still open: a fifth renewal or a renewal by 9d71605 that the operator has no record of and that no running
 server has seen.
 
-**Test.** `test_revocation_covers_certificates_that_only_the_holder_has` in `tests/provisioning/test_key_changes.py`;
-its `rekey` case is expected to fail.
+**Test.** `test_revocation_covers_certificates_that_only_the_holder_has` in `tests/provisioning/test_key_changes.py`.
 
 **Second check.** An independent tester of revocation (a model) showed that the renewals of a certificate which only a
 server had seen were not covered. They are now.

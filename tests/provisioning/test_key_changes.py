@@ -122,10 +122,7 @@ def test_unit_may_bind_a_privileged_etcd_port():
     assert "CAP_NET_BIND_SERVICE" in format_unit(Role.COORDINATOR, create_run(coordinators=(coordinator,)))
 
 
-@pytest.mark.parametrize(
-    "has_new_key",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="no record has the new serial"))],
-)
+@pytest.mark.parametrize("has_new_key", [False, True])
 def test_revocation_covers_certificates_that_only_the_holder_has(output, tmp_path, has_new_key):
     backup = shutil.copytree(output, tmp_path / "backup")
     if has_new_key:
@@ -135,6 +132,24 @@ def test_revocation_covers_certificates_that_only_the_holder_has(output, tmp_pat
     serials = revoke_members(backup, ["bank-a"])
     assert get_certificate(output, "bank-b").serial_number not in serials
     assert get_certificate(output, "bank-a").serial_number in serials
+
+
+@pytest.mark.xfail(strict=True, reason="the restored registry repeats the first revocation exactly")
+def test_revocation_covers_a_readmission_that_only_the_holder_knows(output, tmp_path):
+    backup = shutil.copytree(output, tmp_path / "backup")
+    revoke_members(output, ["bank-a"])
+    replace_key(output, "bank-a", None)
+    assert get_certificate(output, "bank-a").serial_number in revoke_members(backup, ["bank-a"])
+
+
+@pytest.mark.parametrize("name", ["bank-a", "coordinator-0"])
+def test_each_readmission_gets_serial_numbers_that_are_not_revoked(output, name):
+    for _ in range(3):
+        renew_certificates(output, [name])
+        serials = revoke_members(output, [name])
+        replace_key(output, name, None)
+        paths = get_bundle_directory(output, name).glob("*certificate.pem")
+        assert {load_certificate(path).serial_number in serials for path in paths} == {False}
 
 
 def test_coordinator_keeps_learned_revocations_without_its_state_directory(output):

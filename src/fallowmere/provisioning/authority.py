@@ -17,7 +17,7 @@ from fallowmere.provisioning.certificates import PEM, Signer, get_renewal_serial
 from fallowmere.transport.identity import Role
 
 REGISTRY_FILE_NAME = "registry.json"
-# A revocation also covers this many renewals, which a registry that was restored from a backup may lack.
+# A revocation also covers this many renewals or new keys, which a registry from a backup may lack.
 UNREGISTERED_RENEWAL_COUNT = 4
 
 
@@ -111,8 +111,7 @@ class Authority:
         if any(past.is_revoked and past.parse_certificate().public_key() == key for past in history):
             raise InputError(f"this key of {member.name} was revoked; a new certificate needs a new key")
         hosts = (member.host,) if member.host else ()
-        renewed = [past for past in history if past.parse_certificate().public_key() == key]
-        serials = map(get_renewal_serial, renewed[-1].list_serials() if renewed else ())
+        serials = map(self._find_next_serial, history[-1].list_serials() if history else ())
         certificate = self.signer.issue_certificate(
             key, member.role, member.name, hosts, lifetime, next(serials, None)
         )
@@ -160,6 +159,11 @@ class Authority:
         write_atomically(
             self._path, msgspec.json.format(msgspec.json.encode(registry, order="deterministic"))
         )
+
+    def _find_next_serial(self, serial: int) -> int:
+        while (serial := get_renewal_serial(serial)) in self._other_revoked_serials:
+            pass
+        return serial
 
     def _list_registered_revoked_serials(self) -> list[int]:
         return [
