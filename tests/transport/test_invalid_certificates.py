@@ -79,6 +79,29 @@ async def test_starting_server_charges_only_the_certificates_that_prove_valid(se
     assert set(server.bytes_by_name) == {"bank-b"}
 
 
+async def test_waiting_request_of_a_coordinator_has_no_effect_after_its_revocation(server):
+    credentials, is_waiting, handled_paths = server.get_credentials("aggregator-0"), asyncio.Event(), []
+    credentials.revocations.is_current = False
+
+    async def handle_request(request):
+        is_waiting.set()
+        await credentials.revocations.wait_until_current(None)
+        handled_paths.append(request.path)
+        return web.Response()
+
+    app = web.Application()
+    app.router.add_get("/", handle_request)
+    async with serve(app, credentials, HOST, 0) as port:
+        reader, writer = await open_connection(server.get_credentials("coordinator-0"), port)
+        writer.write(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+        await is_waiting.wait()
+        credentials.revocations.add(revoke_members(server.directory, ["coordinator-0"]))
+        credentials.revocations.mark_current()
+        await reader.read()
+        writer.close()
+    assert handled_paths == []
+
+
 async def test_running_process_ignores_the_certificate_of_another_member(server):
     async with server.create_session() as session:
         for path in get_bundle_directory(server.directory, "bank-b").glob("*.pem"):

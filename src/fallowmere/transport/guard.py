@@ -47,7 +47,8 @@ class Guard:
         self._listener = listener
         self._revocations = revocations
         self._on_refusal = on_refusal
-        self._serving_connections: set[Connection] = set()
+        self._serving_connections: dict[Connection, asyncio.Task[object] | None] = {}
+        revocations.add_observer(self._cancel_revoked_handlers)
 
     async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         """Pass `request` to the handler unless it is refused, and limit what is read of an unused body."""
@@ -61,7 +62,7 @@ class Guard:
             if not self._revocations.is_current and not _is_startup_request(peer, request):
                 await self._wait_for_revocations()
                 self._check_certificate(peer)
-            self._serving_connections.add(connection)
+            self._serving_connections[connection] = asyncio.current_task()
             response = await self._handler(request)
             if peer.role is Role.COORDINATOR and not response.prepared:
                 # The answer may acknowledge a write that follows the revocation of its sender.
@@ -78,7 +79,7 @@ class Guard:
                 raise asyncio.CancelledError("the peer closed the connection") from None
             raise
         finally:
-            self._serving_connections.discard(connection)
+            self._serving_connections.pop(connection, None)
             if not request.content.is_eof():
                 connection.abort_after(MAX_DISCARDED_BYTES)
         if not request.content.is_eof():
@@ -94,6 +95,14 @@ class Guard:
                     self._check_certificate(connection.identity)
                 except RefusalError:
                     connection.abort()
+
+    def _cancel_revoked_handlers(self) -> None:
+        """End a revoked coordinator's requests, which may wait for the catch-up that revealed it."""
+        for connection, task in self._serving_connections.items():
+            peer = connection.identity
+            if task is not None and peer.role is Role.COORDINATOR and peer.serial in self._revocations:
+                task.cancel()
+                connection.abort()
 
     async def _wait_for_revocations(self) -> None:
         if not await self._revocations.wait_until_current(REVOCATION_WAIT_SECONDS):
