@@ -10,7 +10,7 @@ from fallowmere.client.endpoint import MAX_RETRY_SECONDS
 from fallowmere.client.meter import Meter, get_start_reserve, open_client_meter
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
-from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES
+from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, get_connection_reserve
 
 HANDSHAKE_BYTES = 2200
 WINDOW_SECONDS = 3600.0
@@ -18,6 +18,10 @@ WINDOW_SECONDS = 3600.0
 
 def create_policy(limit_bytes):
     return resolve_policy(RoundSettings(), BudgetSettings(limit_bytes=limit_bytes), job="job", bank_count=3)
+
+
+def get_reserve(limit_bytes):
+    return get_connection_reserve(limit_bytes, WINDOW_SECONDS) or get_start_reserve(limit_bytes)
 
 
 @pytest.fixture
@@ -46,11 +50,12 @@ def test_connections_before_the_catch_up_fit_the_start_reserve(tmp_path, clock, 
     for _ in range(process_count):
         with open_client_meter(tmp_path, create_policy(limit_bytes)) as meter:
             times += list_connection_times(meter, clock, WINDOW_SECONDS / process_count)
-    assert 0.6 < len(times) * HANDSHAKE_BYTES / get_start_reserve(limit_bytes) <= 1
+    assert 0.6 < len(times) * HANDSHAKE_BYTES / get_reserve(limit_bytes) <= 1
 
 
 def test_bank_keeps_trying_before_its_catch_up_and_is_not_limited_after_it(tmp_path, clock):
-    with open_client_meter(tmp_path, create_policy(40_000_000)) as meter:
+    # This budget has no connection reserve.
+    with open_client_meter(tmp_path, create_policy(39_000_000)) as meter:
         list_connection_times(meter, clock, 100)
         assert len(list_connection_times(meter, clock, 900)) >= 10
         meter.catch_up([])
@@ -74,18 +79,46 @@ def test_uptime_of_another_machine_expires_no_charge(tmp_path, clock, monkeypatc
     meter.close()
 
 
-@pytest.mark.xfail(strict=True, reason="a bank without a disk must connect to learn what it has sent")
-def test_bank_that_loses_its_disk_before_each_catch_up_has_one_start_reserve(tmp_path_factory, clock):
+@pytest.mark.parametrize("process_count", [3, 100, 600])
+@pytest.mark.parametrize(
+    "limit_bytes",
+    [40_000_000, pytest.param(200_000, marks=pytest.mark.xfail(strict=True, reason="no connection reserve"))],
+)
+def test_connections_fit_the_reserve_however_often_the_disk_is_lost(
+    tmp_path, clock, limit_bytes, process_count
+):
     times = []
-    for _ in range(3):
-        with open_client_meter(tmp_path_factory.mktemp("state"), create_policy(40_000_000)) as meter:
-            times += list_connection_times(meter, clock, WINDOW_SECONDS / 3)
-    assert len(times) * HANDSHAKE_BYTES <= get_start_reserve(40_000_000)
+    for _ in range(process_count):
+        with open_client_meter(tmp_path, create_policy(limit_bytes)) as meter:
+            times += list_connection_times(meter, clock, WINDOW_SECONDS / process_count)
+        for path in tmp_path.iterdir():
+            path.unlink()
+    assert len(times) * HANDSHAKE_BYTES <= get_reserve(limit_bytes)
 
 
-@pytest.mark.xfail(strict=True, reason="refused handshakes use up the start reserve")
+def test_rolled_back_meter_pays_for_one_connection_at_once(tmp_path, clock):
+    with open_client_meter(tmp_path, create_policy(40_000_000)):
+        clock[0] += WINDOW_SECONDS
+    with open_client_meter(tmp_path, create_policy(40_000_000)) as meter:
+        assert len(list_connection_times(meter, clock, 2)) == 1
+
+
+def test_connections_after_the_catch_up_fit_the_reserve_and_delay_no_upload(tmp_path, clock):
+    byte_count = 0
+    with open_client_meter(tmp_path, create_policy(40_000_000)) as meter:
+        meter.catch_up([])
+        for _ in range(int(WINDOW_SECONDS)):
+            if not meter.get_connection_delay():
+                meter.count_bytes(HANDSHAKE_BYTES, is_connection_setup=True)
+                byte_count += HANDSHAKE_BYTES
+            assert not meter.get_delay(1_000_000)
+            clock[0] += 1
+    assert 0.6 < byte_count / get_reserve(40_000_000) <= 1
+
+
 def test_bank_can_connect_within_the_retry_interval_after_many_refusals(tmp_path, clock):
     with open_client_meter(tmp_path, create_policy(40_000_000)) as meter:
+        clock[0] += WINDOW_SECONDS
         while not meter.get_delay(REQUEST_OVERHEAD_BYTES):
             meter.count_bytes(6 * HANDSHAKE_BYTES)
         assert meter.get_delay(REQUEST_OVERHEAD_BYTES) <= MAX_RETRY_SECONDS

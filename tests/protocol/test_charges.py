@@ -171,10 +171,19 @@ def test_query_for_the_leaders_round_adds_no_bank_to_the_status():
     assert list(script.get_status().banks) == list("abc")
 
 
-@pytest.mark.xfail(strict=True, reason="a handshake is sent before any server can record it")
-def test_control_bytes_stay_charged_after_an_aggregator_crashes():
-    script = start_round()
-    script.cores["right"].meter_bytes("z", 2200, script.now)
+def test_uploads_leave_room_for_the_handshakes_that_a_crashed_aggregator_has_not_reported():
+    script = start_round(layout=EAGER_LAYOUT, budget_bytes=40_000_000, window_seconds=3600.0)
+    # One connection in every 3 seconds of the window.
+    handshake_bytes = 1200 * 2200
+    script.cores["right"].meter_bytes("a", handshake_bytes, script.now)
     script.cores["right"] = AggregatorCore(script.policy, "right again")
-    script.advance(3)
-    assert script.get_status().usage_by_bank.get("z") == 2200
+    while script.get_assigned_banks():
+        script.run_round()
+        script.advance(2)
+    sent_bytes = handshake_bytes + script.upload_log.count("a") * EAGER_LAYOUT.payload_size
+    assert 38_000_000 < sent_bytes <= 40_000_000
+
+
+def test_upload_of_nearly_the_whole_budget_is_granted():
+    script = start_round(layout=LARGE_LAYOUT, budget_bytes=int(1.03 * LARGE_LAYOUT.payload_size))
+    assert script.get_assigned_banks() == "abc"

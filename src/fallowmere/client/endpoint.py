@@ -11,12 +11,11 @@ from contextlib import closing, suppress
 import aiohttp
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel
-from fallowmere.client.meter import Meter
+from fallowmere.client.connection_gate import ConnectionGate
 from fallowmere.config import AggregatorConfig, NodeConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.refusals import Reason
 from fallowmere.protocol.routing import SilenceEstimator
-from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import create_session
 from fallowmere.transport.diagnosis import UplinkTimeoutError, diagnose_failure
@@ -59,7 +58,7 @@ class Endpoint:
         node: NodeConfig,
         aggregator: AggregatorConfig,
         job: str,
-        meter: Meter,
+        gate: ConnectionGate,
         silences: SilenceEstimator,
     ) -> None:
         self.name = aggregator.name
@@ -70,7 +69,7 @@ class Endpoint:
         self._node = node
         self._aggregator = aggregator
         self._url = f"{aggregator.url}{SESSION_PATH}?job={job}"
-        self._meter = meter
+        self._gate = gate
         self._silences = silences
         self._session: aiohttp.ClientSession | None = None
         self._reader: asyncio.Task[None] | None = None
@@ -99,13 +98,13 @@ class Endpoint:
         if self._reader:
             await asyncio.shield(self._reader)
         await asyncio.sleep(self.retry_at - time.monotonic())
-        await self._meter.wait_for_room(REQUEST_OVERHEAD_BYTES)
         self._sent_bytes = 0
         self._session = self._session or self._create_session()
         # Repeated requests to an aggregator that is still starting would use up the start reserve.
         url = f"{self._url}&{WAIT_PARAMETER}" if self._logged_code == Reason.UNAVAILABLE else self._url
         try:
-            websocket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES, autoping=False)
+            async with self._gate.admit_connection(self.name):
+                websocket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES, autoping=False)
         except CHANNEL_ERRORS as error:
             self._record_failure(error)
             raise
@@ -120,7 +119,7 @@ class Endpoint:
 
     def _create_session(self) -> aiohttp.ClientSession:
         def count_bytes(byte_count: int) -> None:
-            self._meter.count_bytes(byte_count)
+            self._gate.count_bytes(self.name, byte_count)
             self._sent_bytes += byte_count
 
         def note_received_bytes() -> None:

@@ -16,7 +16,13 @@ from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import BOOT_ID_PATH, log_event
 from fallowmere.files import lock_directory
 from fallowmere.protocol.settings import Policy
-from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, SlidingWindow
+from fallowmere.protocol.window import (
+    CONNECTION_BURST_BYTES,
+    CONNECTION_BYTES,
+    REQUEST_OVERHEAD_BYTES,
+    SlidingWindow,
+    get_connection_reserve,
+)
 
 METER_FILE_NAME = "meter.json"
 EXPORT_METER_DIRECTORY_NAME = "export-meter"
@@ -31,7 +37,7 @@ class MeterRecord(msgspec.Struct, frozen=True, kw_only=True):
         charges: Pairs of meter clock and bytes within the window.
         total_bytes: All bytes ever charged.
         unsettled_bytes: The most that can have been sent since. After a crash it is charged in full.
-        start_debt_seconds: How long the bytes that were sent without a catch-up still delay connections.
+        start_debt_seconds: The time until the token bucket for connections is full.
     """
 
     format_version: Literal[1] = 1
@@ -77,9 +83,15 @@ class Meter:
 
     Until `catch_up`, earlier processes may have spent all but the start reserve. Connections are then limited
     by a token bucket, whose size plus its rate over one window is less than that reserve.
+
+    With a `connection_reserve`, the bucket draws on that instead, and also limits connections after the
+    catch-up. Without a stored meter it starts empty. Each process thus pays for its connections with its own
+    lifetime, and all of them together stay within the reserve, however often the disk is lost.
     """
 
-    def __init__(self, state_directory: Path, policy: Policy, is_usage_known: bool = True) -> None:
+    def __init__(
+        self, state_directory: Path, policy: Policy, is_usage_known: bool = True, connection_reserve: int = 0
+    ) -> None:
         record = read_meter(state_directory)
         self._file = WriteBehindFile(state_directory / METER_FILE_NAME)
         self._budget_bytes = policy.budget_bytes
@@ -87,11 +99,17 @@ class Meter:
         self._boot_id = BOOT_ID_PATH.read_text().strip()
         self._clock_offset = record.clock - _get_stored_uptime(record, self._boot_id)
         self._is_usage_known = is_usage_known
-        start_reserve = get_start_reserve(policy.budget_bytes)
-        refill_bytes = max(start_reserve / 2 - REQUEST_OVERHEAD_BYTES, start_reserve / 4)
+        self._has_connection_reserve = connection_reserve > 0
+        burst_bytes, refill_bytes = _size_token_bucket(policy.budget_bytes, connection_reserve)
         self._start_bytes_per_second = refill_bytes / policy.window_seconds
-        self._start_burst_seconds = start_reserve / 2 / self._start_bytes_per_second
+        self._start_burst_seconds = burst_bytes / self._start_bytes_per_second
         self._start_debt_ends_at = record.clock + record.start_debt_seconds
+        if connection_reserve:
+            # A stored meter may have been rolled back, so it is trusted for one connection only.
+            min_ends_at = self._read_clock() + self._start_burst_seconds
+            max_ends_at = min_ends_at + CONNECTION_BYTES / self._start_bytes_per_second
+            ends_at = max(self._start_debt_ends_at, min_ends_at) if record.boot_id else max_ends_at
+            self._start_debt_ends_at = min(ends_at, max_ends_at)
         self._window = SlidingWindow(policy.window_seconds, record.charges)
         self._total_bytes = record.total_bytes + record.unsettled_bytes
         self._allowance = 0
@@ -106,7 +124,9 @@ class Meter:
         usage = self._window.get_total(now)
         self._total_bytes = max(self._total_bytes, usage)
         self._reserve_bytes = get_start_reserve(self._budget_bytes)
-        self._is_usage_known, self._start_debt_ends_at = True, now
+        self._is_usage_known = True
+        if not self._has_connection_reserve:
+            self._start_debt_ends_at = now
         self._store_record(self._allowance)
 
     def forget_usage(self) -> None:
@@ -117,11 +137,16 @@ class Meter:
         """Return the seconds until the budget has room for `byte_count` bytes."""
         if byte_count > (max_bytes := self._budget_bytes - self._reserve_bytes):
             raise InputError(f"budget.limit_bytes leaves {max_bytes} bytes, but a request needs {byte_count}")
-        now = self._read_clock()
-        start_delay = (
-            0.0 if self._is_usage_known else self._start_debt_ends_at - self._start_burst_seconds - now
-        )
-        return max(self._window.get_delay(max_bytes - byte_count, now), start_delay)
+        start_delay = 0.0 if self._is_usage_known else self.get_connection_delay()
+        return max(self._window.get_delay(max_bytes - byte_count, self._read_clock()), start_delay)
+
+    def get_connection_delay(self, withheld_bytes: int = 0) -> float:
+        """Return the seconds until the token bucket, less `withheld_bytes`, allows a connection."""
+        if self._is_usage_known and not self._has_connection_reserve:
+            return 0.0
+        debt_ends_at = max(self._start_debt_ends_at, now := self._read_clock())
+        debt_seconds = debt_ends_at - now + withheld_bytes / self._start_bytes_per_second
+        return max(debt_seconds - self._start_burst_seconds, 0.0)
 
     async def wait_for_room(self, byte_count: int) -> None:
         """Return once the budget has room for `byte_count` bytes."""
@@ -130,7 +155,7 @@ class Meter:
             await asyncio.sleep(delay)
         self._extend_allowance(byte_count)
 
-    def count_bytes(self, byte_count: int) -> None:
+    def count_bytes(self, byte_count: int, is_connection_setup: bool = False) -> None:
         """Account for `byte_count` bytes that are about to be written to a socket, or forbid them."""
         if self._window.get_total(self._read_clock()) + byte_count > self._budget_bytes:
             raise FallowmereError(f"{byte_count} more bytes would exceed the budget of {self._budget_bytes}")
@@ -139,7 +164,7 @@ class Meter:
         self._total_bytes += byte_count
         now = time.monotonic()
         self._window.charge(byte_count, now + self._clock_offset)
-        if not self._is_usage_known:
+        if not self._is_usage_known or (is_connection_setup and self._has_connection_reserve):
             debt_starts_at = max(self._start_debt_ends_at, now + self._clock_offset)
             self._start_debt_ends_at = debt_starts_at + byte_count / self._start_bytes_per_second
         log_event(
@@ -174,6 +199,14 @@ class Meter:
         return time.monotonic() + self._clock_offset
 
 
+def _size_token_bucket(budget_bytes: int, connection_reserve: int) -> tuple[float, float]:
+    """Return the size of the token bucket for connections, and the bytes that it gains in one window."""
+    if connection_reserve:
+        return CONNECTION_BURST_BYTES - REQUEST_OVERHEAD_BYTES, connection_reserve - CONNECTION_BURST_BYTES
+    start_reserve = get_start_reserve(budget_bytes)
+    return start_reserve / 2, max(start_reserve / 2 - REQUEST_OVERHEAD_BYTES, start_reserve / 4)
+
+
 def _get_stored_uptime(record: MeterRecord, boot_id: str) -> float:
     """Return an uptime of the boot `boot_id` at which `record` had certainly been stored."""
     if record.boot_id == boot_id:
@@ -185,7 +218,9 @@ def _get_stored_uptime(record: MeterRecord, boot_id: str) -> float:
 def open_client_meter(state_directory: Path, policy: Policy) -> closing[Meter]:
     """Return the meter of the client, which has all of the budget but `get_export_share`."""
     budget_bytes = policy.budget_bytes - get_export_share(policy.budget_bytes)
-    return closing(Meter(state_directory, replace(policy, budget_bytes=budget_bytes), is_usage_known=False))
+    reserve = get_connection_reserve(policy.budget_bytes, policy.window_seconds)
+    policy = replace(policy, budget_bytes=budget_bytes)
+    return closing(Meter(state_directory, policy, is_usage_known=False, connection_reserve=reserve))
 
 
 @contextmanager

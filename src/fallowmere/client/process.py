@@ -46,6 +46,8 @@ async def run_client(node: NodeConfig) -> None:
         stack.enter_context(lock_directory(directory))
         open_event_log(directory)
         progress = _load_progress(node)
+        # Its token bucket for connections fills while the tables are indexed.
+        meter = stack.enter_context(open_client_meter(directory, policy))
         indexer = stack.enter_context(BankIndexer(node.data_directory, run.schema, cache_directory))
         create_trainer = partial(
             ClientTrainer,
@@ -62,7 +64,6 @@ async def run_client(node: NodeConfig) -> None:
         await asyncio.to_thread(indexer.get_index)
         trim_heap()
         progress_file = stack.enter_context(closing(ProgressFile(directory)))
-        meter = stack.enter_context(open_client_meter(directory, policy))
         column_check = ColumnCheck(indexer.get_index, node.load_category_key())
         worker = Worker(node, policy, progress, progress_file, meter, trainer, column_check)
         async with open_router(node, policy.job, meter) as router, open_task_group() as group:

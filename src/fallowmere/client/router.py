@@ -8,6 +8,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import NoReturn
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel
+from fallowmere.client.connection_gate import ConnectionGate
 from fallowmere.client.endpoint import ChannelReplacedError, Endpoint
 from fallowmere.client.meter import Meter
 from fallowmere.concurrency import Signal, open_task_group
@@ -30,7 +31,8 @@ MAX_FAILBACK_SECONDS = 300.0
 async def open_router(node: NodeConfig, job: str, meter: Meter) -> AsyncIterator["Router"]:
     """Yield a router that is connecting. On exit, all its connections are closed."""
     silences = SilenceEstimator(random.uniform(0, MAX_JITTER))
-    endpoints = [Endpoint(node, aggregator, job, meter, silences) for aggregator in node.run.aggregators]
+    gate = ConnectionGate(meter, node.credentials)
+    endpoints = [Endpoint(node, aggregator, job, gate, silences) for aggregator in node.run.aggregators]
     async with AsyncExitStack() as stack:
         for endpoint in endpoints:
             stack.push_async_callback(endpoint.close)

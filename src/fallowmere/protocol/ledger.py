@@ -14,7 +14,12 @@ from msgspec import Struct
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.messages import Grant, Statement
 from fallowmere.protocol.settings import Policy
-from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, SlidingWindow
+from fallowmere.protocol.window import (
+    CONNECTION_BURST_BYTES,
+    REQUEST_OVERHEAD_BYTES,
+    SlidingWindow,
+    get_connection_reserve,
+)
 
 # Format 2 added two fields with defaults to `Grant`, so format 1 decodes as it is.
 LEDGER_FORMAT_VERSION = 2
@@ -44,6 +49,7 @@ class Ledger:
     def __init__(self, policy: Policy, entries: Iterable[LedgerEntry] = ()) -> None:
         control_reserve = policy.budget_bytes // 100 + 3 * REQUEST_OVERHEAD_BYTES
         self.max_reservable_bytes = policy.budget_bytes - control_reserve
+        self._connection_reserve = get_connection_reserve(policy.budget_bytes, policy.window_seconds)
         self._policy = policy
         self._expiry_times: deque[tuple[int, float]] = deque()
         self._metered: defaultdict[str, SlidingWindow] = defaultdict(
@@ -132,7 +138,7 @@ class Ledger:
                 if (grant := self._open_grants.get((sequence, bank)))
             ]
         window = SlidingWindow(window_seconds, sorted(charges))
-        return window.get_delay(self.max_reservable_bytes - byte_count, time)
+        return window.get_delay(self._get_max_usage(byte_count), time)
 
     def get_usages(self, time: float) -> dict[str, int]:
         """Return `get_usage` for every bank that the ledger knows."""
@@ -140,11 +146,17 @@ class Ledger:
 
     def can_reserve(self, bank: str, byte_count: int, time: float) -> bool:
         """Return whether `bank` can send `byte_count` more bytes and still afford its control requests."""
-        return self.get_usage(bank, time) + byte_count <= self.max_reservable_bytes
+        return self.get_usage(bank, time) <= self._get_max_usage(byte_count)
 
     def get_statement_number(self, incarnation: str) -> int:
         """Return the number of the latest recorded statement of `incarnation`, or 0."""
         return self._statement_numbers.get(incarnation, 0)
+
+    def _get_max_usage(self, byte_count: int) -> int:
+        """Return the highest usage at which a bank can reserve `byte_count` bytes."""
+        free_bytes = self.max_reservable_bytes - byte_count
+        # An upload that needs nearly the whole budget must stay possible, also after a few connections.
+        return min(free_bytes, max(free_bytes - self._connection_reserve, CONNECTION_BURST_BYTES))
 
     def _release_grant(self, grant_id: tuple[int, str]) -> None:
         if grant := self._open_grants.pop(grant_id, None):

@@ -6,6 +6,12 @@ from collections.abc import Iterable
 
 # A TLS handshake with a client certificate, a proxy CONNECT and the request headers.
 REQUEST_OVERHEAD_BYTES = 6_000
+# What the setup of one connection is expected to cost at most. A direct one costs about 2,200 bytes.
+CONNECTION_BYTES = 3_000
+# The size of the token bucket of `get_connection_reserve`.
+CONNECTION_BURST_BYTES = 100_000
+# The longest that a bank without a stored meter waits for that bucket before its first connection.
+MAX_START_WAIT_SECONDS = 4.0
 # Expiry times are rounded up to this fraction of the window, which bounds the number of charges kept.
 _RESOLUTION = 1 / 1000
 
@@ -13,6 +19,16 @@ _RESOLUTION = 1 / 1000
 def get_request_bound(body_size: int) -> int:
     """Return an upper bound on the TLS bytes of a request with a body of `body_size` bytes."""
     return body_size + body_size // 256 + REQUEST_OVERHEAD_BYTES
+
+
+def get_connection_reserve(budget_bytes: int, window_seconds: float) -> int:
+    """Return the bytes that the ledger leaves free for a bank's connections, which no server may record.
+
+    It is 0 for a budget that is too small to pay for one connection in every `MAX_START_WAIT_SECONDS`.
+    """
+    reserve_bytes = budget_bytes // 14
+    min_bytes = CONNECTION_BURST_BYTES + CONNECTION_BYTES * window_seconds / MAX_START_WAIT_SECONDS
+    return reserve_bytes if reserve_bytes >= min_bytes else 0
 
 
 class SlidingWindow:

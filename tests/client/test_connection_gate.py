@@ -1,0 +1,55 @@
+"""The order and the rate of a bank's connections before its catch-up."""
+
+import asyncio
+from contextlib import AsyncExitStack, suppress
+
+import pytest
+
+from fallowmere.client.connection_gate import ConnectionGate
+from fallowmere.client.meter import get_start_reserve, open_client_meter
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.provisioning.provision import provision
+from tests.client.test_unknown_usage import HANDSHAKE_BYTES, create_policy
+from tests.support.bundles import create_run, get_member_credentials
+from tests.support.deployment import run_command
+
+# Its token bucket gains one connection in 40 minutes.
+LIMIT_BYTES = 200_000
+
+
+@pytest.fixture
+def gate(tmp_path):
+    provision(create_run(), tmp_path)
+    with open_client_meter(tmp_path, create_policy(LIMIT_BYTES)) as meter:
+        yield ConnectionGate(meter, get_member_credentials(tmp_path, "bank-a"))
+
+
+async def send_handshake(gate, aggregator, refusal=None, timeout_seconds=1.0):
+    """Return whether the gate admits a connection within `timeout_seconds`."""
+    async with AsyncExitStack() as stack:
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await stack.enter_async_context(gate.admit_connection(aggregator))
+        except TimeoutError:
+            return False
+        await asyncio.sleep(0)
+        gate.count_bytes(aggregator, HANDSHAKE_BYTES)
+        if refusal:
+            raise RefusalError(refusal, "the certificate is not valid")
+    return True
+
+
+async def test_simultaneous_connections_fit_the_start_reserve(gate):
+    admissions = await asyncio.gather(*(send_handshake(gate, f"leaf-{index}") for index in range(12)))
+    assert 0 < sum(admissions) * HANDSHAKE_BYTES <= get_start_reserve(LIMIT_BYTES)
+
+
+@pytest.mark.parametrize("reason", [Reason.CERTIFICATE_REVOKED, Reason.CERTIFICATE_EXPIRED])
+async def test_refused_certificate_leaves_a_connection_to_its_replacement(gate, tmp_path, reason):
+    for index in range(6):
+        with suppress(RefusalError):
+            await send_handshake(gate, f"leaf-{index}", reason)
+    retry = asyncio.create_task(send_handshake(gate, "leaf-0", timeout_seconds=None))
+    exit_code, output = await run_command("provision", "renew", tmp_path, "bank-a")
+    assert exit_code == 0, output
+    assert await asyncio.wait_for(retry, 30)
