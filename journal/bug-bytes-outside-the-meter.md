@@ -13,14 +13,8 @@ advanced by that machine's uptime, which expired its charges.
 **Fix.** 370fbc2 and 469b751. `preflight` uses the meter of exports. A token bucket keeps connections before the
 catch-up within the start reserve. A replaced session gets `conflict`, which returns its process to the state before the
 catch-up. The stored meter names its host. The costs: repeated `preflight` runs can be refused, and a bank that cannot
-catch up reconnects more slowly. A bank that loses its disk before every catch-up gets a new bucket each time, and no
-record can prevent that.
+catch up reconnects more slowly. A bank that lost its disk still got a new bucket:
+see [bug-handshakes-forgotten-with-disk.md](bug-handshakes-forgotten-with-disk.md).
 
 **Test.** `tests/client/test_unknown_usage.py`, `tests/provisioning/test_preflight_budget.py`, and
 `test_process_that_another_displaces_catches_up_again` in `tests/aggregator/test_slow_links.py`.
-
-**Still open.** Two expected failures, the last tests of `tests/client/test_unknown_usage.py` and
-`tests/protocol/test_charges.py`, show handshakes that no record holds: those of a bank that loses its disk before each
-catch-up, and those that an aggregator had not reported when it crashed. Both matter only once the bank's own meter is
-lost. Such a bank cannot tell its start from a first one without connecting, so only never connecting would close this.
-No payload is admitted on these bytes.

@@ -91,6 +91,12 @@ def test_stall_names_its_cause(changes, expected_cause):
     assert overview.progress == f"Stalled for 1 min: {expected_cause}"
 
 
+def test_round_with_its_quorum_that_awaits_a_slow_bank_is_not_stalled():
+    states = dict.fromkeys(BANKS, Participation.CONTRIBUTED) | {BANKS[0]: Participation.WORKING}
+    assert assess_run(create_leader(states, round_seconds=60)).state == "training"
+    assert assess_run(create_leader(states, round_seconds=200)).state == "stalled"
+
+
 def test_wait_for_budget_has_its_end_and_counts_toward_the_time_left():
     states = dict.fromkeys(BANKS, Participation.OVER_BUDGET)
     overview = assess_run(create_leader(states, round_seconds=900, resume_seconds=600))

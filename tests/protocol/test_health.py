@@ -160,3 +160,26 @@ def test_extended_round_waits_longer_only_for_many_slow_banks(slow_banks, expect
     script = start_round("ab" + slow_banks, cohort_size=12)
     work_seconds = dict.fromkeys("ab", 1) | dict.fromkeys(slow_banks, 4)
     assert run_timed_rounds(script, work_seconds, EXTENDED_ROUND_INTERVAL)[-1][0] == expected
+
+
+@pytest.mark.parametrize(("slowdown", "interval"), [(4, 16), (7, 16), (10, 32), (25, 64)])
+def test_bank_that_fits_no_extended_round_is_merged_at_a_longer_interval(slowdown, interval):
+    script = start_round("abs", timeout_seconds=120.0)
+    rounds = run_timed_rounds(script, {"a": 0.5, "b": 0.5, "s": slowdown / 2}, 64)
+    merged_rounds = [number for number, (banks, _) in enumerate(rounds, 1) if "s" in banks]
+    assert merged_rounds == list(range(interval, 65, interval))
+
+
+def test_very_slow_bank_is_not_busy_when_its_round_begins():
+    script, work_seconds = start_round("abs", timeout_seconds=120.0), {"a": 0.5, "b": 0.5, "s": 5}
+    run_timed_rounds(script, work_seconds, 22)
+    for _ in range(9):
+        script.advance(STEP_SECONDS)
+        assert script.get_assigned_banks() == "ab"
+        run_timed_rounds(script, work_seconds, 1)
+
+
+def test_extended_round_waits_for_a_slow_bank_whose_time_varies():
+    script = start_round("abs", timeout_seconds=120.0)
+    run_timed_rounds(script, {"a": 1, "b": 1, "s": 3}, 15)
+    assert run_timed_rounds(script, {"a": 1, "b": 1, "s": 5}, 1)[0][0] == "abs"

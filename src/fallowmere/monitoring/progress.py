@@ -108,6 +108,10 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
         timeout_seconds *= 1 if shortage else SLOW_ROUND_FACTOR
     else:
         timeout_seconds = observation.run.rounds.timeout_seconds
+    has_quorum = leader.phase is Phase.COLLECTING and leader.contributed_count >= leader.quorum
+    if has_quorum and leader.working_count > leader.overdue_count and not leader.sum_failure:
+        # The round may be waiting for a slow bank.
+        timeout_seconds = max(timeout_seconds, observation.run.rounds.timeout_seconds)
     if open_seconds > timeout_seconds:
         return Progress(
             RunState.STALLED, f"Stalled for {format_duration(open_seconds)}: {cause}", explanation

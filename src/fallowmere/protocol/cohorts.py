@@ -26,13 +26,18 @@ MIN_EXTENDED_WAIT_SECONDS = 0.5
 # The limit while enough banks need it to fill an extended round. A few stragglers never cause this wait.
 LONG_WAIT_FACTOR = 4.5
 MIN_LONG_WAIT_BANK_COUNT = 3
+# A round divisible by 16, 32, 64 and so on has this limit for each round of that interval.
+INTERVAL_WAIT_FACTOR = 0.5
+# A slow bank that misses its round has no other chance soon, so its allowance is higher.
+SLOW_WORK_TIME_ALLOWANCE = 2.0
 
 
 class CohortPlanner:
     """Selects the banks of each round from the delivery rates and times that one leader has observed.
 
     A bank is *slow* if it misses ordinary rounds and would fit an extended one. A bank that is too slow for
-    those too takes its ordinary turns, in which no round waits for it.
+    those too is *very slow*. It takes its ordinary turns, in which no round waits for it, and is awaited at
+    an interval of rounds that grows with the time that it needs.
 
     Attributes:
         quorum_durations: From a round's first grants to its quorum.
@@ -47,8 +52,9 @@ class CohortPlanner:
         self._delivery_rate = 1.0
         self._work_seconds: dict[str, float] = {}
         self._missed_counts: Counter[str] = Counter()
-        # An ordered set: the least recently selected bank comes first.
+        # Ordered sets: the least recently selected bank comes first.
         self._slow_banks: dict[str, None] = {}
+        self._very_slow_banks: dict[str, None] = {}
 
     @property
     def selection_count(self) -> int:
@@ -76,7 +82,8 @@ class CohortPlanner:
             if not self.is_slow(bank):
                 ordinary_count += 1
                 merged_count += bank in merged_banks
-                self._missed_counts[bank] = 0 if bank in merged_banks else self._missed_counts[bank] + 1
+                is_on_time = bank in merged_banks and bank not in self._very_slow_banks
+                self._missed_counts[bank] = 0 if is_on_time else self._missed_counts[bank] + 1
             self._classify_bank(bank)
         rate = max(merged_count, 1) / max(ordinary_count, 1)
         self._delivery_rate = DELIVERY_DECAY * self._delivery_rate + (1 - DELIVERY_DECAY) * rate
@@ -95,14 +102,30 @@ class CohortPlanner:
 
     def select_first_banks(self, round_number: int, is_available: Predicate) -> list[str]:
         """Return the banks with which round `round_number` starts."""
-        banks = self._selector.select_cohort(self.selection_count, self._exclude_slow_banks(is_available))
+        is_ordinary = self._exclude_slow_banks(round_number, is_available)
+        banks = self._selector.select_cohort(self.selection_count, is_ordinary)
         slow_count = self._policy.quorum - len(banks)
         if _is_extended_round(round_number):
             slow_count = max(slow_count, self._max_slow_count)
-        return banks + self._select_slow_banks(slow_count, is_available)
+        banks += _rotate_banks(self._slow_banks, slow_count, is_available)
+
+        def is_new(bank: str) -> bool:
+            return bank not in banks and is_available(bank)
+
+        banks += _rotate_banks(
+            self._very_slow_banks,
+            self._max_slow_count,
+            lambda bank: self.get_wait_seconds(bank, round_number) > 0 and is_new(bank),
+        )
+        return banks + _rotate_banks(self._very_slow_banks, self._policy.quorum - len(banks), is_new)
 
     def select_more_banks(
-        self, count: int, required_count: int, selected_banks: Iterable[str], is_available: Predicate
+        self,
+        round_number: int,
+        count: int,
+        required_count: int,
+        selected_banks: Iterable[str],
+        is_available: Predicate,
     ) -> list[str]:
         """Return up to `count` more banks, with slow ones only to reach `required_count`.
 
@@ -117,9 +140,11 @@ class CohortPlanner:
             return bank not in grant_counts and is_available(bank)
 
         banks = preferred + self._selector.extend_cohort(
-            max(count - len(preferred), 0), self._exclude_slow_banks(is_new)
+            max(count - len(preferred), 0), self._exclude_slow_banks(round_number, is_new)
         )
-        banks += self._select_slow_banks(required_count - len(banks), is_new)
+        for slow_banks in (self._slow_banks, self._very_slow_banks):
+            grant_counts.update(banks)
+            banks += _rotate_banks(slow_banks, required_count - len(banks), is_new)
         return (banks + repeated[len(preferred) :])[:count]
 
     def list_upcoming_banks(self, round_number: int) -> list[str]:
@@ -134,12 +159,12 @@ class CohortPlanner:
         """Return how long round `round_number` waits for `bank`, or 0 to leave that to the cutoff."""
         if self._missed_counts[bank] < 2:
             return 0.0
-        is_extended = self.is_slow(bank) and _is_extended_round(round_number)
-        limit_seconds = self._get_slow_wait_limit() if is_extended else self._ordinary_wait_seconds
+        allowance, limit_seconds = WORK_TIME_ALLOWANCE, self._ordinary_wait_seconds
+        if _is_extended_round(round_number) and (self.is_slow(bank) or bank in self._very_slow_banks):
+            allowance = SLOW_WORK_TIME_ALLOWANCE
+            limit_seconds = max(self._get_slow_wait_limit(), self._get_interval_wait_limit(round_number))
         work_seconds = self._work_seconds[bank]
-        return (
-            min(WORK_TIME_ALLOWANCE * work_seconds, limit_seconds) if work_seconds <= limit_seconds else 0.0
-        )
+        return min(allowance * work_seconds, limit_seconds) if work_seconds <= limit_seconds else 0.0
 
     @property
     def _max_slow_count(self) -> int:
@@ -163,24 +188,44 @@ class CohortPlanner:
         is_full = slower_count >= max(self._max_slow_count, MIN_LONG_WAIT_BANK_COUNT)
         return self._long_wait_seconds if is_full else limit_seconds
 
+    def _get_interval_wait_limit(self, round_number: int) -> float:
+        interval = round_number & -round_number  # The highest power of two that divides it.
+        if interval <= EXTENDED_ROUND_INTERVAL:
+            return 0.0
+        limit_seconds = INTERVAL_WAIT_FACTOR * interval * self.quorum_durations.median_seconds
+        return min(limit_seconds, self._policy.timeout_seconds)
+
     def _classify_bank(self, bank: str) -> None:
-        work_seconds = self._work_seconds.get(bank, 0.0)
-        if (
-            self._missed_counts[bank] > 1
-            and self._ordinary_wait_seconds < work_seconds <= self._long_wait_seconds
+        work_seconds = self._work_seconds.get(bank, 0.0) if self._missed_counts[bank] > 1 else 0.0
+        for banks, is_member in (
+            (self._slow_banks, self._ordinary_wait_seconds < work_seconds <= self._long_wait_seconds),
+            (self._very_slow_banks, self._long_wait_seconds < work_seconds <= self._policy.timeout_seconds),
         ):
-            self._slow_banks.setdefault(bank)
-        else:
-            self._slow_banks.pop(bank, None)
+            if is_member:
+                banks.setdefault(bank)
+            else:
+                banks.pop(bank, None)
 
-    def _exclude_slow_banks(self, is_available: Predicate) -> Predicate:
-        return lambda bank: not self.is_slow(bank) and is_available(bank)
+    def _is_reserved(self, bank: str, round_number: int) -> bool:
+        """Return whether a turn in `round_number` could last until a round that awaits `bank`."""
+        if bank not in self._very_slow_banks or not self.quorum_durations.median_seconds:
+            return False
+        busy_round_count = self._work_seconds[bank] / self.quorum_durations.median_seconds
+        interval: int = 2 ** math.ceil(math.log2(busy_round_count / INTERVAL_WAIT_FACTOR))
+        return -round_number % interval <= busy_round_count
 
-    def _select_slow_banks(self, count: int, is_available: Predicate) -> list[str]:
-        banks = list(islice(filter(is_available, self._slow_banks), max(count, 0)))
-        for bank in banks:
-            self._slow_banks[bank] = self._slow_banks.pop(bank)
-        return banks
+    def _exclude_slow_banks(self, round_number: int, is_available: Predicate) -> Predicate:
+        return lambda bank: (
+            not (self.is_slow(bank) or self._is_reserved(bank, round_number)) and is_available(bank)
+        )
+
+
+def _rotate_banks(queue: dict[str, None], count: int, is_available: Predicate) -> list[str]:
+    """Return up to `count` available banks from the front of `queue`, and move them to its end."""
+    banks = list(islice(filter(is_available, queue), max(count, 0)))
+    for bank in banks:
+        queue[bank] = queue.pop(bank)
+    return banks
 
 
 def _is_extended_round(round_number: int) -> bool:

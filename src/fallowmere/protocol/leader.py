@@ -575,7 +575,7 @@ class Leader:
             is_available = _avoid_lagging_aggregators(tally, is_available, count)
         if selected_banks := [grant.bank for grant in self._ledger.round_grants if grant.round == self.round]:
             return self._planner.select_more_banks(
-                count, quorum - expected_count, selected_banks, is_available
+                self.round, count, quorum - expected_count, selected_banks, is_available
             )
         return self._planner.select_first_banks(self.round, is_available)
 

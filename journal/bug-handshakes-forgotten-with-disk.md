@@ -1,0 +1,30 @@
+# A lost disk forgot a bank's handshakes (open for small budgets)
+
+**Found by.** The developer of the budget (a model), in unit tests.
+
+**Symptom.** A bank that lost its disk before each catch-up got a new start reserve each time. Handshakes that failed, or
+that a crashed aggregator had not reported, were in no record afterwards, and the ledger granted those bytes again.
+
+**Cause.** Only the bank's meter counted them. A new meter began with a full token bucket, and after the catch-up only the
+whole budget limited connections.
+
+**Fix.** The ledger leaves a fourteenth of the budget free, and a token bucket keeps all connections within that, before and
+after the catch-up. Without a stored meter the bucket starts empty, so each process pays with its own lifetime and needs no
+record. A stored meter, which may be an old copy, is trusted for one connection.
+
+**Wrong guess.** An earlier entry said that only never connecting could close this. Waiting before connecting does.
+
+**Rejected, not built.** A bank could declare its failed handshakes in `Join`, but it can lose its disk before that. A second
+copy of the meter in memory-backed storage would not outlive the machine.
+
+**Cost.** At the default budget, uploads get 36.7 MB an hour instead of 39.6 MB. A bank without a stored meter connects no
+sooner than 3.9 s after it starts to index. A new process can open a further connection every 3 s.
+
+**Still open.** A budget under 1.4 MB plus 10.5 kB for each second of the window has no such reserve: at 200 kB an hour, every
+first start would wait for over ten minutes. A single upload that needs the reserve is still granted, so that a stored run goes on.
+The meter of `preflight` and exports is lost with the disk too. Those bytes, and the one connection after each rollback,
+have only the ledger's reserve for control requests.
+
+**Test.** `tests/client/test_unknown_usage.py`, where the small budget is expected to fail, and the last two tests of
+`tests/protocol/test_charges.py`. The first of those replaces one that required the ledger to know bytes of which no process
+had a record; it checks that those bytes and the uploads together fit the budget.
