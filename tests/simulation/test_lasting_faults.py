@@ -8,7 +8,7 @@ import pytest
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.history_faults import PERMANENT_SECONDS, PermanentLinkFaultScript
 from tests.simulation.links import Links
-from tests.simulation.scenario_steps import get_machines
+from tests.simulation.scenario_steps import get_machines, get_status, wait_until
 
 
 @pytest.mark.parametrize(("replica_count", "schedule_count"), [(3, 30), (5, 20)])
@@ -36,3 +36,20 @@ def test_leader_loses_its_main_port_to_one_follower_and_its_etcd_ports_to_the_ot
         await asyncio.sleep(40.0)
 
     check_scenario(inject_faults, seed_count=5)
+
+
+def test_rebooted_seed_with_blocked_etcd_ports_names_them():
+    async def inject_faults(replicas, workload, rng):
+        replicas.etcd.links = Links(rng)
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.gather(*(replicas.kill_replica(name, loses_power=True) for name in replicas.machines))
+        for direction in itertools.permutations(replicas.machines, 2):
+            replicas.etcd.links.block_link(*direction, 50.0)
+        for name in replicas.machines:
+            replicas.start_replica(name)
+        machines = replicas.machines.values()
+        await wait_until(
+            lambda: any("etcd ports" in (get_status(item).wait_reason or "") for item in machines)
+        )
+
+    check_scenario(inject_faults)

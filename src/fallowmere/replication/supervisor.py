@@ -124,6 +124,7 @@ class Supervisor:
                     self.wait_reason = str(error)
                     await self._backoff.wait()
                 elif isinstance(error, UnjoinableError) and isinstance(decision, Seed):
+                    self._set_wait_reason(str(error))
                     # The cause may be this replica's links, so the others get the time to skip it.
                     await self._signal.wait_until(
                         lambda: isinstance(self._decide_start(), Join), 2 * SEED_TIMEOUT_SECONDS
@@ -381,7 +382,9 @@ class Supervisor:
             await self._signal.wait_until(is_unjoinable)
             seconds = UNJOINABLE_SECONDS + JOIN_ROUND_TRIP_COUNT * self._peers.get_majority_round_trip()
             if not await self._signal.wait_until(lambda: not is_unjoinable(), seconds):
-                raise UnjoinableError(f"no majority can join generation {generation}")
+                raise UnjoinableError(
+                    f"no majority can join generation {generation}; check the etcd ports of {self._name}"
+                )
 
     async def _monitor_member(self, follower: Follower) -> None:
         leaderless_seconds = 0.0
