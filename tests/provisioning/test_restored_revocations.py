@@ -41,9 +41,7 @@ async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_back
     assert revoked not in {entry.bank for entry in cluster.list_contributions(first_round)}
 
 
-@pytest.mark.parametrize("informed_role", ["aggregator", "follower", "previous leader"])
-async def test_restore_keeps_a_revocation_that_one_server_knows(cluster, tmp_path, informed_role):
-    revoked, *others = cluster.banks
+async def restore_before_revocation(cluster, tmp_path, revoked, informed_role):
     coordinators = cluster.coordinator_names
     await cluster.kill_members(*cluster.banks, *cluster.server_roles)
     for name in coordinators:
@@ -74,6 +72,21 @@ async def test_restore_keeps_a_revocation_that_one_server_knows(cluster, tmp_pat
         lambda: sum(len(cluster.list_events(name, "term_started")) for name in coordinators) > term_count
     )
     await cluster.wait_until(cluster.are_replicas_serving)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no server reads the authority")
+async def test_restore_keeps_a_revocation_that_only_the_authority_knows(cluster, tmp_path):
+    revoked, *others = cluster.banks
+    await restore_before_revocation(cluster, tmp_path, revoked, "operator")
+    cluster.start_members(*others)
+    await cluster.wait_for_rounds(1)
+    assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
+
+
+@pytest.mark.parametrize("informed_role", ["aggregator", "follower", "previous leader"])
+async def test_restore_keeps_a_revocation_that_one_server_knows(cluster, tmp_path, informed_role):
+    revoked, *others = cluster.banks
+    await restore_before_revocation(cluster, tmp_path, revoked, informed_role)
     if informed_role == "follower":
         follower = cluster.list_coordinators_by_term()[-1]
         await cluster.stop_process(follower)
