@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import msgspec
+import numpy as np
 import pytest
 from aiohttp import WSMsgType
 
@@ -13,6 +14,7 @@ from fallowmere.client.channel import Channel
 from fallowmere.client.meter import Meter
 from fallowmere.client.storage import ProgressFile
 from fallowmere.client.worker import Worker
+from fallowmere.codec.downloads import compress_rows
 from fallowmere.config import load_node
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import (
@@ -22,12 +24,15 @@ from fallowmere.protocol.bank_messages import (
     Decline,
     Finished,
     Join,
+    Prefetch,
     Request,
 )
 from fallowmere.protocol.participant import Progress, add_pending
 from fallowmere.protocol.routing import SilenceEstimator
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.row_values import RowValues
+from fallowmere.training.views import ViewChanges, ViewDelta, ViewHeader
 from fallowmere.transport.signatures import RoundSigner
 from tests.support.bundles import create_run, get_member_credentials
 from tests.support.records import create_record
@@ -109,3 +114,28 @@ async def test_bank_without_budget_does_not_hold_its_assignment(tmp_path, is_can
                 for task in tasks:
                     task.cancel()
     assert msgspec.msgpack.decode(answer, type=Request) == Decline()
+
+
+async def test_whole_view_on_a_new_connection_replaces_the_rows_of_a_lost_round(tmp_path):
+    provision(create_run(), tmp_path)
+    node = load_node(get_bundle_directory(tmp_path, "bank-a"), state_directory=tmp_path)
+    policy = node.run.get_policy()
+    signer = RoundSigner(get_member_credentials(tmp_path, "coordinator-0"), policy.job)
+    channels = []
+    for row_index in range(2):
+        rows = compress_rows(RowValues(np.array([row_index]), np.ones((1, 1), np.float32)), 2)
+        header, changes = ViewHeader(policy.job, 4, RECORD.layout), ViewChanges({}, {"algorithm/table": rows})
+        blob = msgspec.msgpack.encode(ViewDelta(header, tuple(changes.tables), (), changes))
+        proof = signer.sign_record(
+            msgspec.structs.replace(RECORD, view=compute_digest(blob), model=compute_digest(blob))
+        )
+        # An invalid proof ends the first connection.
+        channels.append(
+            ScriptedChannel(
+                [CatchUp(4, (), None), Prefetch(proof), Finished(proof if row_index else b"")], blob
+            )
+        )
+    with closing(ProgressFile(tmp_path)) as file, closing(Meter(tmp_path, policy)) as meter:
+        worker = Worker(node, policy, Progress(job=policy.job), file, meter, trainer=None, column_check=None)
+        await worker.run_rounds(ScriptedRouter(channels))
+    assert worker._views.get_view().arrays["table"].tolist() == [0, 1]

@@ -130,3 +130,12 @@ def test_ledger_keeps_a_payload_that_may_have_been_sent_into_a_cut_link(script):
         for _ in range(3):
             script.advance(1)
         assert script.leader.get_status(script.now).usage_by_bank["a"] == expected_bytes > 0
+
+
+@pytest.mark.parametrize(("view", "expected_parts"), [("view 1", ()), ("lost view 1", ("old part",))])
+def test_bank_with_the_view_of_a_lost_round_gets_the_whole_view(script, view, expected_parts):
+    commit_without_bank_a(script, view="view 1")
+    commit_without_bank_a(script, view="view 2", view_parts=PARTS[:1])
+    session = BankSession(script.cores["left"], "a", Join(1, 1, is_caught_up=True, view=view))
+    (action,) = session.advance(script.now)
+    assert action.blobs == (*expected_parts, "view 2")

@@ -29,7 +29,7 @@ from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.window import get_request_bound
 from fallowmere.protocol.work_share import WorkShareEstimator
 from fallowmere.training.client import ClientTrainer
-from fallowmere.training.views import ViewCache
+from fallowmere.training.views import ViewCache, has_all_parts
 from fallowmere.transport.signatures import RoundStatement, RoundVerifier
 
 # A bank without a notice for this long frees its expanded tables and its idle heap.
@@ -59,7 +59,8 @@ class Worker:
     def __post_init__(self) -> None:
         self._verifier = RoundVerifier(self.node.credentials, self.policy.job)
         self._views = ViewCache()
-        self._view_digest = ""
+        self._view_digest: str | None = None
+        self._view_channel: Channel | None = None
         self._work_shares = WorkShareEstimator()
         self._is_caught_up = False
         self._has_confirmed_run = False
@@ -80,7 +81,7 @@ class Worker:
 
     async def _follow_notices(self, channel: Channel) -> Buffer:
         await channel.send_request(
-            participant.create_join(self.progress, self._views.round, self._is_caught_up)
+            participant.create_join(self.progress, self._views.round, self._is_caught_up, self._view_digest)
         )
         while True:
             notice, blobs = await self._receive_notice(channel)
@@ -95,7 +96,7 @@ class Worker:
             match notice:
                 case messages.Prefetch():
                     self._accept_round("view_prefetched", channel, statement, view=statement.view)
-                    self._update_view(statement, blobs)
+                    self._update_view(channel, statement, blobs)
                     await channel.send_request(messages.PrefetchAck())
                     # This expands the tables before a round waits for it.
                     self._views.get_view()
@@ -173,13 +174,18 @@ class Worker:
         log_event(event, **committed | fields)
         self.progress = participant.accept_round(self.progress, statement.round, statement.state)
 
-    def _update_view(self, statement: RoundStatement, blobs: Blobs) -> None:
+    def _update_view(self, channel: Channel, statement: RoundStatement, blobs: Blobs) -> None:
         if statement.view != self._view_digest:
             try:
-                self._views.update(get_signed_blob(blobs, statement.view), blobs)
+                view_blob = get_signed_blob(blobs, statement.view)
+                # An aggregator sends the whole view if the cached one may be that of a lost round.
+                is_replaced = channel is not self._view_channel and has_all_parts(view_blob, blobs)
+                views = ViewCache() if is_replaced else self._views
+                views.update(view_blob, blobs)
             except ContainerError as error:
                 raise ProtocolViolationError(f"invalid view of round {statement.round}: {error}") from error
-            self._view_digest = statement.view
+            self._views, self._view_digest = views, statement.view
+        self._view_channel = channel
 
     async def _answer_assignment(
         self, channel: Channel, assignment: messages.Assignment, base: RoundStatement, blobs: Blobs
@@ -188,7 +194,7 @@ class Worker:
         fields = {"round": round_number, "base": base.state, "view": base.view}
         self._accept_round("work_received", channel, base, grant=grant, attempt=attempt, **fields)
         await evaluate_failpoint(ClientPhase.DOWNLOAD, round_number)
-        self._update_view(base, blobs)
+        self._update_view(channel, base, blobs)
         pending = participant.get_reusable_payload(self.progress, attempt, self.policy)
         pending = pending or await self._compute_payload(channel, base, assignment)
         if pending is None or not await self._wait_for_budget(channel, pending):

@@ -1,6 +1,7 @@
 """An aggregator's decisions: which uploads to admit, when to stop waiting for more, and what to report."""
 
 import math
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -12,6 +13,8 @@ from fallowmere.protocol.messages import BankState, Directive, Grant, Report, St
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import Policy
+
+RECENT_VIEW_COUNT = 1024
 
 
 @dataclass(frozen=True)
@@ -34,6 +37,7 @@ class AggregatorCore:
     Attributes:
         failure: Why this process cannot store uploads. Set by the caller.
         batch: The contributions that it held when it stopped waiting for more.
+        recent_views: The view digests of its latest heads, which are all of one history.
     """
 
     def __init__(self, policy: Policy, incarnation: str) -> None:
@@ -42,6 +46,7 @@ class AggregatorCore:
         self.directive: Directive | None = None
         self.failure: str | None = None
         self.batch: tuple[Contribution, ...] | None = None
+        self.recent_views: deque[str] = deque(maxlen=RECENT_VIEW_COUNT)
         self._incarnation = incarnation
         self._report_number = 0
         self._candidates = CandidateTable()
@@ -293,6 +298,7 @@ class AggregatorCore:
 
     def _open_round(self, head: CommitRecord) -> None:
         self.head, self.batch, self._timer = head, None, None
+        self.recent_views.append(head.view)
         self._contributions, self._serials = {}, {}
         self._payload_attempts, self._wait_deadlines = {}, {}
 

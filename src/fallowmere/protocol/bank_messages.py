@@ -44,12 +44,14 @@ class Join(_Message, frozen=True):
         highest_round: The highest committed round that the bank has seen.
         view_round: The round of the view that it has cached, or -1.
         is_caught_up: This process of the bank has received a `CatchUp`, here or elsewhere.
+        view: The digest of the cached view. After a loss of rounds, `view_round` does not identify it.
     """
 
     highest_round: Count
     view_round: Annotated[int, Meta(ge=-1, le=2**53)] = -1
     pending: PendingUpload | None = None
     is_caught_up: bool = False
+    view: Digest | None = None
 
 
 class ModelRequest(_Message, frozen=True):

@@ -48,10 +48,10 @@ class Progress(Struct, frozen=True, kw_only=True):
     pending: Pending | None = None
 
 
-def create_join(progress: Progress, view_round: int, is_caught_up: bool) -> Join:
+def create_join(progress: Progress, view_round: int, is_caught_up: bool, view: str | None = None) -> Join:
     """Return the first message of a connection."""
     pending = PendingUpload(progress.pending.round, progress.pending.digest) if progress.pending else None
-    return Join(progress.highest_round, view_round, pending, is_caught_up)
+    return Join(progress.highest_round, view_round, pending, is_caught_up, view)
 
 
 def accept_outcome(progress: Progress, round_number: int, is_merged: bool) -> Progress:

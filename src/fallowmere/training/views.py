@@ -186,6 +186,13 @@ class ViewCache:
             table.release_values()
 
 
+def has_all_parts(view_blob: Buffer, parts: Mapping[str, Buffer]) -> bool:
+    """Return whether an empty `ViewCache` can advance to `view_blob` with `parts`."""
+    return has_version_one(view_blob) or all(
+        part.digest in parts for part in decode_view_blob(view_blob, ViewDelta).parts
+    )
+
+
 def read_part(parts: Mapping[str, Buffer], digest: str) -> ViewChanges:
     """Return the verified part `digest`, or raise `ContainerError`."""
     if digest not in parts or compute_digest(parts[digest]) != digest:
