@@ -42,8 +42,9 @@ rows on significance alone harmed large banks. Subtracting the other sources' fi
 share of all frauds, rose from 1% to 13% where a source holds only the flagged rows. It rose by up to 4 points on the generator's
 data, and by 7 in one FedAvg run with larger banks. With one source per channel it fell from 153% to 23%.
 
-**Open.** The bound assumes that a source labels all its frauds, so a rule's share is too low: 47% against 58% in the `outcome` case
-of the tests, which is expected to fail. Exact sources are still blamed if the model has learned nothing (the FedAvg row), or ranks
+**Left for [bug-explain-unidentified-rates.md](bug-explain-unidentified-rates.md).**
+The bound assumes that a source labels all its frauds, so a rule's share is too low: 47% against 58% in the `outcome` case
+of the tests. Exact sources were still blamed if the model has learned nothing (the FedAvg row), or ranks
 in reverse, as after 40 rounds on one data set where two sources share a rule.
 
 **Test.** In `tests/serving/test_explain.py`, `test_explain_finds_the_errors_of_a_source_that_flags_all_risky_rows` and

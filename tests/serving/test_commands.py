@@ -83,4 +83,6 @@ def test_explain_prints_a_table_and_json(run_directory):
     assert [suspect["label"] for suspect in report["suspects"]] == [1, 1, 0, 0]
     output = run_command("explain", run_directory, "--bank", BANK)
     assert all(entry["source"] in output for entry in report["sources"])
+    for entry, line in zip(report["sources"], output.splitlines()[2:], strict=False):
+        assert ("unknown" in line) == (entry["error_rate"] is None)
     assert "needs a bank" in run_command("explain", run_directory, exit_code=1)

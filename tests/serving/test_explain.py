@@ -64,6 +64,21 @@ def test_baseline_has_suspects_and_uniform_weights(data_directory, banks, tmp_pa
     explanation = explain_labels(simulator.get_model(), bank, 1)
     assert {entry.weight for entry in explanation.sources} == {1}
     assert [suspect.label for suspect in explanation.suspects] == [1, 0]
+    assert {entry.error_rate for entry in explanation.sources} == {None}
+    assert {suspect.error_probability for suspect in explanation.suspects} == {None}
+
+
+def test_exact_labels_of_a_downsampled_table_are_not_blamed(tmp_path):
+    directory = write_consortium(tmp_path / "data", 0, [-7] * 2, (100_000, 15_000, 1))
+    for path in directory.glob("*/train.parquet"):
+        table = pq.read_table(path)
+        labels = table["label"].to_numpy()
+        table = table.filter(labels | (np.arange(len(labels)) % 20 == 0))
+        metadata = {"fallowmere.class_row_counts": f"[{labels.sum()}, {(~labels).sum()}]"}
+        pq.write_table(table.replace_schema_metadata(metadata), path)
+    explanation = explain_labels(run_simulator(directory, 25).get_model(), open_local_bank(directory), 1)
+    assert max(entry.error_rate for entry in explanation.sources) < 0.15
+    assert {entry.min_error_rate for entry in explanation.sources} == {0}
 
 
 def test_explain_finds_the_errors_of_a_source_that_flags_all_risky_rows(tmp_path):
@@ -101,22 +116,7 @@ def assert_error_rates_match(scores, sources, labels, is_fraud):
             assert estimate == pytest.approx(np.mean(labels[mask] != is_fraud[mask]), abs=0.08)
 
 
-@pytest.mark.parametrize(
-    "pattern",
-    [
-        "threshold",
-        "added",
-        "gradual",
-        "alerts",
-        "routed",
-        pytest.param(
-            "outcome",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="the bound is loose without legitimate rows"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("pattern", ["threshold", "added", "gradual", "alerts", "routed"])
 def test_error_rates_are_right_if_errors_or_sources_depend_on_the_score(pattern):
     rng = np.random.default_rng(0)
     scores = 1 / (1 + np.exp(rng.normal(5, 1.5, 200_000)))
@@ -127,8 +127,6 @@ def test_error_rates_are_right_if_errors_or_sources_depend_on_the_score(pattern)
     if pattern == "routed":
         sources = (scores * rng.lognormal(size=len(scores)) > 0.03).astype(int)
     labels = np.where(sources == 2, is_flagged | (is_fraud & (pattern != "threshold")), is_fraud)
-    if pattern == "outcome":
-        sources = np.where(labels, sources, 3)
     assert_error_rates_match(scores, sources, labels, is_fraud)
 
 

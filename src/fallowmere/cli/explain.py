@@ -11,6 +11,11 @@ from fallowmere.cli._tables import format_json, format_table
 from fallowmere.errors import InputError
 from fallowmere.serving.explain import explain_labels
 
+_LEGEND = """
+"share wrong" is an estimate. False labels on risky rows can resemble frauds, and then it is too low.
+"at least" is a lower confidence bound that holds for any source.
+"unknown": the scores and the trusted rows do not determine the figure. Such a suspect is only a guess."""
+
 
 @click.command("explain")
 @add_location_options
@@ -35,10 +40,19 @@ def command(suspect_count: int, as_json: bool, **location: Any) -> None:
     click.echo(f"Label sources of {bank.name} after round {explanation.round} (mean weight 1 for each label)")
     click.echo(
         format_table(
-            ("source", "label", "rows", "weight", "share wrong"),
-            map(msgspec.structs.astuple, explanation.sources),
+            ("source", "label", "rows", "weight", "share wrong", "at least"),
+            (_list_cells(entry, "error_rate") for entry in explanation.sources),
         )
     )
     click.echo("\nMost suspect labels")
     header = ("file", "row", "source", "label", "fraud probability", "probability wrong")
-    click.echo(format_table(header, map(msgspec.structs.astuple, explanation.suspects)))
+    click.echo(
+        format_table(header, (_list_cells(entry, "error_probability") for entry in explanation.suspects))
+    )
+    click.echo(_LEGEND)
+
+
+def _list_cells(entry: msgspec.Struct, estimate_name: str) -> list[object]:
+    """Return the fields of `entry`, with "unknown" if the field `estimate_name` is None."""
+    fields = msgspec.structs.asdict(entry)
+    return ["unknown" if name == estimate_name and value is None else value for name, value in fields.items()]

@@ -2,8 +2,7 @@
 
 import heapq
 from collections import defaultdict
-from itertools import chain
-from operator import attrgetter
+from operator import itemgetter
 
 import msgspec
 import numpy as np
@@ -12,6 +11,7 @@ from numpy.typing import NDArray
 from fallowmere.bilevel.default import FallowmereOptions
 from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS, WEIGHTING, Vector
 from fallowmere.bilevel.registry import parse_options
+from fallowmere.data.bank import StratifiedRows
 from fallowmere.data.columns import encode_categories
 from fallowmere.data.layout import TRAIN, require_table
 from fallowmere.data.reader import encode_batch
@@ -21,6 +21,7 @@ from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, compute_source_ra
 from fallowmere.models.model import Model
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.error_bounds import compute_error_bounds, estimate_error_rates
 from fallowmere.serving.label_noise import BIN_SCORES, Floats, count_scores, find_bins, fit_label_noise
 from fallowmere.serving.score_calibration import fit_score_calibration
 from fallowmere.training.blobs import SharedModel
@@ -36,14 +37,17 @@ class SourceWeight(msgspec.Struct, frozen=True):
     Attributes:
         weight: Their mean weight in training, where the bank's rows with this label average 1. None if the
             model learns no weights, or if the source is too rare to be in the sample.
-        error_rate: The estimated share of them whose label is wrong.
+        error_rate: The estimated share of them whose label is wrong. None if the evidence does not
+            determine it.
+        min_error_rate: A lower confidence bound of that share. It is 0 for legitimate labels.
     """
 
     source: str
     label: int
     row_count: int
     weight: float | None
-    error_rate: float
+    error_rate: float | None
+    min_error_rate: float
 
 
 class SuspectLabel(msgspec.Struct, frozen=True):
@@ -51,7 +55,8 @@ class SuspectLabel(msgspec.Struct, frozen=True):
 
     Attributes:
         fraud_probability: The model's score, which reads only the features.
-        error_probability: The probability that the label is wrong, given that score and the source.
+        error_probability: The probability that the label is wrong, given that score and the source. None if
+            the source's `error_rate` is.
     """
 
     path: str
@@ -59,7 +64,7 @@ class SuspectLabel(msgspec.Struct, frozen=True):
     source: str
     label: int
     fraud_probability: float
-    error_probability: float
+    error_probability: float | None
 
 
 class Explanation(msgspec.Struct, frozen=True):
@@ -77,7 +82,8 @@ def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
     architecture = restore_model(model.header.settings, schema, model.header.dimensions)
     parameters = bank.personalize_model(model)
     scaling = model.scaling.restore_null_codes(parameters)
-    trusted = bank.open_data(model).trusted.read(MAX_CALIBRATION_ROWS)
+    data = bank.open_data(model)
+    trusted = data.trusted.read(MAX_CALIBRATION_ROWS)
     trusted_scores = architecture.score(parameters, trusted)
     calibration = fit_score_calibration(trusted_scores, trusted.segment, trusted.label)
     groups: defaultdict[str, list[_Group]] = defaultdict(
@@ -92,33 +98,45 @@ def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
         codes = 2 * source_indices + rows.label.astype(int)
         for code in np.unique(codes).tolist():
             groups[sources[code // 2]][code % 2].add_rows(batch, scores, probabilities, codes == code)
-    histograms = np.array([group.histogram for pair in groups.values() for group in pair])
-    noise = fit_label_noise(
-        histograms.reshape(-1, 2, len(BIN_SCORES)),
-        calibration.adjust_scores(trusted_scores, trusted.segment),
-        trusted.label,
-    )
+    histograms = np.array([group.histogram for pair in groups.values() for group in pair], np.float64)
+    histograms = _restore_class_ratio(histograms.reshape(-1, 2, len(BIN_SCORES)), data.train)
+    trusted_probabilities = calibration.adjust_scores(trusted_scores, trusted.segment)
+    noise = fit_label_noise(histograms, trusted_probabilities, trusted.label)
+    # A baseline has no stopping rule, so its scores repeat the labels on which it was trained.
+    evidence = trusted_probabilities if model.header.settings.algorithm == "default" else None
+    bounds = compute_error_bounds(histograms, noise, evidence, trusted.label)
+    error_rates = estimate_error_rates(histograms, noise, bounds)
     weights = _compute_weights(architecture, model, bank)
     entries: list[SourceWeight] = []
-    suspects: dict[int, list[SuspectLabel]] = {1: [], 0: []}
+    suspects: dict[int, list[tuple[float, SuspectLabel]]] = {1: [], 0: []}
     for index, (source, pair) in enumerate(groups.items()):
         for label, group in enumerate(pair):
             if not (row_count := int(group.histogram.sum())):
                 continue
             weight = weights.get((model.scaling.get_source_rank(source), label))
-            error_count = noise.compute_error_probabilities(index, label, BIN_SCORES) @ group.histogram
-            entries.append(SourceWeight(source, label, row_count, weight, float(error_count / row_count)))
+            error_rate, minimum = error_rates.get((index, label)), bounds[index].minimum if label else 0.0
+            entries.append(SourceWeight(source, label, row_count, weight, error_rate, minimum))
             errors = noise.compute_error_probabilities(index, label, group.candidates["probability"])
             for candidate in np.argsort(-errors, stable=True)[:suspect_count]:
                 _, score, path, row = group.candidates[candidate].item()
-                suspects[label].append(
-                    SuspectLabel(path, row, source, label, score, float(errors[candidate]))
-                )
-    entries.sort(key=lambda entry: (-entry.label, entry.error_rate, entry.source))
-    top_suspects = (
-        heapq.nlargest(suspect_count, found, attrgetter("error_probability")) for found in suspects.values()
-    )
-    return Explanation(bank.name, model.header.round, entries, list(chain(*top_suspects)))
+                error = float(errors[candidate])
+                suspect = SuspectLabel(path, row, source, label, score, None if error_rate is None else error)
+                suspects[label].append((error, suspect))
+    entries.sort(key=lambda entry: (-entry.label, entry.error_rate is None, entry.error_rate, entry.source))
+    top_suspects = [
+        suspect
+        for found in suspects.values()
+        for _, suspect in heapq.nlargest(suspect_count, found, itemgetter(0))
+    ]
+    return Explanation(bank.name, model.header.round, entries, top_suspects)
+
+
+def _restore_class_ratio(histograms: Floats, train: StratifiedRows) -> NDArray[np.float64]:
+    """Scale the legitimate rows of `histograms` to the class ratio that a down-sampled table declares."""
+    declared_counts = np.maximum([train.negative_count, train.positive_count], 1)
+    factors = declared_counts / np.maximum(histograms.sum(axis=(0, 2)), 1)
+    scaled: NDArray[np.float64] = histograms * (factors / factors[1])[:, None]
+    return scaled
 
 
 class _Group:

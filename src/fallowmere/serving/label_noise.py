@@ -23,13 +23,13 @@ from numpy.typing import NDArray
 
 Floats = NDArray[np.floating]
 
-_BIN_LOGITS = np.linspace(-16, 8, 97)
-BIN_SCORES = 1 / (1 + np.exp(-_BIN_LOGITS))
+BIN_LOGITS = np.linspace(-16, 8, 97)
+BIN_SCORES = 1 / (1 + np.exp(-BIN_LOGITS))
 _ITERATION_COUNT = 200
 _PRIOR_ROW_COUNT = 0.5
 _GRID_SIZE = 50
 _CLASS_PROBABILITIES = np.array([BIN_SCORES, 1 - BIN_SCORES])
-_SMOOTHING_KERNEL = np.exp(-0.5 * ((_BIN_LOGITS[:, None] - _BIN_LOGITS) / 0.5) ** 2)
+SMOOTHING_KERNEL = np.exp(-0.5 * ((BIN_LOGITS[:, None] - BIN_LOGITS) / 0.5) ** 2)
 # A source's rows are selected by their features if its histogram exceeds both limits of misfit.
 _MAX_DEVIANCE_PER_BIN, _MAX_RELATIVE_RESIDUAL = 4.0, 0.2
 # The strength of the prior that such a source has as many frauds as its scores predict.
@@ -56,11 +56,15 @@ class LabelNoise:
         shares: [source, label, 2], a and b.
         undetected_share: e.
         max_lifts: [source, bin], the largest factor by which a fraud label raises the fraud probability.
+        is_selected: Whether each source's rows are selected by their features.
+        has_excess: Whether each source has more fraud labels than its rows have frauds.
     """
 
     shares: Floats
     undetected_share: float
     max_lifts: Floats
+    is_selected: NDArray[np.bool_]
+    has_excess: NDArray[np.bool_]
 
     def compute_error_probabilities(self, source: int, label: int, scores: Floats) -> Floats:
         """Return the probability that `label` is wrong at these `scores`. It is monotonic within a bin."""
@@ -72,9 +76,7 @@ class LabelNoise:
         return 1 - probabilities if label else probabilities
 
 
-def fit_label_noise(
-    histograms: NDArray[np.intp], trusted_scores: Floats, trusted_labels: Floats
-) -> LabelNoise:
+def fit_label_noise(histograms: Floats, trusted_scores: Floats, trusted_labels: Floats) -> LabelNoise:
     """Fit a and b to `histograms` [source, label, bin] of `count_scores`, and e to the trusted rows."""
     counts = histograms.astype(np.float64)
     source_counts = counts.sum(axis=1)
@@ -88,8 +90,8 @@ def fit_label_noise(
     probabilities = _add_undetected(BIN_SCORES, unbounded_share)
     fraud_count = trusted_labels.sum() + 1
     tolerance = max(1, fraud_count / (trusted_scores.sum() + 1)) * (1 + fraud_count**-0.5)
-    label_counts = counts[:, 1] @ _SMOOTHING_KERNEL
-    lower_counts = np.maximum(label_counts - np.sqrt(counts[:, 1] @ _SMOOTHING_KERNEL**2) - 1, 1e-9)
+    label_counts = counts[:, 1] @ SMOOTHING_KERNEL
+    lower_counts = np.maximum(label_counts - np.sqrt(counts[:, 1] @ SMOOTHING_KERNEL**2) - 1, 1e-9)
     lifts = _compute_max_lifts(counts, source_shares, probabilities)
     lifts *= tolerance * label_counts / lower_counts
     fitted = BIN_SCORES * shares[:, 1, :1] / (shares[:, 1] @ _CLASS_PROBABILITIES)
@@ -106,7 +108,8 @@ def fit_label_noise(
     undetected_share = _fit_undetected_share(trusted_scores, trusted_labels, bound)
     probabilities = _add_undetected(BIN_SCORES, undetected_share)
     lifts = _compute_max_lifts(counts, source_shares, probabilities)
-    return LabelNoise(shares, undetected_share, np.where(has_excess[:, None], np.maximum(lifts, 1), np.inf))
+    max_lifts = np.where(has_excess[:, None], np.maximum(lifts, 1), np.inf)
+    return LabelNoise(shares, undetected_share, max_lifts, is_selected, has_excess)
 
 
 def _add_undetected(scores: Floats, undetected_share: float) -> Floats:
@@ -167,10 +170,10 @@ def _compute_max_lifts(counts: Floats, source_shares: Floats, probabilities: Flo
     A source has the frauds of its own rows. Since a source can depend on the true class, it can have more:
     its share of all frauds, as far as the other sources' fraud labels do not account for them.
     """
-    own = (counts.sum(axis=1) * probabilities) @ _SMOOTHING_KERNEL
-    labelled, total = np.minimum(own, counts[:, 1] @ _SMOOTHING_KERNEL), own.sum(axis=0)
+    own = (counts.sum(axis=1) * probabilities) @ SMOOTHING_KERNEL
+    labelled, total = np.minimum(own, counts[:, 1] @ SMOOTHING_KERNEL), own.sum(axis=0)
     shared = np.minimum(source_shares[:, :1] * total, total - labelled.sum(axis=0) + labelled)
-    lifts: Floats = np.maximum(own, shared) / ((counts[:, 1] * probabilities) @ _SMOOTHING_KERNEL + 1e-30)
+    lifts: Floats = np.maximum(own, shared) / ((counts[:, 1] * probabilities) @ SMOOTHING_KERNEL + 1e-30)
     return lifts
 
 
