@@ -17,6 +17,7 @@ from fallowmere.codec.layout import PayloadError
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.records import CommitRecord
+from fallowmere.training.blobs import are_equal_models
 from fallowmere.training.first_round import is_first_round
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import ServerState
@@ -108,6 +109,13 @@ class Replayer:
                 return None
         return total
 
+    def _identify_model(self, blob: Buffer, expected_digest: str) -> str:
+        """Return the digest of `blob`, or `expected_digest` if that names a stored copy of the same model."""
+        with suppress(ContainerError):
+            if (stored := self._read_blob(expected_digest)) and are_equal_models(blob, stored):
+                return expected_digest
+        return compute_digest(blob)
+
     def _compare_merge(self, state: ServerState, total: IntegerSum, record: CommitRecord) -> None:
         """Advance `state` if merging `total` into it gives `record`, and otherwise report the difference."""
         try:
@@ -115,7 +123,7 @@ class Replayer:
         except (ValueError, FallowmereError) as error:
             self._findings.add_violation(f"round {record.round} cannot follow from its parent state: {error}")
             return
-        model = record.model and compute_digest(self._trainer.export_model(state, result))
+        model = record.model and self._identify_model(self._trainer.export_model(state, result), record.model)
         self._findings.checked["recomputed rounds"] += 1
         if record == replace(
             record,

@@ -148,8 +148,8 @@ def find_stored_settings(
         return settings
     options = {
         name: msgspec.json.decode(text)
-        for name in SIZE_DEPENDENT_OPTIONS
-        if (text := records[0].settings.get(f"training.options.{name}"))
+        for key, text in records[0].settings.items()
+        if (name := key.removeprefix("training.options.")) in SIZE_DEPENDENT_OPTIONS
     }
     settings = msgspec.structs.replace(settings, options=options | settings.options)
     variants = list_version_one_variants(settings) if records[0].format_version == 1 else []
@@ -217,6 +217,13 @@ def read_model_blob(blob: Buffer) -> SharedModel:
 def read_model_header(blob: Buffer) -> ModelHeader:
     """Return the header of a model blob as it was stored."""
     return unpack_container(blob, ModelHeader)[0]
+
+
+def are_equal_models(first: Buffer, second: Buffer) -> bool:
+    """Return whether two model blobs are equal, apart from the order of the options in their headers."""
+    header, groups = unpack_container(first, ModelHeader)
+    other_header = read_model_header(second)
+    return header == other_header and pack_container(other_header, **groups) == second
 
 
 def describe_model_differences(blob: Buffer, settings: TrainingSettings, schema: Schema) -> str:
