@@ -86,3 +86,10 @@ async def test_bank_exports_the_latest_round_of_an_extended_run(consortium, capl
     await consortium.finish_run(*banks)
     assert "Exported round 5" in (await consortium.export_model(absent_bank))[1]
     assert len({record.run_id for record in consortium.list_commits()}) == 1
+
+
+async def test_stored_model_is_exported_after_the_next_runs_category_key_is_installed(consortium):
+    await finish_first_run(consortium)
+    bank = consortium.banks[0]
+    (consortium.get_bundle(bank) / "category.key").write_text("ab" * 32)
+    assert "Exported round 3" in (await consortium.export_model(bank, "--round", 3))[1]

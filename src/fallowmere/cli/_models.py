@@ -12,7 +12,7 @@ from fallowmere.client.latest_model import load_latest_model
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, NodeConfig, load_node, load_run
 from fallowmere.errors import InputError
-from fallowmere.privacy.keys import find_category_key
+from fallowmere.privacy.keys import CategoryKey, find_category_key, get_backup_path
 from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.serving.checkpoints import LocalBank, read_committed_model
 from fallowmere.training.blobs import SharedModel
@@ -79,6 +79,14 @@ def _load_from_run(directory: RunDirectory, location: ModelLocation) -> tuple[Sh
     )
 
 
+def _find_backup_key(node: NodeConfig, model: SharedModel) -> CategoryKey | None:
+    """Return the copy of the key of `model` that the bundle keeps, if there is one."""
+    if (vocabulary := model.scaling.vocabulary) is None or vocabulary.key_fingerprint is None:
+        return None
+    path = node.bundle_directory / CATEGORY_KEY_FILE_NAME
+    return find_category_key(get_backup_path(path, vocabulary.key_fingerprint))
+
+
 def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedModel, LocalBank | None]:
     description = f"{node.bundle_directory} is the bundle of {node.role} {node.name!r}"
     if location.bank_name not in (None, node.name):
@@ -89,7 +97,8 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
         raise InputError(f"{description}; only banks and coordinators store models")
     if node.data_directory is None:
         raise InputError(f"{description}, and names no data: pass --data")
-    model = load_latest_model(node, location.round_number).decrypt_vocabulary(node.load_category_key())
+    model = load_latest_model(node, location.round_number)
+    model = model.decrypt_vocabulary(_find_backup_key(node, model) or node.load_category_key())
     if location.round_number not in (None, model.header.round):
         raise InputError(
             f"a bank has only the latest round, {model.header.round}, not round {location.round_number}"

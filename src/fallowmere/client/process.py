@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -19,7 +19,7 @@ from fallowmere.client.stable_table import read_stable_table
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile
 from fallowmere.client.worker import Worker
 from fallowmere.concurrency import open_task_group
-from fallowmere.config import NodeConfig
+from fallowmere.config import CATEGORY_KEY_FILE_NAME, NodeConfig
 from fallowmere.data.indexer import BankIndexer
 from fallowmere.data.layout import TEST
 from fallowmere.errors import InputError
@@ -28,6 +28,7 @@ from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.files import lock_directory, write_atomically
 from fallowmere.hashing import Buffer
 from fallowmere.memory import trim_heap, tune_client_memory
+from fallowmere.privacy.keys import encode_category_key, get_backup_path
 from fallowmere.protocol.participant import Progress
 from fallowmere.training.blobs import JobDigests, read_model_blob
 from fallowmere.training.client import ClientTrainer
@@ -82,6 +83,14 @@ def _load_progress(node: NodeConfig) -> Progress:
     return replace(progress, job=jobs.current)
 
 
+def _back_up_category_key(node: NodeConfig) -> None:
+    """Keep the stored model readable when the next run's bundle is copied over a writable one."""
+    if node.category_key_path is None and (key := node.load_category_key()):
+        path = get_backup_path(node.bundle_directory / CATEGORY_KEY_FILE_NAME, key.fingerprint)
+        with suppress(OSError):
+            write_atomically(path, encode_category_key(key))
+
+
 async def _finish_run(
     worker: Worker, trainer: ClientTrainer, indexer: BankIndexer, data_directory: Path, model_blob: Buffer
 ) -> None:
@@ -92,6 +101,7 @@ async def _finish_run(
     round_number = worker.progress.highest_round
     await evaluate_failpoint(ClientPhase.PREDICT, round_number)
     model = read_model_blob(model_blob).decrypt_vocabulary(worker.node.load_category_key())
+    _back_up_category_key(worker.node)
     fit_parameters = partial(trainer.personalize_model, model, worker.progress.private_state)
     parameters = await asyncio.to_thread(
         load_own_parameters, model, directory, data_directory, fit_parameters

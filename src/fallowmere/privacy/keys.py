@@ -81,6 +81,11 @@ def find_category_key(path: Path) -> CategoryKey | None:
     return read_category_key(path) if path.exists() else None
 
 
+def get_backup_path(path: Path, fingerprint: int) -> Path:
+    """Return where the key with `fingerprint` is kept when another one replaces it at `path`."""
+    return path.with_stem(f"{path.stem}-{fingerprint:08x}")
+
+
 def encode_category_key(key: CategoryKey) -> bytes:
     """Return the content of a file for `read_category_key`."""
     return key.secret.hex().encode() + b"\n"

@@ -7,7 +7,7 @@ from pathlib import Path
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, RunConfig
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
-from fallowmere.privacy.keys import CategoryKey, encode_category_key, read_category_key
+from fallowmere.privacy.keys import CategoryKey, encode_category_key, get_backup_path, read_category_key
 from fallowmere.provisioning.authority import Authority
 from fallowmere.transport.identity import Role
 
@@ -29,7 +29,7 @@ def discard_category_key(authority_directory: Path, bundles_directory: Path) -> 
     for path in bundles_directory.glob(f"*/{CATEGORY_KEY_FILE_NAME}"):
         # This may be the only copy, and the earlier run's model is unreadable without it.
         try:
-            path.replace(path.with_stem(f"{path.stem}-{read_category_key(path).fingerprint:08x}"))
+            path.replace(get_backup_path(path, read_category_key(path).fingerprint))
         except InputError:
             path.replace(path.with_stem(f"{path.stem}-invalid"))
     (authority_directory / FINGERPRINT_FILE_NAME).unlink(missing_ok=True)
