@@ -15,6 +15,7 @@ from fallowmere.monitoring.dashboard import serve_dashboard
 from fallowmere.monitoring.live_run import LiveRun
 from fallowmere.monitoring.observer import fetch_observation
 from fallowmere.monitoring.overview import create_overview, list_key_figures
+from fallowmere.monitoring.progress import assess_progress
 from fallowmere.monitoring.servers import ServerReport
 from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.status import Participation
@@ -181,3 +182,21 @@ async def test_refusal_count_survives_an_aggregator_that_could_not_store_it(loca
         return create_overview(await live_run.fetch_observation()).refusals["unavailable"]
 
     assert [await fetch_count(count) for count in (3, 1, 4)] == [3, 3, 4]
+
+
+@pytest.mark.parametrize("slope", [1e-4, -1e-4])
+def test_loss_that_is_relative_to_a_trained_model_gives_no_verdict(slope):
+    def get_metrics(round_number):
+        return {"diverged": 0.0} if round_number < 30 else {"validation_loss": slope * (round_number - 29)}
+
+    history = create_history(40, get_metrics=get_metrics)
+    overview = assess_run(round_count=40, history=history, result=create_result(0.3, 0.4))
+    assert overview.quality.verdict == "better_than_random"
+
+
+def test_aggregators_that_are_ahead_of_the_leader_show_lost_rounds():
+    coordinator, aggregator = HEALTHY_SERVERS
+    leader = create_leader(live_aggregators=(), round_seconds=60.0)
+    for round_number, expected in ((40, "no aggregator"), (45, "lost rounds")):
+        servers = [coordinator, replace(aggregator, is_healthy=False, round=round_number)]
+        assert expected in assess_progress(create_observation(leader, servers=servers)).headline

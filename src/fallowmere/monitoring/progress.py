@@ -15,6 +15,7 @@ from fallowmere.transport.identity import Role
 STALL_SECONDS, STALL_ROUND_COUNT = 10.0, 3
 # Multiplies that timeout while the round has the banks and the servers that it needs.
 SLOW_ROUND_FACTOR = 3
+LOST_ROUNDS_CAUSE = "the coordinators have lost rounds"
 
 
 class RunState(StrEnum):
@@ -100,6 +101,12 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
     shortage = _find_shortage(leader, observation.unused_bank_counts)
     if shortage and observation.banks_ahead:
         shortage = _describe_lost_rounds(observation)
+    elif shortage and (names := _list_aggregators_ahead(observation, leader)):
+        shortage = (
+            LOST_ROUNDS_CAUSE,
+            f"They are at round {observation.committed_rounds:,}, and refuse the aggregators that saw later "
+            f"rounds. Restart those: {', '.join(names)}.",
+        )
     cause, explanation = shortage or _describe_work(leader)
     if leader.attempt:
         explanation += f" This round has had {format_count(leader.attempt, 'aborted attempt')}."
@@ -151,9 +158,20 @@ def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> 
     return "too few banks", f"{explanation} It continues by itself once enough banks connect."
 
 
+def _list_aggregators_ahead(observation: Observation, leader: LeaderStatus) -> list[str]:
+    """Return the aggregators without a leader that know a round which no coordinator has."""
+    head_rounds = [server.round or 0 for server in observation.servers if server.role is Role.COORDINATOR]
+    last_round = max([leader.round - 1, *head_rounds])
+    return [
+        server.name
+        for server in observation.servers
+        if not server.is_healthy and (server.round or 0) > last_round
+    ]
+
+
 def _describe_lost_rounds(observation: Observation) -> tuple[str, str]:
     rounds = observation.banks_ahead.values()
-    return "the coordinators have lost rounds", (
+    return LOST_ROUNDS_CAUSE, (
         f"They are at round {observation.committed_rounds:,}, and so give no work to "
         f"{format_count(len(rounds), 'connected bank')} that saw later rounds, up to {max(rounds):,}. "
         'Restore a newer copy, or follow "After a loss of rounds" in docs/operations.md.'

@@ -15,6 +15,8 @@ PRECISION_METRIC = "held_out_average_precision"
 RECALL_METRIC = "held_out_recall"
 BANK_COUNT_METRIC = "held_out_bank_count"
 VALIDATION_LOSS_METRIC = "validation_loss"
+# Only the default algorithm of format version 1 reported this.
+VERSION_ONE_METRIC = "diverged"
 # With few frauds, random scores reach up to about this multiple of their expected value.
 MIN_TRAINED_LIFT = 3.0
 # A model is undertrained if its latest rounds made more than this share of the fall in validation loss.
@@ -181,9 +183,15 @@ def _is_near_random(lift: float, recall: float | None) -> bool:
     return (lift if recall is None else recall / MAX_FALSE_POSITIVE_RATE) < MIN_TRAINED_LIFT
 
 
+def _starts_from_trained_model(observation: Observation) -> bool:
+    """Return whether the validation loss is relative to a warm start or to a converted state."""
+    is_converted = observation.history.find_metric(VERSION_ONE_METRIC) is not None
+    return is_converted or bool(observation.run.training.warm_start)
+
+
 def _find_lack_of_training(observation: Observation) -> str | None:
     """Return what shows that a finished run has not improved its random initial parameters."""
-    if not observation.has_finished or observation.run.training.warm_start:
+    if not observation.has_finished or _starts_from_trained_model(observation):
         return None
     if observation.committed_rounds <= 1:
         return "The only round fitted the scaling of the features, and took no training step."
@@ -201,8 +209,8 @@ def _has_ended_early(observation: Observation) -> bool:
     if not observation.has_finished or history.find_metric(CONVERGED_METRIC):
         return False
     if observation.committed_rounds <= RECENT_ROUND_COUNT:
-        return True
-    if not (losses := _list_validation_losses(observation)):
+        return not observation.run.training.warm_start
+    if _starts_from_trained_model(observation) or not (losses := _list_validation_losses(observation)):
         return False
     recent_gain, total_gain = losses[-RECENT_ROUND_COUNT - 1 :][0] - losses[-1], max(losses) - losses[-1]
     return recent_gain > MAX_RECENT_GAIN_SHARE * total_gain
