@@ -12,6 +12,7 @@ import pytest
 
 from fallowmere.data.reader import iterate_rows
 from fallowmere.data.rows import FINE_BUCKET_COUNT, SOURCE_HASH_SEED, hash_category
+from fallowmere.models.fraud.model import create_fraud_model
 from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
@@ -130,11 +131,21 @@ def test_more_segments_than_heads_are_reported(tmp_path):
     assert "has 40 values" in run_command("check-data", tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="more than 31 segments leave no head for unseen ones")
-def test_unseen_segments_have_one_score_beside_many_trained_ones(tmp_path):
-    model = train_banks(tmp_path, *[create_rows(segment=MANY_SEGMENTS)] * 2).get_model()
+@pytest.mark.parametrize("segment_count", [31, 40, 62])
+def test_unseen_segments_have_one_score_beside_many_trained_ones(tmp_path, segment_count):
+    segments = [f"segment-{index}" for index in range(segment_count)]
+    model = train_banks(tmp_path, *[create_rows(segment=segments)] * 2).get_model()
     scores = score_rows(tmp_path, model, "bank-0", segment=[f"new-{index}" for index in range(300)])
     np.testing.assert_allclose(scores, scores[0], rtol=1e-5)
+    [trained], [unseen] = (
+        iterate_rows(tmp_path / path, SCHEMA, model.scaling)
+        for path in ("data/bank-0/train.parquet", "table.parquet")
+    )
+    for size, head_count in (("small", 30), ("full", segment_count)):
+        network = create_fraud_model(size, SCHEMA).network
+        assert len(heads := set(network.get_head_indices(trained))) == head_count
+        assert heads.isdisjoint(network.get_head_indices(unseen))
+    score_rows(tmp_path, model, "bank-0", segment=segments)
 
 
 def test_unseen_segments_get_no_trained_head(tmp_path):

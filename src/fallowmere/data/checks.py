@@ -219,7 +219,7 @@ class _TableChecker:
                 self._add_warning(ALL_NULL, name)
             if summary.infinite_count:
                 self._add_warning(f"has {summary.infinite_count} infinite values, which are clipped", name)
-            if is_grouping and (summary.distinct_count or 0) > GROUP_SLOT_COUNT:
+            if is_grouping and (summary.distinct_count or 0) >= GROUP_SLOT_COUNT:
                 self._add_warning(
                     f"has {summary.distinct_count} values; the rarer ones may share parameters", name
                 )

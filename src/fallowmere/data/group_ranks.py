@@ -7,6 +7,8 @@ from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
 
 # Every built-in model has parameters for at least this many segments and sources.
 GROUP_SLOT_COUNT = 31
+# The full model has heads for at least this many segments.
+_FULL_SLOT_COUNT = 1700
 
 
 def list_buckets(shares: NDArray[np.float64]) -> NDArray[np.int64] | None:
@@ -15,9 +17,19 @@ def list_buckets(shares: NDArray[np.float64]) -> NDArray[np.int64] | None:
     return buckets[np.lexsort((buckets % HASH_BUCKET_COUNT, -shares[buckets]))] if len(buckets) else None
 
 
-def count_spare_ranks(buckets: NDArray[np.int64]) -> int:
-    """Return the number of ranks that follow those of `buckets`, for the values that round 1 did not see."""
-    return GROUP_SLOT_COUNT - len(buckets) if len(buckets) < GROUP_SLOT_COUNT else FINE_BUCKET_COUNT
+def reserve_spare_slot(buckets: NDArray[np.int64] | None) -> NDArray[np.int64] | None:
+    """Return `buckets` with a placeholder, which no hash matches, at each rank that has the last slot."""
+    if buckets is None:
+        return None
+    positions = np.arange(GROUP_SLOT_COUNT - 1, len(buckets), GROUP_SLOT_COUNT - 1)
+    return np.insert(buckets, positions, FINE_BUCKET_COUNT + positions)
+
+
+def list_spare_ranks(buckets: NDArray[np.int64]) -> range:
+    """Return the ranks for the values that round 1 did not see."""
+    if buckets.max() >= FINE_BUCKET_COUNT:
+        return range(GROUP_SLOT_COUNT - 1, _FULL_SLOT_COUNT, GROUP_SLOT_COUNT)
+    return range(len(buckets), GROUP_SLOT_COUNT) or range(len(buckets), len(buckets) + FINE_BUCKET_COUNT)
 
 
 def rank_hashes(
@@ -31,6 +43,5 @@ def rank_hashes(
         return coarse_ranks.take(hashes % HASH_BUCKET_COUNT)
     queries, order = (hashes % FINE_BUCKET_COUNT).astype(np.int64), np.argsort(buckets)
     ranks = order.take(np.searchsorted(buckets[order], queries), mode="clip")
-    return np.where(
-        buckets.take(ranks) == queries, ranks, len(buckets) + queries % count_spare_ranks(buckets)
-    )
+    spare = list_spare_ranks(buckets)
+    return np.where(buckets.take(ranks) == queries, ranks, spare.start + spare.step * (queries % len(spare)))

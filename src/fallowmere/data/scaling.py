@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.group_ranks import list_buckets, rank_hashes
+from fallowmere.data.group_ranks import list_buckets, rank_hashes, reserve_spare_slot
 from fallowmere.data.histograms import (
     BIN_COUNT,
     BIN_WIDTH,
@@ -253,7 +253,7 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
         scaling,
         # A code that some bank does not write may be a real value there.
         null_codes=_choose_null_codes(scaling, (code_votes * (code_votes > bank_counts - 0.5)).T),
-        segment_buckets=list_buckets(fine_segments),
+        segment_buckets=reserve_spare_slot(list_buckets(fine_segments)),
         source_buckets=list_buckets(fine_sources),
         encoding_version=np.array([2], np.float32),
     )

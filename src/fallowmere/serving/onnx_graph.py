@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, HEAD, Arrays
-from fallowmere.data.group_ranks import count_spare_ranks
+from fallowmere.data.group_ranks import list_spare_ranks
 from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
 from fallowmere.data.scaling import ENCODING_VERSION, SCALED_LIMIT, Scaling
 from fallowmere.data.schema import Schema
@@ -168,9 +168,9 @@ def _add_ranks(graph: _GraphBuilder, segment_hashes: str, scaling: Scaling) -> s
         values_int64s=list(range(len(buckets))),
         default_int64=-1,
     )
-    spare_rank = graph.add_node(
-        "Add", graph.add_node("Mod", bucket, count_spare_ranks(buckets)), len(buckets)
-    )
+    spare = list_spare_ranks(buckets)
+    offset = graph.add_node("Mul", graph.add_node("Mod", bucket, len(spare)), spare.step)
+    spare_rank = graph.add_node("Add", offset, spare.start)
     return graph.add_node("Where", graph.add_node("Less", rank, 0), spare_rank, rank)
 
 
