@@ -300,6 +300,19 @@ def test_rewritten_table_is_replaced_without_an_interruption(location, schedulin
     assert "has changed" in caplog.text
 
 
+@pytest.mark.parametrize("name", ["train", "validation"])
+def test_running_client_keeps_its_rows_if_only_a_header_replaces_them(
+    location, scheduling_policies, caplog, name
+):
+    previous = open_index(*location)
+    with BankIndexer(*location) as bank_indexer:
+        bank_indexer.get_index()
+        (location[0] / f"{name}.parquet").unlink()
+        pyarrow.csv.write_csv(TABLE.slice(0, 0), location[0] / f"{name}.csv")
+        wait_until(lambda: bank_indexer.get_index() != previous or "has no rows" in caplog.text)
+        assert bank_indexer.get_complete_index() == previous
+
+
 def test_start_during_a_rewrite_without_a_cache_is_an_error_that_a_restart_can_fix(location):
     open_index(*location).train.path.unlink()
     (location[0] / "train.parquet").write_bytes(b"PAR1")
@@ -311,7 +324,7 @@ def test_start_during_a_rewrite_without_a_cache_is_an_error_that_a_restart_can_f
     assert not isinstance(caught.value, InputError)
 
 
-@pytest.fixture(params=["missing", "truncated", "null label", "growing"])
+@pytest.fixture(params=["missing", "truncated", "null label", "no rows", "growing"])
 def previous_index(request, location, monkeypatch):
     """The index of a training table that has since been replaced by an unusable one."""
     index, path = open_index(*location), location[0] / "train.parquet"
@@ -320,6 +333,8 @@ def previous_index(request, location, monkeypatch):
         path.unlink()
     elif request.param == "truncated":
         path.write_bytes(b"PAR1")
+    elif request.param == "no rows":
+        write_train(location[0], TABLE.slice(0, 0))
     elif request.param == "growing":
         write_train(location[0], create_table(60))
         monkeypatch.setattr(indexer.time, "sleep", lambda _: write_train(location[0], create_table(70)))

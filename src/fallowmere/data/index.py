@@ -50,6 +50,7 @@ class CacheEntry:
         """With `max_ctime_ns`, the version is the table without the files that were written later."""
         self._max_ctime_ns = max_ctime_ns
         self._name, self._schema, self._directory = name, schema, cache_directory
+        self._original_directory = cache_directory
         self.table_path = require_table(bank_directory, name)
         self.signature = compute_table_signature(self.table_path, max_ctime_ns)
         key = _compute_schema_key(schema) + self.signature[:_SIGNATURE_KEY_LENGTH]
@@ -115,11 +116,22 @@ class CacheEntry:
                     # A concurrent write is the cause of whatever else went wrong.
                     if compute_table_signature(self.table_path, self._max_ctime_ns) != self.signature:
                         raise TableChangedError(f"{self.table_path} changed while it was read")
+                if not footer.extents:
+                    self._refuse_lost_rows()
                 file.flush()
                 os.fsync(file.fileno())
             temporary_path.replace(self._complete_path if footer.table_digest else self._provisional_path)
         finally:
             temporary_path.unlink(missing_ok=True)
+
+    def _refuse_lost_rows(self) -> None:
+        """Raise if an earlier version of the empty table had rows. A failed extract leaves only a header."""
+        previous = _find_latest_cache(self._name, self._schema, self._original_directory, can_estimate=True)
+        if previous and previous.extents:
+            raise InputError(
+                f"{self.table_path} has no rows, but it had some before; if that is intended, stop the "
+                f"client and delete {self._original_directory}"
+            )
 
 
 def _compute_schema_key(schema: Schema) -> str:
@@ -128,21 +140,25 @@ def _compute_schema_key(schema: Schema) -> str:
     )[:16]
 
 
+def _find_latest_cache(
+    name: str, schema: Schema, cache_directory: Path, can_estimate: bool
+) -> TableCache | None:
+    candidates = []
+    for path in cache_directory.glob(f"{name}.{_compute_schema_key(schema)}*.cache"):
+        with suppress(FileNotFoundError):
+            if (cache := load_cache(path, schema)) and (cache.is_complete or can_estimate):
+                candidates.append(((cache.is_complete, path.stat().st_mtime_ns), cache))
+    return max(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
+
+
 def find_latest_index(schema: Schema, cache_directory: Path, can_estimate: bool = False) -> BankIndex | None:
     """Return the newest complete caches of any version of the tables, without reading a table.
 
     With `can_estimate`, a table that has no complete cache may have a provisional one.
     """
-
-    def find_latest_cache(name: str) -> TableCache | None:
-        candidates = []
-        for path in cache_directory.glob(f"{name}.{_compute_schema_key(schema)}*.cache"):
-            with suppress(FileNotFoundError):
-                if (cache := load_cache(path, schema)) and (cache.is_complete or can_estimate):
-                    candidates.append(((cache.is_complete, path.stat().st_mtime_ns), cache))
-        return max(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
-
-    train, validation = map(find_latest_cache, INDEXED_TABLES)
+    train, validation = (
+        _find_latest_cache(name, schema, cache_directory, can_estimate) for name in INDEXED_TABLES
+    )
     return BankIndex(schema, train, validation) if train and validation else None
 
 
