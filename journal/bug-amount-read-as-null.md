@@ -16,11 +16,16 @@ At first that next float32 also changed a row's hash, and so the held-out rows. 
 
 It also kept 1e9 from matching a code that a model already had. The independent tester of upgrades (a model) showed an export of 9d71605
 whose average precision fell from 0.486 to 0.115, and a model trained on float32 that scored the same rows differently as CSV.
-The step is now undone before scaling, so it affects only which codes a bank adopts.
+Undoing the step before scaling repaired that, but made 100,000,000 null at a bank that writes 99,999,999.
 
-**Cost.** At a bank that writes 99,999,999 for null, 100,000,000 is null too.
+Now the training table's column type decides. Unless it is float32, the code was seen unrounded, and `Scaling.exact_codes` keeps the step in
+that column. Stored scalings lack that array and score as before. For the shared head, all banks must report an unrounded code in round 1.
+`test_null_code_is_null_only_at_its_bank` required the integer 100,000,000 to be null; it now requires that of the float32.
+
+**Cost.** Round 1 has one more segment, with a flag for each numeric column.
 A bank that has a code only in the rows that it scores gets a number for it. In a column that is stored as float32, the
 round amount and the code cannot be told apart.
 
-**Tests.** `test_null_code_is_null_only_at_its_bank` and `test_round_limit_is_no_null_code` in `tests/training/test_encodings.py`.
+**Tests.** `test_amount_after_a_null_code_is_not_null`, `test_rounded_null_code_is_null_only_if_it_was_trained_as_float32`,
+`test_null_code_is_null_only_at_its_bank` and `test_round_limit_is_no_null_code` in `tests/training/test_encodings.py`.
 `test_code_for_null_is_null_at_the_banks_that_write_it` replaces a test that required the old behaviour.

@@ -15,6 +15,10 @@ collision that remains (0.006% for six values). A scaling of 9d71605 has no list
 **Cost.** An aggregator sees 18 instead of 10 bits of each segment's and source's hash. Export format 3.
 
 **Open.** The unused heads move a little, probably by quantization noise: unseen segments scored 0.0608 to 0.0622 in the tester's case.
-With 31 or more segments the small model has no unused head; `check-data` now warns above 31 values instead of 64, and a test is marked `xfail`.
+
+**Second fix.** With 31 or more segments the small model had no unused head. The list of buckets now has a placeholder at every rank
+that selects its last head, and unseen segments get those ranks, which are free in the full model too. Stored scalings have no placeholder
+and keep their scores. A 32nd head was rejected, because it changes the uploads of every run. The cost: the small model has
+heads of their own for 30 segments instead of 31, and `check-data` warns above 30 values.
 
 **Tests.** `tests/training/test_encodings.py`.

@@ -53,7 +53,7 @@ def score_rows(tmp_path, model, bank_name, **columns):
         row_count, **{"amount": [20], "row_id": [5], "merchant": [1], "segment": ["debit"]} | columns
     )
     pq.write_table(table, path := tmp_path / "table.parquet")
-    bank = LocalBank(bank_name, tmp_path / "data" / bank_name, tmp_path / "state" / bank_name)
+    bank = bank_name and LocalBank(bank_name, tmp_path / "data" / bank_name, tmp_path / "state" / bank_name)
     export_model(model, bank, tmp_path / "model")
     predict_table(load_export(tmp_path / "model"), path, tmp_path / "scores.parquet")
     scores = pq.read_table(tmp_path / "scores.parquet")["score"].to_numpy()
@@ -78,26 +78,34 @@ AMOUNTS = np.random.default_rng(0).lognormal(3, 0.5, 99).tolist()
 def test_null_code_is_null_only_at_its_bank(tmp_path, code):
     tables = (create_rows(amount=[*AMOUNTS, *[missing] * 10]) for missing in (code, None, None))
     simulator = train_banks(tmp_path, *tables)
-    amounts = [code, None, int(np.float32(code)), code + 100]
+    amounts = [code, None, code + 100]
     for bank_name, is_null in (("bank-0", True), ("bank-1", False), ("bank-0", True)):
-        coded, null, rounded_code, large = score_rows(
-            tmp_path, simulator.get_model(), bank_name, amount=amounts
-        )
+        coded, null, large = score_rows(tmp_path, simulator.get_model(), bank_name, amount=amounts)
+        [rounded_code] = score_rows(tmp_path, simulator.get_model(), bank_name, amount=np.float32([code]))
         assert coded == pytest.approx(null if is_null else large, rel=1e-5)
         assert rounded_code == pytest.approx(coded, rel=1e-5)
         assert null != pytest.approx(large, rel=1e-5)
 
 
-@pytest.mark.parametrize(
-    "code",
-    [9999, pytest.param(99_999_999, marks=pytest.mark.xfail(strict=True, reason="both have one float32"))],
-)
+@pytest.mark.parametrize("code", [9999, 99_999_999, 99_999_999_999])
 def test_amount_after_a_null_code_is_not_null(tmp_path, code):
     tables = (create_rows(amount=[*AMOUNTS, *[missing] * 10]) for missing in (code, None, None))
     model = train_banks(tmp_path, *tables).get_model()
     for bank_name in ("bank-1", "bank-0"):
         round_amount, large = score_rows(tmp_path, model, bank_name, amount=[code + 1, code + 100])
         assert round_amount == pytest.approx(large, rel=1e-5)
+
+
+@pytest.mark.parametrize("other_type", [np.float32, np.float64])
+def test_rounded_null_code_is_null_only_if_it_was_trained_as_float32(tmp_path, other_type):
+    amounts = np.array([*AMOUNTS, *[99_999_999] * 10])
+    tables = create_rows(amount=amounts), create_rows(amount=amounts.astype(other_type))
+    model = train_banks(tmp_path, *tables).get_model()
+    for bank_name in ("bank-0", "bank-1", None):
+        coded, rounded, null, large = score_rows(tmp_path, model, bank_name, amount=[1e8 - 1, 1e8, None, 2e8])
+        is_null = other_type is np.float32 and bank_name != "bank-0"
+        assert (coded, rounded) == pytest.approx((null, null if is_null else large), rel=1e-5)
+        assert null != pytest.approx(large, rel=1e-5)
 
 
 @pytest.mark.parametrize("amount", [1e8, 1e9 + 10, 999_999_990])
@@ -213,7 +221,7 @@ def test_stored_round_0_without_the_fine_histograms_is_merged(tmp_path, monkeypa
         first_round,
         "create_histogram_segments",
         lambda schema: [
-            part for part in create_segments(schema) if not part.name.startswith(("fine", "narrow"))
+            part for part in create_segments(schema) if not part.name.startswith(("fine", "narrow", "exact"))
         ],
     )
     scaling = train_banks(tmp_path, create_rows(), create_rows(seed=1)).get_model().scaling

@@ -126,7 +126,9 @@ class BankData:
 
 def adapt_scaling(scaling: Scaling, index: BankIndex) -> Scaling:
     """Return `scaling` with the codes that this bank's training table has instead of nulls."""
-    return scaling if scaling.encoding_version is None else scaling.adopt_null_codes(_list_codes(index.train))
+    if scaling.encoding_version is None:
+        return scaling
+    return scaling.adopt_null_codes(_list_codes(index.train), index.train.exact_columns)
 
 
 @lru_cache(maxsize=4096)
@@ -137,7 +139,9 @@ def _list_codes(cache: TableCache) -> NDArray[np.bool_]:
 def compute_index_histograms(index: BankIndex) -> NDArray[np.float32]:
     """Return the bank's term of the sum that `fit_scaling` takes. All values are in [0, 1]."""
     source_hashes = [extent.source for extent in index.train.extents]
-    return count_records(index.train.read_records(HISTOGRAM_ROW_COUNT), index.schema, source_hashes)
+    return count_records(
+        index.train.read_records(HISTOGRAM_ROW_COUNT), index.schema, source_hashes, index.train.exact_columns
+    )
 
 
 def compute_histograms(bank_directory: Path, schema: Schema, cache_directory: Path) -> NDArray[np.float32]:

@@ -43,10 +43,15 @@ class Extent(msgspec.Struct, frozen=True):
 
 
 class Footer(msgspec.Struct, frozen=True):
-    """The extents, positives first, and the digest of the table, which a provisional cache lacks."""
+    """The extents, positives first, and the digest of the table, which a provisional cache lacks.
+
+    Attributes:
+        exact_columns: Whether each numeric column has a type that tells 99,999,999 from 100,000,000.
+    """
 
     extents: tuple[Extent, ...]
     table_digest: str | None
+    exact_columns: tuple[bool, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +65,7 @@ class TableCache:
     dtype: np.dtype[np.void]
     extents: tuple[Extent, ...]
     table_digest: str | None
+    exact_columns: tuple[bool, ...]
 
     @property
     def is_complete(self) -> bool:
@@ -145,4 +151,6 @@ def load_cache(path: Path, schema: Schema) -> TableCache | None:
             footer = msgspec.json.decode(file.read(size), type=Footer)
     except (OSError, msgspec.DecodeError):
         return None
-    return TableCache(path, create_record_dtype(schema), footer.extents, footer.table_digest)
+    return TableCache(
+        path, create_record_dtype(schema), footer.extents, footer.table_digest, footer.exact_columns
+    )

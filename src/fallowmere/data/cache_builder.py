@@ -84,7 +84,9 @@ class CacheBuilder:
             self._thin_rows(chunks, rates), file, dtype, bucket_count, scratch_directory
         )
         footer = Footer(
-            _list_extents(self._apply_declared_counts(row_counts), record_counts, self._sources), digest
+            _list_extents(self._apply_declared_counts(row_counts), record_counts, self._sources),
+            digest,
+            tuple(name not in self._table.float32_names for name in self._schema.numeric),
         )
         file.write(encode_footer(footer))
         pa.default_memory_pool().release_unused()

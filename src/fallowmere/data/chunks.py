@@ -49,6 +49,7 @@ class ChunkedTable:
 
     Attributes:
         fallible_names: The feature columns whose type allows an invalid value, such as numbers as text.
+        float32_names: The feature columns that any file stores as float32.
         footer_metadata: The key-value metadata of a table that is one Parquet file.
     """
 
@@ -59,6 +60,7 @@ class ChunkedTable:
         constants = list_file_constants(table_path, max_ctime_ns)
         self._open_file = lru_cache(1)(partial(_open_file, constants, schema, names))
         self.fallible_names: set[str] = set()
+        self.float32_names: set[str] = set()
         self.footer_metadata: dict[bytes, bytes] = {}
         self._partition_values: dict[str, set[str | None]] = {}
         self._category_ranges: dict[tuple[str, type], list[tuple[Any, Any]]] = {}
@@ -118,6 +120,8 @@ class ChunkedTable:
         types = dict(zip(reader.column_names, reader.arrow_schema.types, strict=True))
         for name in schema.feature_columns:
             column_type = types.get(file.stored_names[name], pa.string())
+            if column_type == pa.float32():
+                self.float32_names.add(name)
             is_number = pa.types.is_primitive(column_type) or pa.types.is_decimal(column_type)
             if not is_number if name in schema.numeric else pa.types.is_floating(column_type):
                 self.fallible_names.add(name)

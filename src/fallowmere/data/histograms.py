@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT, Records
+from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT, ROUNDED_NULL_CODES, Records
 from fallowmere.data.schema import Schema
 
 Vector = NDArray[np.float64]
@@ -65,11 +65,24 @@ def get_histogram_size(schema: Schema) -> int:
 def list_part_sizes(column_count: int) -> list[int]:
     """Return the length of each part that `split_counts` returns."""
     widths = BIN_COUNT * BIN_WIDTH, SUMMARY_WIDTH, BIN_COUNT * NARROW_WIDTH
-    return [*(column_count * width for width in widths), *[HASH_BUCKET_COUNT] * 2, *[FINE_BUCKET_COUNT] * 2]
+    return [
+        *(column_count * width for width in widths),
+        *[HASH_BUCKET_COUNT] * 2,
+        *[FINE_BUCKET_COUNT] * 2,
+        column_count,
+    ]
 
 
-def count_records(records: Records, schema: Schema, source_hashes: Sequence[int] = ()) -> NDArray[np.float32]:
-    """Return the statistics of `records`. `source_hashes` adds sources too rare to be among them."""
+def count_records(
+    records: Records,
+    schema: Schema,
+    source_hashes: Sequence[int] = (),
+    exact_columns: Sequence[bool] | bool = False,
+) -> NDArray[np.float32]:
+    """Return the statistics of `records`. `source_hashes` adds sources too rare to be among them.
+
+    `exact_columns` is that of the cache of `records`.
+    """
     columns = [_count_column(column) for column in records["numeric"].T]
     parts = [part.ravel() for group in zip(*columns, strict=True) for part in group]
     segments = records["categorical"][:, schema.segment_index]
@@ -80,14 +93,17 @@ def count_records(records: Records, schema: Schema, source_hashes: Sequence[int]
             parts.append(np.zeros(bucket_count, np.float32))
             # Only presence: where chargebacks are a source, their share would be the fraud rate.
             parts[-1][buckets] = _compute_shares(counts > 0 if is_presence else counts)
-    return np.concatenate(parts, dtype=np.float32)
+    has_codes = np.reshape(
+        [summary[-len(NULL_CODES) :] > 0 for _, summary, _ in columns], (-1, len(NULL_CODES))
+    )
+    return np.concatenate([*parts, find_exact_codes(has_codes.T, exact_columns)], dtype=np.float32)
 
 
 def split_counts(histograms: NDArray[np.floating]) -> list[NDArray[Any]]:
     """Return the parts of a result of `count_records`.
 
     They are the bins, the summaries and the narrow bins; then the segment shares and the sources, first in
-    coarse and then in fine buckets.
+    coarse and then in fine buckets; then the result of `find_exact_codes`.
     """
     fixed_size = sum(list_part_sizes(0))
     column_count = (len(histograms) - fixed_size) // (sum(list_part_sizes(1)) - fixed_size)
@@ -118,6 +134,12 @@ def find_null_codes(column: NDArray[np.float32], value_counts: ValueCounts) -> N
     """Return which of NULL_CODES `column` has instead of nulls, given its `count_values`."""
     values, _, is_sentinel = value_counts
     return np.isin(NULL_CODES, values[is_sentinel]) & ~np.isnan(column).any()
+
+
+def find_exact_codes(has_codes: NDArray[np.bool_], exact_columns: Sequence[bool] | bool) -> NDArray[np.bool_]:
+    """Return which columns have, unrounded, a code that float32 rounds. `has_codes` is [code, column]."""
+    is_rounded = np.isin(np.abs(NULL_CODES), ROUNDED_NULL_CODES.astype(np.float32))
+    return np.asarray(has_codes[is_rounded].any(axis=0) & np.array(exact_columns, np.bool_))
 
 
 def _count_column(column: NDArray[np.float32]) -> tuple[Vector, Vector, Vector]:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, fields
 
 import mmh3
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from fallowmere.data.schema import Schema
 
@@ -43,12 +43,20 @@ def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
     )
 
 
-def restore_round_amounts(numbers: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Undo the step to the next float32 with which `convert_numbers` marks an amount as no null code."""
+def restore_round_amounts(
+    numbers: NDArray[np.float32], exact_codes: ArrayLike | None = None
+) -> NDArray[np.float32]:
+    """Undo the step to the next float32 with which `convert_numbers` marks an amount as no null code.
+
+    The columns in which `exact_codes` is nonzero keep the mark; see `Scaling.exact_codes`.
+    """
     if not (np.abs(numbers) > ROUNDED_NULL_CODES[0]).any():
         return numbers
     previous = np.nextafter(numbers, np.float32(0))
-    return np.where(np.isin(np.abs(previous), ROUNDED_NULL_CODES.astype(np.float32)), previous, numbers)
+    is_restored = np.isin(np.abs(previous), ROUNDED_NULL_CODES.astype(np.float32))
+    if exact_codes is not None:
+        is_restored &= np.equal(exact_codes, 0)
+    return np.where(is_restored, previous, numbers)
 
 
 def get_hashes(records: Records, field: str, is_unified: bool) -> NDArray[np.uint32]:

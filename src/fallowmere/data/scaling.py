@@ -5,7 +5,7 @@ linear for a large width and logarithmic for a small one, so one formula covers 
 two-sided heavy-tailed columns.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from statistics import NormalDist
 from typing import Any, NamedTuple
@@ -31,6 +31,7 @@ from fallowmere.data.histograms import (
     VOTE_WEIGHT,
     Vector,
     count_values,
+    find_exact_codes,
     find_null_codes,
     split_counts,
 )
@@ -48,11 +49,12 @@ from fallowmere.data.vocabulary import Vocabulary
 
 SCALED_LIMIT = 8.0
 PROFILES = "profiles"
-# The key of a bank's own `Scaling.null_codes` among the parameters that it has fitted.
-OWN_NULL_CODES = "own_null_codes"
+# The keys of a bank's own `Scaling.null_codes` and `exact_codes` among the parameters that it has fitted.
+OWN_NULL_CODES, OWN_EXACT_CODES = "own_null_codes", "own_exact_codes"
 ENCODING_VERSION = "encoding_version"
+EXACT_CODES = "exact_codes"
 
-_OPTIONAL_ARRAYS = (PROFILES, "null_codes", ENCODING_VERSION)
+_OPTIONAL_ARRAYS = (PROFILES, "null_codes", EXACT_CODES, ENCODING_VERSION)
 _BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
 # The intermediate results for this many values fit in the processor's cache.
@@ -98,6 +100,8 @@ class Scaling:
     Attributes:
         null_codes: Flattened [code count, column_count]: the values that are read as null. An unused entry
             is the lowest float32. With `encoding_version`, a shared scaling has only those of all banks.
+        exact_codes: 1 for each column whose code, such as 99,999,999, was trained on unrounded, so that
+            100,000,000 is an amount. In other columns both are null. None if no column has a 1.
         segment_buckets: See `rank_hashes`, as for `source_buckets`.
         encoding_version: [2] if categories pass through `unify_spellings`, and each bank has its own
             `null_codes`. None in the scaling of an earlier release, and of a warm start from one.
@@ -115,6 +119,7 @@ class Scaling:
     segment_buckets: NDArray[np.int64] | None = None
     source_buckets: NDArray[np.int64] | None = None
     encoding_version: NDArray[np.float32] | None = None
+    exact_codes: NDArray[np.float32] | None = None
 
     @property
     def unifies_spellings(self) -> bool:
@@ -140,21 +145,33 @@ class Scaling:
         """Return `Rows.source` for `hashes`."""
         return rank_hashes(hashes, self.source_buckets, self.source_ranks)
 
-    def adopt_null_codes(self, has_codes: NDArray[np.bool_]) -> "Scaling":
-        """Return the scaling of one bank, given its result of `list_bank_codes`."""
+    def adopt_null_codes(
+        self, has_codes: NDArray[np.bool_], exact_columns: Sequence[bool] | bool = False
+    ) -> "Scaling":
+        """Return the scaling of one bank, given its `list_bank_codes` and its cache's `exact_columns`."""
         if self.encoding_version is None or not (has_codes.any() or self.has_null_codes):
             return self
-        return replace(self, null_codes=_choose_null_codes(self, has_codes.astype(np.float64)))
+        return replace(
+            self,
+            null_codes=_choose_null_codes(self, has_codes.astype(np.float64)),
+            exact_codes=_encode_flags(find_exact_codes(has_codes, exact_columns)),
+        )
 
     def list_own_arrays(self, shared: "Scaling") -> dict[str, NDArray[np.float32]]:
         """Return what `restore_null_codes` needs in order to turn `shared` into this bank's scaling."""
         if self.null_codes is None or self.encoding_version is None:
             return {}
+        if self.exact_codes is not None:
+            return {OWN_NULL_CODES: self.null_codes, OWN_EXACT_CODES: self.exact_codes}
         return {OWN_NULL_CODES: self.null_codes} if self.has_null_codes or shared.has_null_codes else {}
 
     def restore_null_codes(self, parameters: Mapping[str, NDArray[np.float32]]) -> "Scaling":
         """Return the scaling under which a bank has fitted its own `parameters`."""
-        return replace(self, null_codes=parameters.get(OWN_NULL_CODES, self.null_codes))
+        if OWN_NULL_CODES not in parameters:
+            return self
+        return replace(
+            self, null_codes=parameters[OWN_NULL_CODES], exact_codes=parameters.get(OWN_EXACT_CODES)
+        )
 
     @property
     def has_null_codes(self) -> bool:
@@ -164,7 +181,7 @@ class Scaling:
     def scale_numbers(self, numbers: NDArray[np.float32]) -> NDArray[np.float32]:
         """Return `Rows.numeric` for the raw `numbers`, which is [row_count, column_count]."""
         # A code may have been rounded to float32 before it was written.
-        numbers = restore_round_amounts(numbers) if self.has_null_codes else numbers
+        numbers = restore_round_amounts(numbers, self.exact_codes) if self.has_null_codes else numbers
         row_count, column_count = numbers.shape
         result = np.empty((row_count, 2 * column_count), np.float32)
         block_size = max(_BLOCK_VALUE_COUNT // max(column_count, 1), 1)
@@ -234,8 +251,8 @@ class Scaling:
 
 def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     """Fit the scaling to the sum of any number of results of `count_records`."""
-    bins, summaries, narrow_bins, segment_shares, source_shares, fine_segments, fine_sources = split_counts(
-        histograms.astype(np.float64)
+    bins, summaries, narrow_bins, segment_shares, source_shares, fine_segments, fine_sources, exact_votes = (
+        split_counts(histograms.astype(np.float64))
     )
     column_bins = bins.reshape(-1, BIN_COUNT, BIN_WIDTH), narrow_bins.reshape(-1, BIN_COUNT, NARROW_WIDTH)
     columns = [
@@ -256,6 +273,7 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
         segment_buckets=reserve_spare_slot(list_buckets(fine_segments)),
         source_buckets=list_buckets(fine_sources),
         encoding_version=np.array([2], np.float32),
+        exact_codes=_encode_flags(exact_votes > bank_counts.ravel().clip(1) - 0.5),
     )
 
 
@@ -277,6 +295,10 @@ def compute_magnitude(values: Vector, weights: Vector) -> float:
     if not (is_nonzero := values != 0).any():
         return 0.0
     return float(np.exp(np.average(np.log(np.abs(values[is_nonzero])), weights=weights[is_nonzero])))
+
+
+def _encode_flags(flags: NDArray[np.bool_]) -> NDArray[np.float32] | None:
+    return flags.astype(np.float32) if flags.any() else None
 
 
 def _choose_null_codes(scaling: Scaling, votes: Vector) -> NDArray[np.float32]:

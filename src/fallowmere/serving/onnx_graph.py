@@ -4,6 +4,7 @@ The graph repeats `Scaling.transform_records`, `hash_category` and `Network.run_
 All are standard but MurmurHash3, which is built into ONNX Runtime.
 """
 
+import json
 from collections.abc import Mapping
 from typing import Any
 
@@ -15,7 +16,7 @@ from onnx import TensorProto, helper, numpy_helper
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, HEAD, Arrays
 from fallowmere.data.group_ranks import list_spare_ranks
 from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
-from fallowmere.data.scaling import ENCODING_VERSION, SCALED_LIMIT, Scaling
+from fallowmere.data.scaling import ENCODING_VERSION, EXACT_CODES, SCALED_LIMIT, Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 
@@ -85,6 +86,8 @@ def build_onnx_model(
         ir_version=_IR_VERSION,
         producer_name="fallowmere",
     )
+    if scaling.exact_codes is not None:
+        metadata = {**metadata, EXACT_CODES: json.dumps(scaling.exact_codes.tolist())}
     helper.set_model_props(model, {**metadata, ENCODING_VERSION: "2" if scaling.unifies_spellings else "1"})
     return model
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fallowmere.data.columns import convert_numbers, encode_categories
 from fallowmere.data.rows import restore_round_amounts
-from fallowmere.data.scaling import ENCODING_VERSION
+from fallowmere.data.scaling import ENCODING_VERSION, EXACT_CODES
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import read_batches
 
@@ -22,6 +22,7 @@ def read_onnx_inputs(
     """Yield the inputs for consecutive nonempty batches of a table, given the model's custom `metadata`."""
     schema = msgspec.json.decode(metadata["schema"], type=Schema)
     is_unified = metadata.get(ENCODING_VERSION, "1") != "1"
+    exact_codes = msgspec.json.decode(metadata.get(EXACT_CODES, "null"))
     for batch in read_batches(Path(table_path), schema.feature_columns, schema=schema):
         numeric = np.empty((len(batch.columns), len(schema.numeric)), np.float32)
         categorical = np.empty((len(batch.columns), len(schema.categorical)), object)
@@ -30,4 +31,4 @@ def read_onnx_inputs(
         for index, name in enumerate(schema.categorical):
             texts, text_indices = encode_categories(batch, name, is_unified)
             categorical[:, index] = np.array(texts, object)[text_indices]
-        yield {"numeric": restore_round_amounts(numeric), "categorical": categorical}
+        yield {"numeric": restore_round_amounts(numeric, exact_codes), "categorical": categorical}

@@ -20,7 +20,7 @@ from fallowmere.data.histograms import (
 from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
 from fallowmere.data.schema import Schema
 
-_NAMES = _NUMERIC, _SUMMARY, _NARROW, _SEGMENT, _SOURCE, _FINE_SEGMENT, _FINE_SOURCE = (
+_NAMES = _NUMERIC, _SUMMARY, _NARROW, _SEGMENT, _SOURCE, _FINE_SEGMENT, _FINE_SOURCE, _EXACT_CODES = (
     "numeric_histograms",
     "numeric_summaries",
     "narrow_histograms",
@@ -28,6 +28,7 @@ _NAMES = _NUMERIC, _SUMMARY, _NARROW, _SEGMENT, _SOURCE, _FINE_SEGMENT, _FINE_SO
     "source_histogram",
     "fine_segment_histogram",
     "fine_source_histogram",
+    "exact_null_codes",
 )
 # The columns share their capacity. The spare bins are for a schema with a few columns of a wide range.
 _BINS_PER_COLUMN, _SPARE_BIN_COUNT = 20, 24
@@ -52,6 +53,7 @@ def create_histogram_segments(schema: Schema) -> tuple[Segment, ...]:
         create_segment(_SOURCE, 1, (HASH_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
         create_segment(_FINE_SEGMENT, 1, (FINE_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
         create_segment(_FINE_SOURCE, 1, (FINE_BUCKET_COUNT, 1), _BUCKET_CAPACITY),
+        create_segment(_EXACT_CODES, column_count, (1, 1), max(column_count, 1)),
     )
 
 
@@ -63,7 +65,7 @@ def split_histograms(histograms: Vector) -> Arrays:
 def join_histograms(sums: Arrays) -> Vector:
     """Return the argument of `fit_scaling` for the sum of the uploads.
 
-    A stored round 0 may have a layout without the narrow and the fine histograms, which are then zero.
+    A stored round 0 may lack the narrow and the fine histograms and the exact codes, which are then zero.
     """
     sizes = zip(_NAMES, list_part_sizes(len(sums[_SUMMARY]) // SUMMARY_WIDTH), strict=True)
     return np.concatenate([sums.get(name, np.zeros(size, np.float32)) for name, size in sizes]).clip(0)
