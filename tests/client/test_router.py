@@ -98,6 +98,26 @@ async def test_bank_returns_to_a_cut_uplink_only_if_no_other_aggregator_serves(c
     await asyncio.gather(notice, return_exceptions=True)
 
 
+@pytest.mark.parametrize("sizes", [[5_000_000], [1000, 1000]])
+async def test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads(cluster, sizes):
+    router, first, second = cluster
+    for size in sizes:
+        channel = await wait_for_aggregator(router, first)
+        upload = asyncio.create_task(
+            channel.upload_payload(Offer("bank-a", 1, "base", 1, "digest", size), bytes(size))
+        )
+        await asyncio.sleep(0)
+        channel.fail(ConnectionResetError())
+        await asyncio.gather(upload, return_exceptions=True)
+        notice = asyncio.gather(
+            (await wait_for_aggregator(router, second)).receive_notice(), return_exceptions=True
+        )
+    assert not (await asyncio.wait([notice], timeout=4))[0]
+    second.is_serving = False
+    await wait_for_aggregator(router, first)
+    await notice
+
+
 async def test_bank_leaves_an_aggregator_that_does_not_serve(cluster):
     router, first, second = cluster
     first.is_serving = False

@@ -50,6 +50,8 @@ class Channel:
     Attributes:
         error: Why the channel has ended. Every later call raises it.
         cancelled_round: The latest round for which an upload has become useless.
+        unanswered_bytes: The size of the payload whose upload has begun and has no answer, or 0.
+        has_receipt: Whether any upload has been accepted.
     """
 
     def __init__(
@@ -58,6 +60,8 @@ class Channel:
         self.aggregator = aggregator
         self.error: Exception | None = None
         self.cancelled_round = 0
+        self.unanswered_bytes = 0
+        self.has_receipt = False
         self._socket = socket
         self._silences = silences
         self._changes = Signal()
@@ -160,6 +164,8 @@ class Channel:
 
     async def upload_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
         """Send `offer` and `payload`. Raise `RefusalError` if the aggregator refuses either."""
+        self._check_error()
+        self.unanswered_bytes = offer.size
         timeout_seconds = ANSWER_TIMEOUT_SECONDS + offer.size / MIN_UPLOAD_BYTES_PER_SECOND
         async with asyncio.timeout(timeout_seconds), open_task_group() as group:
             # A write to a paused aggregator blocks, so the end of the channel must interrupt it.
@@ -201,6 +207,9 @@ class Channel:
         if isinstance(message, messages.Chunk):
             return self._add_chunk(message)
         self._silences.observe_message()
+        if isinstance(message, messages.Receipt | messages.Refused):
+            self.unanswered_bytes = 0
+            self.has_receipt |= isinstance(message, messages.Receipt)
         match message:
             case messages.Heartbeat():
                 if message == self._heartbeat:

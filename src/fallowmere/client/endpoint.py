@@ -33,6 +33,9 @@ MAX_FREE_RETRY_SECONDS = 3.0
 # A channel that lasted this long shows that earlier failures are over.
 STABLE_SECONDS = 10.0
 PROBE_TIMEOUT_SECONDS = 0.5
+# The uplink counts as failed after this many lost uploads in a row, or one above this share of the budget.
+MAX_LOST_UPLOAD_COUNT = 2
+MAX_LOST_BUDGET_SHARE = 0.1
 
 _TIMEOUT = aiohttp.ClientTimeout(connect=20.0, sock_read=20.0)
 _TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
@@ -75,6 +78,7 @@ class Endpoint:
         self._reader: asyncio.Task[None] | None = None
         self._backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
         self._sent_bytes = 0
+        self._lost_upload_count = 0
         self._failing_since: float | None = None
         self._logged_code = ""
 
@@ -140,11 +144,23 @@ class Endpoint:
     async def _read_channel(self, channel: Channel) -> None:
         opened_at, self._failing_since = time.monotonic(), None
         await channel.read_messages()
+        self._record_uploads(channel)
         if time.monotonic() > opened_at + STABLE_SECONDS:
             self._backoff.reset()
             self._logged_code = ""
         if channel.error and not isinstance(channel.error, ChannelReplacedError):
             self._record_failure(channel.error)
+
+    def _record_uploads(self, channel: Channel) -> None:
+        if channel.has_receipt:
+            self._lost_upload_count = 0
+        has_failed = isinstance(channel.error, UplinkTimeoutError)
+        if channel.unanswered_bytes:
+            self._lost_upload_count += 1
+            has_failed |= self._lost_upload_count >= MAX_LOST_UPLOAD_COUNT
+            has_failed |= channel.unanswered_bytes > MAX_LOST_BUDGET_SHARE * self._node.run.budget.get_limit()
+        if has_failed:
+            self.uplink_failed_at = time.monotonic()
 
     def _record_failure(self, error: Exception) -> None:
         diagnosis = diagnose_failure(error)
@@ -154,8 +170,6 @@ class Endpoint:
             _logger.warning("aggregator %s: %r. %s", self.name, diagnosis.cause, diagnosis.advice)
         now = time.monotonic()
         self._failing_since = self._failing_since or now
-        if isinstance(error, UplinkTimeoutError):
-            self.uplink_failed_at = now
         if self._sent_bytes >= HANDSHAKE_BYTES:
             self.retry_at = now + self._backoff.draw_delay()
         else:

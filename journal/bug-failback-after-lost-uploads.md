@@ -1,0 +1,15 @@
+# A bank kept returning to a path that ended its connection during each upload
+
+**Found by.** The independent tester of the clients' record (a model).
+
+**Symptom.** A relay before the first choice closed or silenced each connection after 6 kB. With one upload in a window, no round
+committed in 150 s.
+
+**Cause.** The [earlier fix](bug-failback-to-cut-uplink.md) covered only `uplink_timeout`, which needs a working downlink.
+
+**Fix.** Any connection that ends with an unanswered upload counts. After two in a row, or one above a tenth of the budget, the
+aggregator ranks last. One small loss does not count, so that banks still return after an ordinary crash.
+
+**Cost.** A bank whose large upload met a crash stays at the other aggregator until that fails or the client restarts.
+
+**Test.** `test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads` in `tests/client/test_router.py`.
