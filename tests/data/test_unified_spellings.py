@@ -42,8 +42,10 @@ def hash_value(tmp_path, value):
         [1.5, "1,5"],
         [TIME, "2024-03-01 10:45:00", "2024-03-01T10:45:00.000Z", "2024-03-01 10:45:00+00:00"],
         [TIME.time(), "10:45:00"],
+        [TIME, pa.array([TIME], pa.timestamp("us", "Europe/Berlin")), "2024-03-01 11:45:00+01:00"],
+        [TIME.date(), "2024-02-29T19:00:00.000-05:00", "2024-03-01 01:00:00 +0100"],
     ],
-    ids=range(13),
+    ids=range(15),
 )
 def test_spellings_are_one_category(tmp_path, spellings):
     assert len({hash_value(tmp_path, value) for value in spellings}) == 1
