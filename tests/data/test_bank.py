@@ -1,8 +1,10 @@
 import os
 import subprocess
 import sys
+from uuid import UUID
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.csv
 import pytest
 
@@ -109,6 +111,47 @@ def test_held_out_split_of_equal_features_survives_new_rows_and_another_order(tm
     later = find_held_out_rows(tmp_path / "later.csv", SCHEMA)[np.argsort(order)]
     np.testing.assert_array_equal(later[:5000], earlier)
     assert earlier.mean() == pytest.approx(0.1, abs=0.02)
+
+
+def split_rows(tmp_path, table, **columns):
+    """Return the held-out mask of `table` with the extra `columns`."""
+    for name, values in columns.items():
+        table = table.append_column(name, [values])
+    pyarrow.csv.write_csv(table, tmp_path / "validation.csv")
+    return find_held_out_rows(tmp_path / "validation.csv", SCHEMA)
+
+
+@pytest.mark.parametrize("id_name", ["Transaction ID", "beleg"])
+@pytest.mark.parametrize("other_name", ["card_id", "index", "Unnamed: 0", "__index_level_0__"])
+def test_id_column_stays_the_same_in_a_longer_and_reordered_table(tmp_path, id_name, other_name):
+    rng, table = np.random.default_rng(0), create_table(100).take(np.arange(5000) % 100)
+    cards, order = rng.integers(2700, size=5000), rng.permutation(5000)
+    masks = []
+    for rows in (np.arange(4000), order):
+        other = cards[rows] if other_name == "card_id" else np.arange(len(rows))
+        masks.append(split_rows(tmp_path, table.take(rows), **{other_name: other, id_name: rows + 7}))
+    np.testing.assert_array_equal(masks[1][np.argsort(order)][:4000], masks[0])
+
+
+def test_extra_columns_with_one_name_are_no_id(tmp_path):
+    table, ids = create_table().take([10] * 200), np.arange(200)
+    duplicated = table.append_column("id", [ids + 1]).append_column("id", [ids + 2])
+    np.testing.assert_array_equal(
+        split_rows(tmp_path, duplicated, key=ids), split_rows(tmp_path, table, key=ids)
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored models were trained on both splits")
+def test_uuid_and_its_text_have_one_split(tmp_path):
+    merchants = [UUID(int=index * 7**40) for index in range(1, 201)]
+    stored = pa.array([merchant.bytes for merchant in merchants], pa.uuid())
+    table = create_table(200).drop_columns("merchant")
+    path = (
+        write_bank(tmp_path / "bank", validation=table.append_column("merchant", stored))
+        / "validation.parquet"
+    )
+    expected = split_rows(tmp_path, table, merchant=list(map(str, merchants)))
+    np.testing.assert_array_equal(find_held_out_rows(path, SCHEMA), expected)
 
 
 def list_stopping_row_ids(directory, table):

@@ -1,6 +1,8 @@
 """Which rows are held out of training. A row's content decides, not its position."""
 
+import re
 from contextlib import suppress
+from itertools import groupby
 from pathlib import Path
 
 import numpy as np
@@ -9,12 +11,18 @@ from numpy.typing import NDArray
 from fallowmere.data.columns import ColumnError, hash_categories
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import Records, get_hashes, restore_round_amounts
-from fallowmere.data.schema import Schema
-from fallowmere.data.tables import list_column_names, read_batches
+from fallowmere.data.schema import Schema, normalize_column_name
+from fallowmere.data.tables import DuplicateColumnError, list_column_names, read_batches
 
 HELD_OUT_SHARE = 0.1
 STOPPING_SHARE = 0.08
 MAX_UNSPLIT_ROW_COUNT = 4
+_ID_NAME = re.compile(
+    r"(transaction|trans|txn?|trx|payment)_?(id|uuid|key|no|nr|num|number|ref|reference)|id|uuid|reference"
+)
+_POSITION_NAME = re.compile(
+    r"_?(index|idx|row|row_?(id|index|no|nr|num|number)|(index_)?level_\d+|unnamed:_\d+)_?"
+)
 
 Keys = NDArray[np.uint64]
 
@@ -36,27 +44,45 @@ def find_held_out_rows(
     was_held_out = _mix_bits(_number_equal_keys(keys.copy())) < limit if is_earlier_model else np.True_
     _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
     if (is_frequent := counts[indices] > MAX_UNSPLIT_ROW_COUNT).any():
-        ids = _hash_row_ids(validation_path, schema, is_frequent)
-        keys[is_frequent] = _number_equal_keys(keys[is_frequent] + ids)
+        id_keys = _add_row_ids(validation_path, schema, keys[is_frequent], is_frequent)
+        keys[is_frequent] = _number_equal_keys(id_keys)
     return (_mix_bits(keys) < limit) & was_held_out
 
 
-def _hash_row_ids(table_path: Path, schema: Schema, mask: NDArray[np.bool_]) -> NDArray[np.uint32]:
-    """Return the hashes of the first column in which most of the rows `mask` differ, or else zeros."""
-    for name in list_column_names(table_path, schema):
-        if name in schema.feature_columns:
-            continue
-        with suppress(ColumnError):  # A column that cannot be read as text is no id.
-            parts = [
-                hash_categories(batch, name, seed=0)
-                if name in batch.columns.column_names
-                else np.zeros(len(batch.columns), np.uint32)
-                for batch in read_batches(table_path, schema.feature_columns, [name], schema)
-            ]
-            hashes = np.concatenate(parts)[mask]
-            if 2 * len(np.unique(hashes)) > len(hashes):
-                return hashes
-    return np.zeros(np.count_nonzero(mask), np.uint32)
+def _add_row_ids(table_path: Path, schema: Schema, keys: Keys, mask: NDArray[np.bool_]) -> Keys:
+    """Return `keys`, which are those of the rows `mask`, plus the hashes of the id column, if there is one.
+
+    An id tells most of these rows apart. Names take precedence over contents, which change with the table.
+    """
+    names = sorted(map(normalize_column_name, list_column_names(table_path, schema)), key=_rank_id_name)
+    excluded_names = set(map(normalize_column_name, (*schema.feature_columns, schema.label, schema.source)))
+    best_keys, best_count = keys, len(keys) // 2
+    for _, candidates in groupby((name for name in names if name not in excluded_names), _rank_id_name):
+        for name in candidates:
+            with suppress(ColumnError, DuplicateColumnError):
+                id_keys = keys + _hash_column(table_path, schema, name)[mask]
+                if (count := len(np.unique(id_keys))) > best_count:
+                    best_keys, best_count = id_keys, count
+            if best_count == len(keys):
+                break
+        if best_keys is not keys:
+            break
+    return best_keys
+
+
+def _rank_id_name(name: str) -> int:
+    """Return 0 for the name of a transaction's id, 2 for that of a row's position, and otherwise 1."""
+    return 0 if _ID_NAME.fullmatch(name) else 2 if _POSITION_NAME.fullmatch(name) else 1
+
+
+def _hash_column(table_path: Path, schema: Schema, name: str) -> NDArray[np.uint32]:
+    parts = [
+        hash_categories(batch, name, seed=0)
+        if name in batch.columns.column_names
+        else np.zeros(len(batch.columns), np.uint32)
+        for batch in read_batches(table_path, schema.feature_columns, [name], schema)
+    ]
+    return np.concatenate(parts)
 
 
 def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[np.bool_]:

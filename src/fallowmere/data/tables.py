@@ -36,6 +36,10 @@ class EmptyTableError(InputError):
         super().__init__(f"{table_path} is empty, so it has no header")
 
 
+class DuplicateColumnError(InputError):
+    """A file has several columns with a requested name."""
+
+
 @dataclass(frozen=True, slots=True)
 class Batch:
     """Rows of one file, with the column types that the file has.
@@ -263,7 +267,7 @@ def _match_column(path: Path, name: str, available: Sequence[str]) -> str | None
         stored for stored in available if normalize_column_name(stored) == normalize_column_name(name)
     ]
     if len(matches) > 1:
-        raise InputError(f"{path} has {len(matches)} columns named {name!r}")
+        raise DuplicateColumnError(f"{path} has {len(matches)} columns named {name!r}")
     return matches[0] if matches else None
 
 
