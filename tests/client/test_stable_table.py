@@ -51,3 +51,18 @@ def test_table_that_keeps_getting_files_is_read_with_a_warning(tmp_path, monkeyp
     read_stable_table(tmp_path, "test", lambda: row_counts.append(len(read_records(directory))))
     assert row_counts == [10 * next(file_numbers)]
     assert "keeps getting files" in caplog.text
+
+
+def test_table_that_was_just_deleted_is_awaited(tmp_path, monkeypatch):
+    path = write_bank(tmp_path / "bank", test=create_table()) / "test.parquet"
+    path.unlink()
+    deletion_time, was_present = path.parent.stat().st_ctime, []
+
+    def write_table(_, seconds):
+        if seconds > 3 and not path.exists():
+            pq.write_table(create_table(), path)
+
+    monkeypatch.setattr(time, "time", lambda: deletion_time)
+    monkeypatch.setattr(threading.Event, "wait", write_table)
+    read_stable_table(path.parent, "test", lambda: was_present.append(path.exists()))
+    assert was_present == [True]

@@ -58,10 +58,14 @@ def read_stable_table(
 
 
 def _find_ctime(bank_directory: Path, name: str) -> int:
-    """Return the time of the last write to the table `name` in nanoseconds, or 0 if it cannot be listed."""
+    """Return the time of the last write to the table `name` in nanoseconds, or 0 if it cannot be listed.
+
+    An absent table may have been deleted only to be written again, which changed `bank_directory`.
+    """
     try:
         path = find_table(bank_directory, name)
-        return max(file.stat().st_ctime_ns for file in (path, *list_files(path))) if path else 0
+        paths = (path, *list_files(path)) if path else (bank_directory,)
+        return max(file.stat().st_ctime_ns for file in paths)
     except (InputError, OSError):
         return 0
 

@@ -11,11 +11,13 @@ from numpy.typing import NDArray
 from fallowmere.bilevel.default import FallowmereOptions
 from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS, WEIGHTING, Vector
 from fallowmere.bilevel.registry import parse_options
+from fallowmere.client.stable_table import read_stable_table
 from fallowmere.data.bank import StratifiedRows
 from fallowmere.data.columns import encode_categories
 from fallowmere.data.layout import TRAIN, require_table
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.tables import Batch, read_batches
+from fallowmere.errors import InputError
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, compute_source_rates
 from fallowmere.models.model import Model
@@ -77,7 +79,18 @@ class Explanation(msgspec.Struct, frozen=True):
 
 
 def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> Explanation:
-    """Score all training rows of `bank` in bounded memory, and keep `suspect_count` of each label."""
+    """Score all training rows of `bank` in bounded memory, and keep `suspect_count` of each label.
+
+    A training table that is being written is read once it is stable.
+    """
+    results: list[Explanation] = []
+    read_stable_table(
+        bank.data_directory, TRAIN, lambda: results.append(_explain_table(model, bank, suspect_count))
+    )
+    return results[-1]
+
+
+def _explain_table(model: SharedModel, bank: LocalBank, suspect_count: int) -> Explanation:
     schema = model.header.schema
     architecture = restore_model(model.header.settings, schema, model.header.dimensions)
     parameters = bank.personalize_model(model)
@@ -98,6 +111,8 @@ def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
         codes = 2 * source_indices + rows.label.astype(int)
         for code in np.unique(codes).tolist():
             groups[sources[code // 2]][code % 2].add_rows(batch, scores, probabilities, codes == code)
+    if not groups and data.train.strata:
+        raise InputError(f"{require_table(bank.data_directory, TRAIN)} has lost all its rows")
     histograms = np.array([group.histogram for pair in groups.values() for group in pair], np.float64)
     histograms = _restore_class_ratio(histograms.reshape(-1, 2, len(BIN_SCORES)), data.train)
     trusted_probabilities = calibration.adjust_scores(trusted_scores, trusted.segment)

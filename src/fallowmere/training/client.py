@@ -156,6 +156,7 @@ class ClientTrainer:
 
         test_path = find_table(self._bank_directory, TEST)
         if test_path is None:
+            _rename_outdated_predictions(output_path)
             return
         learner = self._learner.resize(model.header.dimensions)
         check_block_sizes(self._settings, learner.model, parameters)
@@ -210,3 +211,10 @@ def _get_view_model(algorithm: Algorithm, arrays: Arrays) -> Arrays:
 @cache
 def _warn_once(message: str) -> None:
     _logger.warning(message)
+
+
+def _rename_outdated_predictions(path: Path) -> None:
+    """Keep the scores of an earlier model or table at `path` from being taken for the current ones."""
+    if path.is_file():
+        renamed = path.replace(path.with_name(f"{path.name}.outdated"))
+        _logger.warning("there is no test table; the earlier predictions are now in %r", str(renamed))

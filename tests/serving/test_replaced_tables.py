@@ -1,0 +1,60 @@
+"""Tables that are half written, empty or absent while `explain` or a client reads them."""
+
+import threading
+import time
+
+import pyarrow.parquet as pq
+import pytest
+
+from fallowmere.data.index import open_index
+from fallowmere.errors import InputError
+from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.explain import explain_labels
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.simulator import Simulator
+from tests.support.tables import SCHEMA, create_table, write_bank
+
+TABLE = create_table(2000, 100)
+
+
+@pytest.fixture
+def bank(tmp_path):
+    return LocalBank("bank", write_bank(tmp_path / "data" / "bank", TABLE, TABLE), tmp_path / "state")
+
+
+@pytest.fixture
+def simulator(tmp_path, bank):
+    simulator = Simulator(TrainingSettings(), tmp_path / "data", tmp_path / "cache")
+    for _ in range(2):
+        simulator.run_round(simulator.bank_ids)
+    open_index(bank.data_directory, SCHEMA, bank.state_directory / "cache")
+    return simulator
+
+
+def test_explain_waits_for_a_half_written_table(simulator, bank, monkeypatch):
+    row_counts = list(range(2000, 1000, -100))
+
+    def write_more_rows(*_):
+        if row_counts:
+            pq.write_table(TABLE.slice(0, row_counts.pop()), bank.data_directory / "train.parquet")
+
+    write_more_rows()
+    monkeypatch.setattr(time, "sleep", write_more_rows)
+    monkeypatch.setattr(threading.Event, "wait", write_more_rows)
+    assert sum(source.row_count for source in explain_labels(simulator.get_model(), bank, 1).sources) == 2000
+
+
+def test_explain_refuses_a_table_that_has_lost_its_rows(simulator, bank, monkeypatch):
+    pq.write_table(TABLE.slice(0, 0), bank.data_directory / "train.parquet")
+    monkeypatch.setattr(time, "sleep", lambda _: None)
+    monkeypatch.setattr(threading.Event, "wait", lambda *_: False)
+    with pytest.raises(InputError, match="has lost all its rows"):
+        explain_labels(simulator.get_model(), bank, 1)
+
+
+def test_earlier_predictions_do_not_stay_without_a_test_table(simulator, tmp_path):
+    (path := tmp_path / "predictions.csv").write_text("score\n0.5\n")
+    model = simulator.get_model()
+    simulator.clients["bank"].write_predictions(model, model.parameters, path)
+    assert not path.exists()
+    assert path.with_suffix(".csv.outdated").read_text() == "score\n0.5\n"
