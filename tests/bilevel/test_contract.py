@@ -164,11 +164,7 @@ def test_training_ranks_frauds_far_better_than_chance(create_federation, consort
 
 
 @pytest.mark.parametrize("consortium", [2000], indirect=True)
-def test_training_on_small_banks_ranks_frauds_far_better_than_chance(
-    create_federation, consortium, name, head, request
-):
-    if (name, head) == ("fednest", "global"):
-        request.applymarker(pytest.mark.xfail(reason="FedNest memorizes the bank's 19 trusted frauds"))
+def test_training_on_small_banks_ranks_frauds_far_better_than_chance(create_federation, consortium, name):
     test_training_ranks_frauds_far_better_than_chance(create_federation, consortium, name)
 
 

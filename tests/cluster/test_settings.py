@@ -112,3 +112,11 @@ def test_fine_tuning_baseline_switches_before_the_run_ends(data_directory, round
 )
 def test_only_baselines_of_small_consortia_get_smaller_server_steps(name, bank_count, expected):
     assert set(complete_options(name, {}, round_count=40, bank_count=bank_count)) == expected
+
+
+def test_run_that_began_without_a_default_option_resumes_without_it(data_directory):
+    settings = override_settings(DEFAULTS, None, {"training.algorithm": "fednest"})
+    manifest = create_manifest(data_directory, settings)
+    assert "embedding_step" in manifest.settings.training.options
+    stored = replace(manifest, settings=settings)
+    assert list_conflicts(stored, create_manifest(data_directory, settings, stored), min_round_count=1) == []

@@ -39,6 +39,12 @@ def test_extended_run_keeps_its_options_and_the_next_run_gets_its_own(tmp_path):
     assert (first.options["pretraining_rounds"], next_run.options["pretraining_rounds"]) == (40, 80)
 
 
+@pytest.mark.parametrize(("algorithm", "is_kept"), [("fednest", True), ("fedavg", False)])
+def test_embedding_step_is_kept_only_where_it_is_a_default(tmp_path, algorithm, is_kept):
+    first = provision_run(tmp_path, 60, algorithm=algorithm, options={"embedding_step": 1.5})
+    assert (provision_run(tmp_path, 60, algorithm=algorithm) == first) == is_kept
+
+
 def test_lower_round_count_never_cuts_the_fine_tuning_silently(tmp_path):
     provision_run(tmp_path, 200, algorithm="fedadam-finetune")
     path = tmp_path / "run.toml"

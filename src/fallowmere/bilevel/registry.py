@@ -49,7 +49,15 @@ SMALL_CONSORTIUM_DEFAULTS = {
     "finetuning_embedding_step": 0.0005,
     "server_scale": 3.0,
 }
-SIZE_DEPENDENT_OPTIONS = frozenset({"pretraining_rounds", *SMALL_CONSORTIUM_DEFAULTS})
+# These methods' server averages the banks' changes, so an embedding row that one bank reads moves by
+# embedding_step over the cohort size. Below the tuned cohort size, it memorizes the trusted frauds.
+TUNED_COHORT_SIZE = 30
+COHORT_SCALED_ALGORITHMS = frozenset({"fedbio", "fedbioacc", "fednest"})
+
+
+def list_size_dependent_options(name: str) -> set[str]:
+    """Return the options that `complete_options` can set for the algorithm `name`."""
+    return set(complete_options(name, {}, round_count=1, bank_count=1))
 
 
 def complete_options(
@@ -62,6 +70,9 @@ def complete_options(
     }
     if bank_count < SMALL_CONSORTIUM_BANK_COUNT:
         defaults |= SMALL_CONSORTIUM_DEFAULTS
+    if bank_count < TUNED_COHORT_SIZE and name in COHORT_SCALED_ALGORITHMS:
+        tuned_step = msgspec.structs.asdict(parse_options(name, "local", {}))["embedding_step"]
+        defaults["embedding_step"] = round(tuned_step * bank_count / TUNED_COHORT_SIZE, 3)
     return {key: value for key, value in defaults.items() if key in option_names} | dict(options)
 
 

@@ -95,16 +95,23 @@ class RunDirectory(RunLayout):
         return msgspec.structs.replace(manifest, data_versions=versions)
 
 
-def create_manifest(data_directory: Path, settings: SimulationSettings) -> Manifest:
-    """Return the manifest of a new run. `settings` gets the range checks that its constructors lack."""
+def create_manifest(
+    data_directory: Path, settings: SimulationSettings, stored: Manifest | None = None
+) -> Manifest:
+    """Return the manifest of a run. `settings` gets the range checks that its constructors lack.
+
+    A run that resumes `stored` gets no default option that it began without.
+    """
     tables = msgspec.to_builtins(settings)
     training, banks = settings.training, list_banks(data_directory)
-    tables["training"]["options"] = complete_options(
+    options = complete_options(
         training.algorithm,
         training.options,
         round_count=settings.rounds.count or DEFAULT_ROUND_COUNT,
         bank_count=len(banks),
     )
+    names = stored.settings.training.options | training.options if stored else options
+    tables["training"]["options"] = {name: value for name, value in options.items() if name in names}
     return Manifest(
         settings=convert_table(tables, SimulationSettings, Path("settings")),
         data_directory=str(data_directory.absolute()),

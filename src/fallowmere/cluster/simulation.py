@@ -42,9 +42,9 @@ async def run_simulation(
     started_at = time.monotonic()
     listener = listener or ProgressListener()
     directory = RunDirectory(Path(output_directory))
-    manifest = create_manifest(Path(data_directory), settings or SimulationSettings())
     # Refuses a foreign directory before the lock writes to it.
-    directory.read_manifest()
+    stored = directory.read_manifest()
+    manifest = create_manifest(Path(data_directory), settings or SimulationSettings(), stored)
     _load_model(manifest, listener)
     raise_descriptor_limit()
     with lock_directory(directory.path), PortReservations() as reservations:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fallowmere.bilevel.registry import SIZE_DEPENDENT_OPTIONS, complete_options
+from fallowmere.bilevel.registry import complete_options, list_size_dependent_options
 from fallowmere.config import OPERATOR_NAME, RUN_FILE_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
@@ -40,7 +40,10 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
         return CompletedRun(new_run)
     previous = load_run(path)
     stored_options = previous.training.options
-    kept_options = {key: stored_options[key] for key in stored_options.keys() & SIZE_DEPENDENT_OPTIONS}
+    kept_options = {
+        key: stored_options[key]
+        for key in stored_options.keys() & list_size_dependent_options(run.training.algorithm)
+    }
     training = replace(run.training, options=kept_options | run.training.options)
     job_path = output_directory / AUTHORITY_DIRECTORY_NAME / VERSION_ONE_JOB_FILE_NAME
     job = compute_job_digest(previous.training, previous.schema).encode()

@@ -12,7 +12,7 @@ from fallowmere.bilevel.algorithm import VersionOneConversions
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.version_one import extract_version_one_model
 from fallowmere.bilevel.problem import OFFSETS, WEIGHTING, Arrays
-from fallowmere.bilevel.registry import SIZE_DEPENDENT_OPTIONS
+from fallowmere.bilevel.registry import list_size_dependent_options
 from fallowmere.codec.container import has_version_one, pack_container, unpack_container
 from fallowmere.codec.downloads import (
     CompressedArray,
@@ -149,7 +149,7 @@ def find_stored_settings(
     options = {
         name: msgspec.json.decode(text)
         for key, text in records[0].settings.items()
-        if (name := key.removeprefix("training.options.")) in SIZE_DEPENDENT_OPTIONS
+        if (name := key.removeprefix("training.options.")) in list_size_dependent_options(settings.algorithm)
     }
     settings = msgspec.structs.replace(settings, options=options | settings.options)
     variants = list_version_one_variants(settings) if records[0].format_version == 1 else []
