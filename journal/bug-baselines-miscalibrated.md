@@ -30,4 +30,23 @@ earlier release began lacks the marker `RATE_CALIBRATION`, and exports the score
 0.72-1.92, but lowered `fedadam` with 1,800 rows (median 0.84 to 0.79). A Gaussian fit of the logits gave 0.48-1.49 and 0.17-0.96, a kernel
 density 0.39-1.92 and 0.45-2.17, and the legitimate noisy rows 0.81-3.65 and 0.91-2.81. None was adopted.
 
+**What few trusted rows allow.** No method can keep every bank within a factor of 2. Take two banks with equal noisy tables and true rates of
+0.1% and 0.45%: no prediction is within that factor of both. Their 270 trusted rows hold no fraud with probability 76% and 30%, and the total
+variation distance is 0.47. So any estimator misses at one of them with probability 26% or more.
+
+Measured with 300 validation rows, where the median small bank has 2 trusted frauds and 35% have none. The error is the root mean square of
+log(predicted / actual).
+
+| Estimator | 72 small banks: error | Range | 36 banks, 8 times as large: error |
+| --- | --- | --- | --- |
+| `fedadam` | 0.48 | 0.49-3.44 | 0.36 |
+| The posterior rate, which is its target | 0.44 | 0.64-3.30 | 0.33 |
+| That rate, with the best of five priors on these banks' true rates | 0.31 | 0.52-2.59 | |
+| The default algorithm | 0.40 | 0.39-2.38 | |
+| `fedadam` with 8% of the noisy rows reserved for calibration | 0.50 | 0.40-3.70 | 0.33 |
+
+The last row was a sixth attempt, built in full. It cut the distance to the target from 0.32 to 0.27, and at the larger banks from 0.14 to 0.07.
+But the rate's error dominates, and it cost 3% of the average precision (8% with fine-tuning), so it was not adopted. Neither was the better
+prior, which only encodes the generator's share of false labels.
+
 **Test.** `tests/models/test_baseline_calibration.py`.

@@ -8,7 +8,7 @@ from tests.models.test_fraud_model import write_banks
 from tests.support.synthetic_banks import run_simulator
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="300 rows do not determine an overfitted model's mean score")
+@pytest.mark.xfail(raises=AssertionError, reason="300 trusted rows do not determine a bank's fraud rate")
 def test_baseline_is_calibrated_at_each_bank_with_few_trusted_rows(tmp_path):
     directory = tmp_path / "data"
     generate_data(directory, GeneratorSettings(bank_count=6, trusted_rows=300, test_frauds=100), 1)
