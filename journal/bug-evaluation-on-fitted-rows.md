@@ -10,7 +10,7 @@ Found by the independent tester of upgrades (a model).
 
 **Cost.** Such an evaluation has only a tenth of the held-out rows that have frequent features.
 
-**Open.** A head that is fitted anew to a stored round uses the new split, so its scores differ from those of 9d71605 (up to 0.019 in the
-tester's case). Stored heads and exports are not affected.
+**Second fix.** A head that was fitted anew to a stored round used the new split, so its scores differed from those of 9d71605 (up to 0.019).
+Each model now keeps its own split; see bug-id-column-changes.md and `test_index_holds_out_the_rows_that_the_released_run_held_out`.
 
 **Test.** `test_evaluation_omits_equal_rows_that_the_released_model_has_fitted` in `tests/serving/test_released_export.py`.

@@ -14,8 +14,10 @@ that tells the most equal rows apart is the id. Recognizing positions by their v
 **Cost.** Up to one pass over the validation table for each extra column, if it has five equal rows and no id. Where e486f15 chose another column,
 those rows move once at the upgrade.
 
-**Open.** The UUID case. 9d71605 trained on one split for the bytes and on another for the text. A common split must change one of them,
-and would then evaluate and resume those stored models on trained rows. A fix needs a split that is stored with the model; none was attempted.
+**The UUID case.** 9d71605 trained on one split for the bytes and on another for the text, so any common split would evaluate stored models on
+trained rows. I first left it open for that reason. Now the scaling's `encoding_version` selects the split, and new runs have version 3.
+The cache holds the validation records once for each split that differs: subdividing one copy would have changed the samples of stored models.
+Runs that were begun by 9d71605, or warm-started from it, still split equal rows by their order.
 
-**Tests.** `test_id_column_stays_the_same_in_a_longer_and_reordered_table` in `tests/data/test_bank.py`;
-`test_uuid_and_its_text_have_one_split` is marked `xfail`.
+**Tests.** `test_id_column_stays_the_same_in_a_longer_and_reordered_table` and
+`test_uuid_and_its_text_have_one_split` in `tests/data/test_bank.py`.

@@ -141,7 +141,6 @@ def test_extra_columns_with_one_name_are_no_id(tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored models were trained on both splits")
 def test_uuid_and_its_text_have_one_split(tmp_path):
     merchants = [UUID(int=index * 7**40) for index in range(1, 201)]
     stored = pa.array([merchant.bytes for merchant in merchants], pa.uuid())
@@ -152,6 +151,9 @@ def test_uuid_and_its_text_have_one_split(tmp_path):
     )
     expected = split_rows(tmp_path, table, merchant=list(map(str, merchants)))
     np.testing.assert_array_equal(find_held_out_rows(path, SCHEMA), expected)
+    scaling = fit_scaling(compute_histograms(path.parent, SCHEMA, tmp_path / "cache"))
+    records = BankData(path.parent, SCHEMA, scaling, tmp_path / "cache").held_out.cache.read_records(200)
+    assert sorted(records["numeric"][:, 1]) == np.flatnonzero(expected).tolist()
 
 
 def list_stopping_row_ids(directory, table):

@@ -79,8 +79,7 @@ def command(
     schemas = [model.header.schema for model in models.values()]
     if bank_directory:
         _check_held_out_split(model_paths)
-        has_earlier_model = any(model.scaling.encoding_version is None for model in models.values())
-        rows = select_held_out_rows(bank_directory, schemas, has_earlier_model)
+        rows = select_held_out_rows(bank_directory, list(models.values()))
     else:
         assert table_path is not None
         rows = EvaluationRows(table_path, schemas[0])

@@ -120,8 +120,10 @@ class BankData:
     def _attach_index(self, index: BankIndex, scaling: Scaling) -> None:
         scaling = adapt_scaling(scaling, index)
         self.train = StratifiedRows(index.train, index.schema, scaling)
-        self.trusted = StratifiedRows(index.validation.select_group(0), index.schema, scaling)
-        self.held_out = StratifiedRows(index.validation.select_group(1), index.schema, scaling)
+        self.trusted, self.held_out = (
+            StratifiedRows(index.validation.select_group(group, scaling.split_version), index.schema, scaling)
+            for group in (0, 1)
+        )
 
 
 def adapt_scaling(scaling: Scaling, index: BankIndex) -> Scaling:

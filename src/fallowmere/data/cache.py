@@ -47,11 +47,13 @@ class Footer(msgspec.Struct, frozen=True):
 
     Attributes:
         exact_columns: Whether each numeric column has a type that tells 99,999,999 from 100,000,000.
+        split_extents: In a validation table, the extents under each version of the held-out split.
     """
 
     extents: tuple[Extent, ...]
     table_digest: str | None
     exact_columns: tuple[bool, ...]
+    split_extents: tuple[tuple[Extent, ...], ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,6 +68,7 @@ class TableCache:
     extents: tuple[Extent, ...]
     table_digest: str | None
     exact_columns: tuple[bool, ...]
+    split_extents: tuple[tuple[Extent, ...], ...]
 
     @property
     def is_complete(self) -> bool:
@@ -80,9 +83,10 @@ class TableCache:
         """Return the number of records with `label` in each extent."""
         return np.array([extent.record_count * (extent.label == label) for extent in self.extents], np.int64)
 
-    def select_group(self, group: int) -> "TableCache":
-        """Return the extents of `group`."""
-        return replace(self, extents=tuple(extent for extent in self.extents if extent.group == group))
+    def select_group(self, group: int, split_version: int) -> "TableCache":
+        """Return the extents of `group` in a validation table, for a model that has `split_version`."""
+        extents = self.split_extents[split_version - 1]
+        return replace(self, extents=tuple(extent for extent in extents if extent.group == group))
 
     def sample_extents(self, rng: np.random.Generator, counts: Counts) -> Records:
         """Return `counts[i]` consecutive records of each extent i, from a random start, wrapping around."""
@@ -151,6 +155,4 @@ def load_cache(path: Path, schema: Schema) -> TableCache | None:
             footer = msgspec.json.decode(file.read(size), type=Footer)
     except (OSError, msgspec.DecodeError):
         return None
-    return TableCache(
-        path, create_record_dtype(schema), footer.extents, footer.table_digest, footer.exact_columns
-    )
+    return TableCache(path, create_record_dtype(schema), **msgspec.structs.asdict(footer))

@@ -17,7 +17,7 @@ from fallowmere.data.cache import Extent, Footer, encode_footer
 from fallowmere.data.chunks import Chunk, ChunkedTable, select_chunks
 from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_spellings
 from fallowmere.data.fingerprints import compute_table_digest
-from fallowmere.data.held_out import find_held_out_rows, find_stopping_rows, hash_numbers
+from fallowmere.data.held_out import find_stopping_rows, hash_numbers, list_splits
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, create_record_dtype
 from fallowmere.data.schema import Schema
@@ -56,13 +56,34 @@ class CacheBuilder:
         )
         self._groups: dict[tuple[int, int], int] = {}
         self._sources: dict[int, tuple[int, int]] = {}
-        self._is_held_out = None if with_source else find_held_out_rows(table_path, schema)
+        self._splits = [] if with_source else list_splits(table_path, schema)
+        self._is_held_out: NDArray[np.bool_] | None = None
 
     def write_cache(self, file: BinaryIO, scratch_directory: Path, can_estimate: bool) -> Footer:
         """Write the cache to `file`. With `can_estimate`, that of a large training table is provisional.
 
-        The result depends only on the arguments and the content of the table.
+        The result depends only on the arguments and the content of the table. A validation table is written
+        once for each version of the held-out split that differs, so that stored models get the same samples.
         """
+        copies: dict[bytes, tuple[Extent, ...]] = {}
+        for split in self._splits:
+            if (key := split.tobytes()) not in copies:
+                self._is_held_out = split
+                copies[key], digest = self._write_records(file, scratch_directory, can_estimate)
+        split_extents = tuple(copies[split.tobytes()] for split in self._splits)
+        if split_extents:
+            extents = split_extents[-1]
+        else:
+            extents, digest = self._write_records(file, scratch_directory, can_estimate)
+        exact_columns = tuple(name not in self._table.float32_names for name in self._schema.numeric)
+        file.write(encode_footer(footer := Footer(extents, digest, exact_columns, split_extents)))
+        pa.default_memory_pool().release_unused()
+        return footer
+
+    def _write_records(
+        self, file: BinaryIO, scratch_directory: Path, can_estimate: bool
+    ) -> tuple[tuple[Extent, ...], str | None]:
+        """Append the records to `file`, and return their extents and the digest of the table."""
         chunks = self._select_provisional_chunks() if can_estimate else None
         if chunks is not None:
             row_counts, class_counts = self._count_rows(chunks, self._strata_names)
@@ -80,17 +101,14 @@ class CacheBuilder:
         rates = np.minimum(limits / totals.clip(1), 1 / (weights * (class_counts > 0)).max(axis=0, initial=1))
         dtype = create_record_dtype(self._schema)
         bucket_count = math.ceil(rates @ totals * dtype.itemsize / BUCKET_BYTES)
+        start = file.tell() // dtype.itemsize
         record_counts = _shuffle_records(
             self._thin_rows(chunks, rates), file, dtype, bucket_count, scratch_directory
         )
-        footer = Footer(
-            _list_extents(self._apply_declared_counts(row_counts), record_counts, self._sources),
-            digest,
-            tuple(name not in self._table.float32_names for name in self._schema.numeric),
-        )
-        file.write(encode_footer(footer))
-        pa.default_memory_pool().release_unused()
-        return footer
+        extents = _list_extents(self._apply_declared_counts(row_counts), record_counts, self._sources)
+        return tuple(
+            msgspec.structs.replace(extent, start=start + extent.start) for extent in extents
+        ), digest
 
     def _select_provisional_chunks(self) -> list[Chunk] | None:
         chunks = self._table.chunks
@@ -190,9 +208,10 @@ def _shuffle_records(
     bucket_count: int,
     scratch_directory: Path,
 ) -> NDArray[np.int64]:
-    """Write the records by stratum, each stratum in random order, and return the count of each."""
+    """Append the records by stratum, each stratum in random order, and return the count of each."""
     entry_dtype = np.dtype([("record", f"V{dtype.itemsize}"), ("stratum", np.uint16)])
     record_counts, rng = np.zeros(_STRATUM_COUNT, np.int64), np.random.default_rng(1)
+    offset = file.tell()
     with ExitStack() as stack:
         buckets = [
             stack.enter_context(tempfile.TemporaryFile(dir=scratch_directory)) for _ in range(bucket_count)
@@ -217,10 +236,10 @@ def _shuffle_records(
             strata = entries["stratum"][order]
             for stratum in np.flatnonzero(record_counts):
                 indices = order[strata == stratum]
-                file.seek(int(cursors[stratum]) * dtype.itemsize)
+                file.seek(offset + int(cursors[stratum]) * dtype.itemsize)
                 file.write(entries["record"][indices].data)
                 cursors[stratum] += len(indices)
-    file.seek(int(record_counts.sum()) * dtype.itemsize)
+    file.seek(offset + int(record_counts.sum()) * dtype.itemsize)
     return record_counts
 
 

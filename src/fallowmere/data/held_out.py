@@ -8,11 +8,13 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.columns import ColumnError, hash_categories
+from fallowmere.data.categories import is_binary_type
+from fallowmere.data.columns import ColumnError, get_scalar_column, hash_categories
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import Records, get_hashes, restore_round_amounts
+from fallowmere.data.scaling import SPLIT_VERSION
 from fallowmere.data.schema import Schema, normalize_column_name
-from fallowmere.data.tables import DuplicateColumnError, list_column_names, read_batches
+from fallowmere.data.tables import Batch, DuplicateColumnError, list_column_names, read_batches
 
 HELD_OUT_SHARE = 0.1
 STOPPING_SHARE = 0.08
@@ -28,25 +30,38 @@ Keys = NDArray[np.uint64]
 
 
 def find_held_out_rows(
-    validation_path: Path, schema: Schema, is_earlier_model: bool = False
+    validation_path: Path, schema: Schema, version: int = SPLIT_VERSION
 ) -> NDArray[np.bool_]:
     """Return whether each row of a validation table is held out, in row order.
 
     The features decide. A frequent combination of them must be split, or every bank would hold out the same
     few combinations. Its rows are told apart by their ids, and without those by their order.
-    With `is_earlier_model`, a row must also be held out if all equal rows are told apart by their order.
+    `version` is the model's `Scaling.split_version`.
     """
+    return list_splits(validation_path, schema)[version - 1]
+
+
+def list_splits(validation_path: Path, schema: Schema) -> list[NDArray[np.bool_]]:
+    """Return `find_held_out_rows` of each version: 1 uses no ids, and 1 and 2 hash the bytes of a UUID."""
     batches = read_batches(validation_path, schema.feature_columns, schema=schema)
-    keys = np.concatenate(
-        [np.empty(0, np.uint64), *(_hash_features(encode_batch(batch, schema)) for batch in batches)]
+    stored_keys, text_keys = np.hstack(
+        [np.empty((2, 0), np.uint64), *(_hash_features(batch, schema) for batch in batches)]
     )
-    limit = np.uint64(HELD_OUT_SHARE * 2**64)
-    was_held_out = _mix_bits(_number_equal_keys(keys.copy())) < limit if is_earlier_model else np.True_
+    keys = [_number_equal_keys(stored_keys.copy()), _separate_rows(validation_path, schema, stored_keys)]
+    has_uuids = (stored_keys != text_keys).any()
+    keys.append(_separate_rows(validation_path, schema, text_keys) if has_uuids else keys[-1])
+    return list(_mix_bits(np.array(keys)) < np.uint64(HELD_OUT_SHARE * 2**64))
+
+
+def _separate_rows(table_path: Path, schema: Schema, keys: Keys) -> Keys:
+    """Return a copy of `keys` in which the rows of each frequent key differ."""
     _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
+    keys = keys.copy()
     if (is_frequent := counts[indices] > MAX_UNSPLIT_ROW_COUNT).any():
-        id_keys = _add_row_ids(validation_path, schema, keys[is_frequent], is_frequent)
-        keys[is_frequent] = _number_equal_keys(id_keys)
-    return (_mix_bits(keys) < limit) & was_held_out
+        keys[is_frequent] = _number_equal_keys(
+            _add_row_ids(table_path, schema, keys[is_frequent], is_frequent)
+        )
+    return keys
 
 
 def _add_row_ids(table_path: Path, schema: Schema, keys: Keys, mask: NDArray[np.bool_]) -> Keys:
@@ -111,9 +126,16 @@ def hash_numbers(records: Records) -> Keys:
     return _mix_columns(np.zeros(len(records), np.uint64), numeric.view(np.uint32))
 
 
-def _hash_features(records: Records) -> Keys:
-    # Every model must hold out the same rows, whichever spellings it unifies.
-    return _mix_columns(hash_numbers(records), get_hashes(records, "categorical", is_unified=False))
+def _hash_features(batch: Batch, schema: Schema) -> Keys:
+    """Return [2, row]: the hash of the features with each UUID as it is stored, and as text."""
+    records = encode_batch(batch, schema)
+    # Models of all releases can be compared only if they hold out the same rows, so spellings stay apart.
+    stored, unified = (get_hashes(records, "categorical", is_unified) for is_unified in (False, True))
+    is_binary = [is_binary_type(get_scalar_column(batch, name).type) for name in schema.categorical]
+    number_keys = hash_numbers(records)
+    return np.array(
+        [_mix_columns(number_keys, words) for words in (stored, np.where(is_binary, unified, stored))]
+    )
 
 
 def _mix_columns(keys: Keys, words: NDArray[np.uint32]) -> Keys:

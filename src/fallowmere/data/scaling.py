@@ -53,6 +53,7 @@ PROFILES = "profiles"
 OWN_NULL_CODES, OWN_EXACT_CODES = "own_null_codes", "own_exact_codes"
 ENCODING_VERSION = "encoding_version"
 EXACT_CODES = "exact_codes"
+SPLIT_VERSION = 3
 
 _OPTIONAL_ARRAYS = (PROFILES, "null_codes", EXACT_CODES, ENCODING_VERSION)
 _BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
@@ -103,7 +104,7 @@ class Scaling:
         exact_codes: 1 for each column whose code, such as 99,999,999, was trained on unrounded, so that
             100,000,000 is an amount. In other columns both are null. None if no column has a 1.
         segment_buckets: See `rank_hashes`, as for `source_buckets`.
-        encoding_version: [2] if categories pass through `unify_spellings`, and each bank has its own
+        encoding_version: [2] or [3] if categories pass through `unify_spellings`, and each bank has its own
             `null_codes`. None in the scaling of an earlier release, and of a warm start from one.
     """
 
@@ -125,6 +126,11 @@ class Scaling:
     def unifies_spellings(self) -> bool:
         """Whether categories pass through `unify_spellings`."""
         return self.encoding_version is not None
+
+    @property
+    def split_version(self) -> int:
+        """The version of `fallowmere.data.held_out.find_held_out_rows` under which the model is trained."""
+        return 1 if self.encoding_version is None else int(self.encoding_version[0])
 
     def transform_records(self, records: Records, schema: Schema) -> Rows:
         """Return `records` as model input."""
@@ -272,7 +278,7 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
         null_codes=_choose_null_codes(scaling, (code_votes * (code_votes > bank_counts - 0.5)).T),
         segment_buckets=reserve_spare_slot(list_buckets(fine_segments)),
         source_buckets=list_buckets(fine_sources),
-        encoding_version=np.array([2], np.float32),
+        encoding_version=np.array([SPLIT_VERSION], np.float32),
         exact_codes=_encode_flags(exact_votes > bank_counts.ravel().clip(1) - 0.5),
     )
 

@@ -87,13 +87,11 @@ class EvaluationRows:
                 yield selected
 
 
-def select_held_out_rows(
-    bank_directory: Path, schemas: Sequence[Schema], has_earlier_model: bool = False
-) -> EvaluationRows:
-    """Return the rows of a bank's validation table that training under each of `schemas` holds out."""
+def select_held_out_rows(bank_directory: Path, models: Sequence[SharedModel]) -> EvaluationRows:
+    """Return the rows of a bank's validation table that the training of each of `models` holds out."""
     path = require_table(bank_directory, VALIDATION)
-    return EvaluationRows(
-        path,
-        schemas[0],
-        np.logical_and.reduce([find_held_out_rows(path, schema, has_earlier_model) for schema in schemas]),
-    )
+    splits = {(model.header.schema, model.scaling.split_version) for model in models}
+    # e486f15 continued the runs of version 1 under version 2.
+    splits |= {(schema, 2) for schema, version in splits if version == 1}
+    masks = [find_held_out_rows(path, schema, version) for schema, version in splits]
+    return EvaluationRows(path, models[0].header.schema, np.logical_and.reduce(masks))
