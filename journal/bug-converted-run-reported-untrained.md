@@ -12,4 +12,7 @@ starts too: it compared the latest gain with a total that left out the earlier t
 **Fix.** Neither rule reads a curve that starts from a trained model. Cost: such a run is not called undertrained even
 if it is.
 
+**Second check.** The tester still saw it for a custom model that 9d71605 had trained without measuring the loss. A
+curve that begins after round 10 is now exempt too.
+
 **Test.** `test_loss_that_is_relative_to_a_trained_model_gives_no_verdict` in `tests/monitoring/test_evidence.py`.

@@ -185,9 +185,11 @@ async def test_refusal_count_survives_an_aggregator_that_could_not_store_it(loca
 
 
 @pytest.mark.parametrize("slope", [1e-4, -1e-4])
-def test_loss_that_is_relative_to_a_trained_model_gives_no_verdict(slope):
+@pytest.mark.parametrize(("old_metric", "upgrade_round"), [("diverged", 8), ("validation_loss", 29)])
+def test_loss_that_is_relative_to_a_trained_model_gives_no_verdict(slope, old_metric, upgrade_round):
     def get_metrics(round_number):
-        return {"diverged": 0.0} if round_number < 30 else {"validation_loss": slope * (round_number - 29)}
+        loss = slope * (round_number - upgrade_round)
+        return {"validation_loss": loss} if round_number > upgrade_round else {old_metric: 0.0}
 
     history = create_history(40, get_metrics=get_metrics)
     overview = assess_run(round_count=40, history=history, result=create_result(0.3, 0.4))

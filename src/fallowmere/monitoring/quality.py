@@ -184,9 +184,11 @@ def _is_near_random(lift: float, recall: float | None) -> bool:
 
 
 def _starts_from_trained_model(observation: Observation) -> bool:
-    """Return whether the validation loss is relative to a warm start or to a converted state."""
-    is_converted = observation.history.find_metric(VERSION_ONE_METRIC) is not None
-    return is_converted or bool(observation.run.training.warm_start)
+    """Return whether the validation loss is relative to parameters that had already been trained."""
+    history = observation.history
+    first_round = next((item.round for item in history.rounds if item.metrics.get(VALIDATION_LOSS_METRIC)), 0)
+    is_converted = history.find_metric(VERSION_ONE_METRIC) is not None
+    return first_round > RECENT_ROUND_COUNT or is_converted or bool(observation.run.training.warm_start)
 
 
 def _find_lack_of_training(observation: Observation) -> str | None:
