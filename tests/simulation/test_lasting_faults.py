@@ -5,7 +5,9 @@ import itertools
 
 import pytest
 
+from fallowmere.replication.errors import EtcdError
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
+from tests.simulation.etcd_model import _ModelClient
 from tests.simulation.history_faults import PERMANENT_SECONDS, PermanentLinkFaultScript
 from tests.simulation.links import Links
 from tests.simulation.scenario_steps import get_machines, get_status, wait_until
@@ -51,5 +53,29 @@ def test_rebooted_seed_with_blocked_etcd_ports_names_them():
         await wait_until(
             lambda: any("etcd ports" in (get_status(item).wait_reason or "") for item in machines)
         )
+
+    check_scenario(inject_faults)
+
+
+@pytest.mark.parametrize("is_established", [False, True])
+def test_replica_whose_proposals_are_lost_gives_up_the_leadership(is_established, monkeypatch):
+    compare_and_swap = _ModelClient.compare_and_swap
+
+    async def inject_faults(replicas, workload, _):
+        monkeypatch.undo()
+        await workload.wait_for_recovery(round_count=3)
+        faulty_names = []
+
+        async def drop_proposals_of_first_caller(client, *arguments):
+            faulty_names.append(client._source)
+            if client._source != faulty_names[0]:
+                return await compare_and_swap(client, *arguments)
+            await asyncio.sleep(arguments[-1])
+            raise EtcdError("the proposal timed out")
+
+        monkeypatch.setattr(_ModelClient, "compare_and_swap", drop_proposals_of_first_caller)
+        if not is_established:
+            (await get_machines(replicas)[0].replica.wait_for_leadership()).resign("no aggregator")
+        await workload.wait_for_recovery(round_count=5)
 
     check_scenario(inject_faults)

@@ -16,7 +16,7 @@ from fallowmere.replication.election import (
     select_serving,
 )
 from fallowmere.replication.health import LEADER_TRIAL_TIMEOUT_SECONDS, TICK_SECONDS, HealthMonitor
-from fallowmere.replication.leadership import Leadership, LeadershipLostError
+from fallowmere.replication.leadership import SWAP_TIMEOUT_REASON, Leadership, LeadershipLostError
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
 from fallowmere.replication.reports import ProbeRequest, ReplicaReport, Timings
 
@@ -124,7 +124,7 @@ class Campaign:
 
         while (reason := find_reason()) is None:
             await self._signal.next_change.wait()
-        if leadership.is_established:
+        if leadership.is_established or reason == SWAP_TIMEOUT_REASON:
             has_resigned = reason == leadership.loss_reason and self.successor is None
             self.resigned_epoch = leadership.epoch if has_resigned else 0
         leadership.resign(reason)

@@ -13,7 +13,7 @@ from collections.abc import Coroutine, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from fallowmere.concurrency import Signal
+from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
@@ -40,6 +40,9 @@ from fallowmere.replication.writes import (
 # A proposal that etcd forwarded to a dead Raft leader is never answered, so the first attempts are short.
 SWAP_TIMEOUTS_SECONDS = (0.3, 0.3, 0.3, 0.3, 0.5, 0.5, 1.0, 2.0, 4.0)
 SWAP_RETRY_SECONDS = 0.03
+# Behind a one-way link, a member hears the Raft leader although none of its proposals arrives.
+MAX_SWAP_SECONDS, MAX_SWAP_ROUND_TRIP_COUNT = 10.0, 20
+SWAP_TIMEOUT_REASON = "etcd does not accept this replica's writes"
 HANDOVER_TIMEOUT_SECONDS = 1.0
 # etcd must be able to return any one write in a response of 4 MiB.
 MAX_WRITE_BYTES = 3 << 20
@@ -247,13 +250,21 @@ class Leadership:
             return self._revision, pending
 
     async def _swap_token(self, key: str, expected: bytes, changes: Changes) -> None:
+        failed_seconds = 0.0
         for timeout in itertools.chain(SWAP_TIMEOUTS_SECONDS, itertools.repeat(SWAP_TIMEOUTS_SECONDS[-1])):
+            start_time = get_loop_time()
             try:
                 revision = await self._client.compare_and_swap(key, expected, changes, TOKEN_KEY, timeout)
             except EtcdError as error:
                 log_event("write_retried", epoch=self.epoch, error=str(error))
                 await asyncio.sleep(SWAP_RETRY_SECONDS)
-                continue
+                # The bound keeps a pause of this process from counting in full.
+                failed_seconds += min(get_loop_time() - start_time, timeout)
+                round_trip = self._peers.get_majority_round_trip()
+                if failed_seconds < MAX_SWAP_SECONDS + MAX_SWAP_ROUND_TRIP_COUNT * round_trip:
+                    continue
+                self.resign(SWAP_TIMEOUT_REASON)
+                break
             if revision is not None:
                 self._token, self._revision = changes[TOKEN_KEY] or b"", revision
                 self._replicator.track_revision(revision)
