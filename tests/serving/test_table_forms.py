@@ -199,3 +199,11 @@ def test_form_does_not_change_rows_or_scores(tmp_path, monkeypatch, model_path, 
         ROW_COUNT,
         sum(table["fraud"].to_pylist()),
     )
+
+
+def test_label_with_nulls_can_be_a_key(tmp_path, model_path):
+    labels = pa.array([1, None, 0] * (ROW_COUNT // 3))
+    table = draw_table(random.Random(0), MERCHANTS[0]).drop_columns("fraud").append_column("fraud", labels)
+    pq.write_table(table, path := tmp_path / "table.parquet")
+    run_command("predict", model_path, path, "--key", "fraud", "--output", tmp_path / "scores.parquet")
+    assert pq.read_table(tmp_path / "scores.parquet")["fraud"] == table["fraud"]

@@ -1,7 +1,7 @@
 """Scores a table with an exported model."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import pyarrow as pa
@@ -46,8 +46,10 @@ def predict_table(
 
     def iterate_columns() -> Iterator[list[pa.Array]]:
         for batch in read_batches(table_path, column_names, schema=schema):
-            scores = scorer.score_batch(batch)
-            reservoir.add_batch(batch)
+            # A key may be the label or the source, which scoring must not validate.
+            features = replace(batch, columns=batch.columns.select(schema.feature_columns))
+            scores = scorer.score_batch(features)
+            reservoir.add_batch(features)
             yield [*(_convert_key(batch, field) for field in key_fields), scores]
 
     output_path.parent.mkdir(parents=True, exist_ok=True)
