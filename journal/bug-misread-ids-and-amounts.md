@@ -23,4 +23,4 @@ I rejected a test for ids that lost digits but have no exponent: ids that end in
 **Cost.** One more pass over a file that has a column of only ambiguous values, such as latitudes with exactly three decimals, also
 for the first index. A category `1.005` in a file with semicolons and no decimal mark anywhere is now an error.
 
-**Tests.** `tests/data/test_text_evidence.py`.
+**Tests.** `tests/data/test_text_evidence.py`. Its Parquet tables have the type `large_string`, which was no evidence before (a lead of the tester of tables).
