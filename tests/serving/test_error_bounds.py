@@ -88,3 +88,13 @@ def test_source_that_labels_each_row_with_its_fraud_probability_is_not_cleared()
     rng, scores, is_fraud, sources = draw_rows(0)
     labels = np.where(sources == 2, rng.random(ROW_COUNT) < scores, is_fraud)
     assert explain_sources(scores, sources, labels, is_fraud)[0].get((2, 1), 1) > 0.5
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the bound takes the trusted rows' fraud rate")
+def test_undeclared_downsampling_blames_no_exact_source():
+    rng, scores, is_fraud, _ = draw_rows(0)
+    masks = ~is_fraud & (rng.random(ROW_COUNT) < 0.05), is_fraud
+    histograms = np.array([[count_scores(scores[mask]) for mask in masks]], float)
+    trusted = scores[:16_000], is_fraud[:16_000]
+    [bounds] = compute_error_bounds(histograms, fit_label_noise(histograms, *trusted), *trusted)
+    assert bounds.minimum == 0

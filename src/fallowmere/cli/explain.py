@@ -13,7 +13,8 @@ from fallowmere.serving.explain import explain_labels
 
 _LEGEND = """
 "share wrong" is an estimate. False labels on risky rows can resemble frauds, and then it is too low.
-"at least" is a lower confidence bound that holds for any source.
+"at least" is a lower confidence bound for any kind of source.
+Both assume equal true fraud rates in the training and validation tables, apart from declared down-sampling.
 "unknown": the scores and the trusted rows do not determine the figure. Such a suspect is only a guess."""
 
 
