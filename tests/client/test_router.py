@@ -126,6 +126,13 @@ async def test_bank_leaves_an_aggregator_that_does_not_serve(cluster):
     assert await router.wait_for_channel() is channel
 
 
+async def test_bank_fails_over_while_its_certificate_file_is_being_copied(cluster, tmp_path):
+    router, first, second = cluster
+    get_member_credentials(tmp_path, "bank-a").certificate_path.write_bytes(b"")
+    first.is_serving = False
+    await wait_for_aggregator(router, second)
+
+
 async def test_outage_of_the_leader_costs_one_handshake_with_each_aggregator(cluster):
     router, first, second = cluster
     channel, counts = await router.wait_for_channel(), (first.connection_count, second.connection_count)

@@ -12,6 +12,7 @@ from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
 from fallowmere.files import write_atomically
 from fallowmere.protocol.refusals import ProtocolViolationError
+from fallowmere.transport.identity import load_certificate
 from fallowmere.transport.revocation_requests import send_revocations
 from fallowmere.transport.signatures import verify_signer
 
@@ -24,6 +25,7 @@ class RevocationReporter:
 
     def __init__(self, node: NodeConfig) -> None:
         self._node = node
+        self._authority = load_certificate(node.credentials.ca_path)
         self._path = node.state_directory / PROOF_FILE_NAME
         self._proof = b""
         with suppress(OSError):
@@ -62,6 +64,6 @@ class RevocationReporter:
     def _read_serials(self, proof: bytes) -> frozenset[int] | None:
         """Return the revoked serials in `proof`, or None if it is invalid at present."""
         try:
-            return verify_signer(proof, self._node.credentials).revoked_serials
+            return verify_signer(proof, self._authority, self._node.credentials.revocations).revoked_serials
         except ProtocolViolationError:
             return None

@@ -74,7 +74,8 @@ class Endpoint:
         self._url = f"{aggregator.url}{SESSION_PATH}?job={job}"
         self._gate = gate
         self._silences = silences
-        self._session: aiohttp.ClientSession | None = None
+        # At a later time, the credentials might be half copied.
+        self._session = self._create_session()
         self._reader: asyncio.Task[None] | None = None
         self._backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
         self._sent_bytes = 0
@@ -103,7 +104,6 @@ class Endpoint:
             await asyncio.shield(self._reader)
         await asyncio.sleep(self.retry_at - time.monotonic())
         self._sent_bytes = 0
-        self._session = self._session or self._create_session()
         # Repeated requests to an aggregator that is still starting would use up the start reserve.
         url = f"{self._url}&{WAIT_PARAMETER}" if self._logged_code == Reason.UNAVAILABLE else self._url
         try:
@@ -118,8 +118,7 @@ class Endpoint:
 
     async def close(self) -> None:
         """Close every connection, once the reader has ended."""
-        if self._session:
-            await self._session.close()
+        await self._session.close()
 
     def _create_session(self) -> aiohttp.ClientSession:
         def count_bytes(byte_count: int) -> None:

@@ -14,7 +14,7 @@ from fallowmere.protocol.refusals import ProtocolViolationError, Reason, Refusal
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.replica import Replica
 from fallowmere.transport.guard import REVOCATION_WAIT_SECONDS
-from fallowmere.transport.identity import Credentials, Role
+from fallowmere.transport.identity import Credentials, Role, load_certificate
 from fallowmere.transport.link import (
     CLOSE_TIMEOUT_SECONDS,
     LINK_TIMEOUT_SECONDS,
@@ -109,7 +109,8 @@ def _decode_serials(body: bytearray, sender_role: Role, credentials: Credentials
     """Return the serials in `body`. An aggregator can only return a proof that a coordinator has signed."""
     try:
         if sender_role is Role.AGGREGATOR:
-            return verify_signer(bytes(body), credentials).revoked_serials
+            authority = load_certificate(credentials.ca_path)
+            return verify_signer(bytes(body), authority, credentials.revocations).revoked_serials
         return frozenset(msgspec.json.decode(body, type=Revocation).serials)
     except ProtocolViolationError as error:
         raise RefusalError(Reason.WRONG_ROLE, f"an aggregator cannot revoke certificates: {error}") from error

@@ -64,6 +64,7 @@ class CredentialLoader(Generic[_Loaded]):
         self._load = load
         self._current = load()
         self._file_contents = self._read_files()
+        self._attempted_contents = b""
         self._subject = load_certificate(credentials.certificate_path).subject
 
     def get_current(self) -> _Loaded:
@@ -71,14 +72,20 @@ class CredentialLoader(Generic[_Loaded]):
         try:
             contents = self._read_files()
             if contents != self._file_contents:
-                self._file_contents = contents
-                self._check_subject()
-                self._current = self._load()
-                log_event("certificate_reloaded")
+                self._reload_files(contents)
         except (OSError, InputError) as error:
             # The files may be half copied. The previous credentials stay in use until they change again.
             log_event("certificate_reload_failed", error=str(error))
         return self._current
+
+    def _reload_files(self, contents: bytes) -> None:
+        # A half copied certificate of the authority fails an attempt too.
+        all_contents = contents + self._credentials.ca_path.read_bytes()
+        if all_contents != self._attempted_contents:
+            self._attempted_contents = all_contents
+            self._check_subject()
+            self._current, self._file_contents = self._load(), contents
+            log_event("certificate_reloaded")
 
     def _check_subject(self) -> None:
         path = self._credentials.certificate_path

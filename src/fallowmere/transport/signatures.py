@@ -113,9 +113,9 @@ class RoundVerifier:
         return statement
 
 
-def verify_signer(proof: bytes, credentials: Credentials) -> RoundStatement:
+def verify_signer(proof: bytes, authority: x509.Certificate, revocations: Revocations) -> RoundStatement:
     """Return the statement in `proof`, of any run, or raise `ProtocolViolationError`."""
-    return _verify_signer(proof, load_certificate(credentials.ca_path), credentials.revocations)[0]
+    return _verify_signer(proof, authority, revocations)[0]
 
 
 def _verify_signer(
