@@ -12,7 +12,7 @@ from fallowmere.client.meter import Meter
 from fallowmere.client.router import open_router
 from fallowmere.cluster.addresses import PortReservations
 from fallowmere.config import AggregatorConfig, load_node
-from fallowmere.protocol.bank_messages import Heartbeat, Offer
+from fallowmere.protocol.bank_messages import Chunk, Heartbeat, Offer
 from fallowmere.protocol.routing import SilenceEstimator, rank_aggregators
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.transport.diagnosis import UplinkTimeoutError
@@ -116,6 +116,18 @@ async def test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads(clus
     second.is_serving = False
     await wait_for_aggregator(router, first)
     await notice
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only a lost upload changes the ranking")
+async def test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads(cluster):
+    router, first, second = cluster
+    for _ in range(2):
+        channel = await wait_for_aggregator(router, first)
+        channel._handle_message(Chunk(memoryview(bytes(12_000)), is_last=False))
+        channel.fail(ConnectionResetError())
+        channel = await wait_for_aggregator(router, second)
+        notice = asyncio.gather(channel.receive_notice(), return_exceptions=True)
+    assert not (await asyncio.wait([notice], timeout=4))[0]
 
 
 async def test_bank_leaves_an_aggregator_that_does_not_serve(cluster):

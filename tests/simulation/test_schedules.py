@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from fallowmere.failpoints import RoundPhase
 from tests.simulation.scenario import FAULT_KINDS
 from tests.simulation.world import run_schedule
@@ -39,6 +41,11 @@ def test_losing_one_aggregator_aborts_no_round():
 
 def test_revocation_holds_against_slow_merges():
     assert run_schedules("revocation", 40)["certificates_revoked"] > 20
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a paused seed waits for EXPORT_TIMEOUT_SECONDS")
+def test_rounds_begin_soon_after_the_seeding_replica_resumes():
+    assert run_schedule(3966, "mixed").violations == {}
 
 
 def test_seed_determines_history():
