@@ -78,7 +78,7 @@ def test_override_recovers_from_a_damaged_seed_without_the_third_replica():
     check_scenario(inject_faults)
 
 
-def test_committed_round_without_an_intact_copy_is_given_up_only_under_the_override():
+def test_committed_round_without_an_intact_copy_is_given_up_only_with_its_directory():
     async def inject_faults(replicas, workload, _):
         await workload.wait_for_recovery(round_count=3)
         damaged, lagging, absent = get_machines(replicas)
@@ -87,19 +87,19 @@ def test_committed_round_without_an_intact_copy_is_given_up_only_under_the_overr
         await stop_replicas(replicas)
         records, kept_records = (read_commits(item.state_directory)[0] for item in (damaged, lagging))
         (damaged.state_directory / BLOB_DIRECTORY_NAME / records[-2].state).write_bytes(b"damaged")
-        replicas.start_replica(damaged.name)
+        replicas.start_replica(damaged.name, force_recovery=True)
         replicas.start_replica(lagging.name, force_recovery=True)
         await asyncio.sleep(30.0)
         assert records[-2].state in get_status(damaged).wait_reason
         assert read_commits(damaged.state_directory)[0] == records
 
         await replicas.kill_replica(damaged.name)
+        damaged.restore_relative_files({})
         workload.abandon_history()
         workload.foreign_names.add(absent.name)
         replicas.start_replica(damaged.name, force_recovery=True)
         await workload.wait_for_recovery(round_count=len(records) + 2)
         assert read_commits(damaged.state_directory)[0][: len(kept_records)] == kept_records
-        assert read_commits(damaged.state_directory / ARCHIVE_DIRECTORY_NAME / "1")[0] == records
         replicas.start_replica(absent.name)
         await workload.wait_for_recovery(list(replicas.machines))
 

@@ -220,14 +220,12 @@ def _discount_disks(
     reports: Sequence[ReplicaReport], foreign_names: Sequence[str], replica_count: int
 ) -> list[ReplicaReport]:
     """Return `reports`, with each foreign or damaged disk as a wiped one that has kept its promise."""
-    # Another seed would need the same data if that belongs to a logged round, unless the round is given up.
+    # Another seed would need the same data if that belongs to a logged round.
     damaged_names = {
         report.name
         for report in reports
-        for other in reports
         if report.is_damaged
-        and other is not report
-        and _has_round(other, min(report.head_round, 0) if report.is_forced else report.head_round)
+        and any(_has_round(other, report.head_round) for other in reports if other is not report)
     }
     empty_names = {item.name for item in reports if not item.watermark.generation and not item.is_trusted}
     if len({*foreign_names, *damaged_names, *empty_names}) >= get_majority(replica_count):
@@ -241,7 +239,6 @@ def _discount_disks(
             watermark=Watermark(),
             has_staged_write=False,
             summary=None,
-            head_round=min(report.head_round, 0) if report.is_forced else report.head_round,
         )
         if report.name in (*foreign_names, *damaged_names)
         else report
