@@ -123,6 +123,11 @@ def test_schedules_violate_no_property(script_type, expected_coverage):
     assert {name for outcome in outcomes for name in outcome.coverage} >= expected_coverage
 
 
+@pytest.mark.parametrize("seed", [20157, 20175, 20460])
+def test_two_replicas_that_return_together_after_an_override_both_rejoin(seed):
+    assert run_consensus_schedule(seed, AbandonedHistoryScript).violations == {}
+
+
 @pytest.mark.xfail(strict=True, reason="neither history has a majority")
 def test_forced_history_goes_on_if_absent_replicas_return_before_its_first_leader(monkeypatch):
     monkeypatch.setattr("tests.simulation.consensus.Workload.has_had_leader", lambda _: True)

@@ -82,8 +82,12 @@ def decide_start(
         skipped_names: The peers that were chosen to start a generation, and did not.
     """
     foreign_names = list_foreign_names([own, *peers], len(names))
+    # The history that a majority continues decides, and not another foreign disk.
+    deciding = [report for report in (own, *peers) if report.name not in foreign_names]
+    if len(deciding) < get_majority(len(names)):
+        deciding = [own, *peers]
     waits = {
-        report.name: _check_foreign_disk(report, [own, *peers])
+        report.name: _check_foreign_disk(report, deciding)
         for report in (own, *peers)
         if report.name in foreign_names
     }
