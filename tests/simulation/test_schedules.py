@@ -43,7 +43,6 @@ def test_revocation_holds_against_slow_merges():
     assert run_schedules("revocation", 40)["certificates_revoked"] > 20
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a paused seed waits for EXPORT_TIMEOUT_SECONDS")
 def test_rounds_begin_soon_after_the_seeding_replica_resumes():
     assert run_schedule(3966, "mixed").violations == {}
 
