@@ -14,7 +14,8 @@ aggregator ranks last. One small loss does not count, so that banks still return
 
 **Test.** `test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads` in `tests/client/test_router.py`.
 
-**Still open.** Another independent tester (a model) cut each connection after 12 kB of downlink: each cut assignment is charged as
-an upload, and a tight budget gave 2 rounds instead of 4. The bank cannot see that an assignment was on its way. Counting every lost
+**Second check.** Another independent tester (a model) cut each connection after 12 kB of downlink: each cut assignment is charged as
+an upload, and a tight budget gave 2 rounds instead of 4. Counting every lost
 connection was considered and not built, because two restarts of an aggregator would drive its idle banks away for good.
-`test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads` is expected to fail.
+A connection now counts if it ends between the first blob of a notice and that notice.
+`test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads` shows it.

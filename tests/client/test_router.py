@@ -118,7 +118,6 @@ async def test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads(clus
     await notice
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only a lost upload changes the ranking")
 async def test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads(cluster):
     router, first, second = cluster
     for _ in range(2):

@@ -2,8 +2,6 @@
 
 from collections import Counter
 
-import pytest
-
 from fallowmere.failpoints import RoundPhase
 from tests.simulation.scenario import FAULT_KINDS
 from tests.simulation.world import run_schedule

@@ -203,6 +203,11 @@ class Channel:
         elif time.monotonic() > self._uplink_progress_at + UPLINK_TIMEOUT_SECONDS:
             raise UplinkTimeoutError(f"no byte reached the aggregator for {UPLINK_TIMEOUT_SECONDS:g} seconds")
 
+    @property
+    def has_partial_notice(self) -> bool:
+        """Whether blobs of a notice have arrived, and the notice has not."""
+        return bool(self._partial_blob or self._blobs)
+
     def _handle_message(self, message: messages.Response) -> None:
         if isinstance(message, messages.Chunk):
             return self._add_chunk(message)

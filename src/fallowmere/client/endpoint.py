@@ -154,7 +154,9 @@ class Endpoint:
         if channel.has_receipt:
             self._lost_upload_count = 0
         has_failed = isinstance(channel.error, UplinkTimeoutError)
-        if channel.unanswered_bytes:
+        # An assignment that is cut off costs its grant too.
+        is_cut_off = channel.has_partial_notice and not isinstance(channel.error, ChannelReplacedError)
+        if channel.unanswered_bytes or is_cut_off:
             self._lost_upload_count += 1
             has_failed |= self._lost_upload_count >= MAX_LOST_UPLOAD_COUNT
             has_failed |= channel.unanswered_bytes > MAX_LOST_BUDGET_SHARE * self._node.run.budget.get_limit()
