@@ -211,7 +211,7 @@ def _has_ended_early(observation: Observation) -> bool:
     if not observation.has_finished or history.find_metric(CONVERGED_METRIC):
         return False
     if observation.committed_rounds <= RECENT_ROUND_COUNT:
-        return not observation.run.training.warm_start
+        return True
     if _starts_from_trained_model(observation) or not (losses := _list_validation_losses(observation)):
         return False
     recent_gain, total_gain = losses[-RECENT_ROUND_COUNT - 1 :][0] - losses[-1], max(losses) - losses[-1]
