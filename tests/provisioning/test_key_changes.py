@@ -152,6 +152,14 @@ def test_each_readmission_gets_serial_numbers_that_are_not_revoked(output, name)
         assert {load_certificate(path).serial_number in serials for path in paths} == {False}
 
 
+def test_readmission_after_a_restore_avoids_the_revocations_that_the_backup_lacks(output, tmp_path):
+    backup = shutil.copytree(output, tmp_path / "backup")
+    for directory in (output, backup):
+        revoke_members(directory, ["bank-a"])
+        replace_key(directory, "bank-a", None)
+    assert get_certificate(backup, "bank-a").serial_number not in revoke_members(output, ["bank-a"])
+
+
 def test_coordinator_keeps_learned_revocations_without_its_state_directory(output):
     name = create_run().coordinators[0].name
     node = load_member(output, name)

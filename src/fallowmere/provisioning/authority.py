@@ -111,7 +111,8 @@ class Authority:
         if any(past.is_revoked and past.parse_certificate().public_key() == key for past in history):
             raise InputError(f"this key of {member.name} was revoked; a new certificate needs a new key")
         hosts = (member.host,) if member.host else ()
-        serials = map(self._find_next_serial, history[-1].list_serials() if history else ())
+        is_continued = history and not history[-1].is_revoked
+        serials = map(get_renewal_serial, history[-1].list_serials() if is_continued else ())
         certificate = self.signer.issue_certificate(
             key, member.role, member.name, hosts, lifetime, next(serials, None)
         )
@@ -159,11 +160,6 @@ class Authority:
         write_atomically(
             self._path, msgspec.json.format(msgspec.json.encode(registry, order="deterministic"))
         )
-
-    def _find_next_serial(self, serial: int) -> int:
-        while (serial := get_renewal_serial(serial)) in self._other_revoked_serials:
-            pass
-        return serial
 
     def _list_registered_revoked_serials(self) -> list[int]:
         return [
