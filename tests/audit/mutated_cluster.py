@@ -16,6 +16,12 @@ PLANTED_BUGS = {
             "get_majority(len(self.names) + 1) - 1",
             "0",
         ),
+        # A follower that fsyncs before the leader would complete a majority by chance.
+        Mutation(
+            "fallowmere.replication.service:PeerService.wait_for_watermark",
+            "return await self._signal",
+            "await self._signal.wait_until(lambda: False, 0.5); return await self._signal",
+        ),
     ],
     # The count of payloads stays right, so no server notices.
     "first_payload_summed_repeatedly": [
