@@ -1,13 +1,20 @@
-# An export of 8a9433c loses categories whose spelling has changed (open)
+# An export of 8a9433c loses categories whose spelling has changed
 
 Found by an independent tester of upgrades (a model).
 
-**Symptom.** With space-padded merchants, its average precision fell from 0.443 to 0.065 after the upgrade, and `predict` printed nothing. Only the
-changelog of 9d71605 said to train such a model again.
+**Symptom.** With space-padded merchants, its average precision fell from 0.443 to 0.065 after the upgrade.
 
 **Cause.** 8a9433c hashed a Parquet value as it was stored. Since 9d71605 every reader first gives it one spelling.
 
-**Mitigation.** `predict` warns, once for each text column, if a model without a vocabulary gets such a value. The earlier scores were not restored,
-and that was not tried: it needs a third hash of each value in records, caches and the ONNX inputs, and a model that 9d71605 resumed has learned both spellings.
+**Fix.** An export or a round of format version 1 gets `Scaling.version_one_spellings`, which a new export of it stores. Scoring, `explain`,
+the built-in model's head fit and `read_onnx_inputs` then spell categories as 8a9433c did. None of the tester's 4,000 scores differs.
 
-**Test.** `tests/training/test_stored_encodings.py`: the warning, and the scores as an expected failure.
+**Failed attempt.** A warning alone restored no score. It also cast binary columns to text, so `predict` failed on a UUID with
+"Invalid UTF8 payload", which an independent tester of tables (a model) found. The warning now compares the two releases' texts.
+
+**Cost.** As in 8a9433c, such a model reads `shop` and a padded `shop` as two categories; `predict` warns.
+
+**Open.** Further training, in a resumed run or a warm start, reads the sample cache, which lacks those spellings. A warm start learns
+such categories again; a resumed run cannot, and `predict` warns. A third hash in the cache was not tried.
+
+**Test.** `tests/training/test_stored_encodings.py`, on scores that 8a9433c wrote for six tables. The open part is an expected failure.

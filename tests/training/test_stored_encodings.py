@@ -1,43 +1,149 @@
-"""Models that earlier releases trained with other spellings of a category."""
+"""Models that earlier releases trained with other spellings of a category, or with shared null codes."""
+
+import json
+from dataclasses import replace
+from uuid import UUID
 
 import numpy as np
+import onnxruntime
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.serving.export import load_export
+from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.onnx_inputs import read_onnx_inputs
 from fallowmere.serving.predict import predict_table
-from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.simulator import Simulator
+from fallowmere.training import first_round
+from fallowmere.training.blobs import read_model_blob
+from tests.support.commands import run_command
+from tests.support.encodings import create_rows, score_rows, train_banks
 from tests.support.stored_runs import FIXTURE_DIRECTORY, extract_fixture
 from tests.support.tables import replace_column
 
-
-def score_merchants(directory, merchants):
-    """Return the scores that an export of 8a9433c gives to one row with each of `merchants`."""
-    table = pq.read_table(FIXTURE_DIRECTORY / "export_v1" / "table.parquet").take([0] * len(merchants))
-    pq.write_table(replace_column(table, "merchant", pa.array(merchants)), directory / "table.parquet")
-    model = load_export(FIXTURE_DIRECTORY / "export_v1")
-    predict_table(model, directory / "table.parquet", directory / "scores.parquet")
-    return pq.read_table(directory / "scores.parquet")["score"].to_numpy()
+EXPORT_DIRECTORY = FIXTURE_DIRECTORY / "export_v1"
+# The output of `predict` at 8a9433c for each table beside this file.
+VERSION_ONE_SCORES = json.loads((EXPORT_DIRECTORY / "spellings" / "scores.json").read_text())
+AMOUNTS = np.random.default_rng(0).lognormal(3, 0.5, 99).tolist()
+MERCHANT_ID = UUID("8f14e45f-ceea-467f-a0e6-1b2c3d4e5f60")
 
 
+@pytest.mark.parametrize("is_resumed", [False, True])
 @pytest.mark.parametrize(("merchant", "expected_count"), [("shop", 0), ("shop  ", 1)])
-def test_changed_spelling_gets_one_warning(tmp_path, caplog, merchant, expected_count):
-    score_merchants(tmp_path, [None, merchant, merchant])
-    assert caplog.text.count("is now read as 'shop'") == expected_count
+def test_changed_spelling_gets_one_warning(tmp_path, caplog, merchant, expected_count, is_resumed):
+    table = pq.read_table(EXPORT_DIRECTORY / "table.parquet").take([0] * 3)
+    pq.write_table(
+        replace_column(table, "merchant", pa.array([None, merchant, merchant])), tmp_path / "table.parquet"
+    )
+    model = load_export(EXPORT_DIRECTORY)
+    if is_resumed:
+        model = replace(model, scaling=replace(model.scaling, version_one_spellings=None))
+    predict_table(model, tmp_path / "table.parquet", tmp_path / "scores.parquet")
+    assert (
+        caplog.text.count("is now read as 'shop'" if is_resumed else "'shop' is another category")
+        == expected_count
+    )
+
+
+@pytest.mark.parametrize("file_name", VERSION_ONE_SCORES)
+def test_export_of_format_version_one_keeps_its_scores(tmp_path, file_name):
+    path, expected = EXPORT_DIRECTORY / "spellings" / file_name, VERSION_ONE_SCORES[file_name]
+    _, onnx_path = export_model(load_export(EXPORT_DIRECTORY), None, tmp_path / "copy")
+    for directory in (EXPORT_DIRECTORY, tmp_path / "copy"):
+        predict_table(load_export(directory), path, tmp_path / "scores.parquet")
+        np.testing.assert_allclose(pq.read_table(tmp_path / "scores.parquet")["score"], expected, rtol=1e-5)
+    session = onnxruntime.InferenceSession(onnx_path)
+    metadata = session.get_modelmeta().custom_metadata_map
+    for properties in (metadata, {"schema": metadata["schema"], "format_version": "1"}):
+        [inputs] = read_onnx_inputs(path, properties)
+        np.testing.assert_allclose(session.run(["score"], inputs)[0], expected, rtol=1e-4)
+
+
+def test_round_of_format_version_one_is_exported_with_its_spellings(tmp_path):
+    extract_fixture("run_v1", tmp_path)
+    run_command("export", tmp_path / "run", "--output", tmp_path / "model")
+    assert load_export(tmp_path / "model").scaling.has_version_one_spellings
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stored-export-loses-categories.md")
-def test_export_of_format_version_one_keeps_padded_categories_apart(tmp_path):
-    assert np.ptp(score_merchants(tmp_path, ["100000000011", "100000000011  "])) > 1e-6
+def test_warm_start_from_format_version_one_keeps_a_padded_category(tmp_path):
+    merchants, path = ["100000000011  "], str(EXPORT_DIRECTORY / "model.safetensors")
+    tables = [create_rows(merchant=merchants)] * 2
+    model = train_banks(tmp_path, *tables, round_count=1, warm_start=path).get_model()
+    expected = score_rows(tmp_path, load_export(EXPORT_DIRECTORY), None, merchant=merchants)
+    assert score_rows(tmp_path, model, None, merchant=merchants) == pytest.approx(expected, rel=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warm start keeps the encoding of its export")
-def test_warm_start_from_format_version_two_gets_the_present_encoding(tmp_path):
-    for name in ("run_v1", "deployments_9d71605"):
-        extract_fixture(name, tmp_path)
-    settings = TrainingSettings(warm_start=str(tmp_path / "finished" / "model.safetensors"))
-    simulator = Simulator(settings, tmp_path / "data", tmp_path / "cache")
-    simulator.run_round(simulator.bank_ids)
-    assert simulator.get_model().scaling.unifies_spellings
+def export_released_model(directory, is_encrypted=False, **columns):
+    """Train two banks on `columns` with the encoding of 9d71605. Return the model and its export's path."""
+    fit_scaling, get_hashes = first_round.fit_scaling, first_round.get_hashes
+    absent = dict.fromkeys(["encoding_version", "segment_buckets", "source_buckets"])
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(first_round, "fit_scaling", lambda sums: replace(fit_scaling(sums), **absent))
+        patch.setattr(first_round, "get_hashes", lambda records, field, _: get_hashes(records, field, False))
+        simulator = train_banks(directory, *(create_rows(seed=seed, **columns) for seed in (0, 1)))
+    model = simulator.get_model()
+    exported = read_model_blob(simulator.server.export_model(simulator.state)) if is_encrypted else model
+    return model, str(export_model(exported, None, directory / "export")[0])
+
+
+def test_warm_start_has_a_null_code_only_at_its_bank(tmp_path):
+    _, path = export_released_model(tmp_path / "first", amount=[*AMOUNTS, *[9999] * 10])
+    tables = (create_rows(amount=[*AMOUNTS, *[missing] * 10]) for missing in (9999, None))
+    model = train_banks(tmp_path, *tables, warm_start=path).get_model()
+    assert model.scaling.split_version == 1
+    for bank_name in ("bank-0", "bank-1", None):
+        coded, null, large = score_rows(tmp_path, model, bank_name, amount=[9999, None, 10_099])
+        assert coded == pytest.approx(null if bank_name == "bank-0" else large, rel=1e-5)
+        assert null != pytest.approx(large, rel=1e-5)
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_warm_start_begins_with_the_scores_of_the_export(tmp_path, is_encrypted):
+    columns = {"merchant": ["CAFÉ", "café", "a  b", "shop", "Ö"], "segment": ["Überweisung", "debit"]}
+    amounts = [*AMOUNTS, *[9999] * 10]
+    exported, path = export_released_model(tmp_path / "first", is_encrypted, amount=amounts, **columns)
+    expected = score_rows(tmp_path, exported, None, amount=amounts, **columns)
+    for name in ("second", "third"):
+        tables = [create_rows(amount=amounts, **columns)] * 2
+        model = train_banks(tmp_path / name, *tables, round_count=1, warm_start=path).get_model()
+        np.testing.assert_allclose(
+            score_rows(tmp_path, model, None, amount=amounts, **columns), expected, rtol=1e-4
+        )
+        path = str(export_model(model, None, tmp_path / name / "export")[0])
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_warm_start_unifies_the_spellings_that_the_export_lacks(tmp_path, is_encrypted):
+    _, path = export_released_model(tmp_path / "first", is_encrypted, merchant=["shop 0", "other"])
+    tables = (create_rows(merchant=["shop 0", "shop\u00a00", added]) for added in ("CAFÉ", "Café"))
+    model = train_banks(tmp_path, *tables, warm_start=path).get_model()
+    for spellings in (["shop 0", "shop\u00a00"], ["CAFÉ", "café"]):
+        first, second, unknown = score_rows(tmp_path, model, None, merchant=[*spellings, "unknown"])
+        assert first == pytest.approx(second, rel=1e-6)
+        assert first != pytest.approx(unknown, rel=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("trained", "other"),
+    [(pa.array(["CAFÉ"]), "Café"), (pa.array([MERCHANT_ID.bytes], pa.uuid()), str(MERCHANT_ID))],
+    ids=["text", "uuid"],
+)
+@pytest.mark.parametrize("column", ["merchant", "segment"])
+def test_warm_start_reads_another_spelling_as_the_one_that_the_bank_trained(tmp_path, column, trained, other):
+    columns = {column: pa.concat_arrays([trained, pa.nulls(1, trained.type)])}
+    _, path = export_released_model(tmp_path / "first", **columns)
+    model = train_banks(tmp_path, *[create_rows(**columns)] * 2, warm_start=path).get_model()
+    known, respelled, unknown = (
+        score_rows(tmp_path, model, "bank-0", **{column: values})[0]
+        for values in (trained, [other], ["unknown"])
+    )
+    assert known == respelled != unknown
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-warm-start-keeps-encoding.md")
+def test_warm_start_merges_two_spellings_that_the_export_has_trained(tmp_path):
+    merchants = ["CAFÉ", "café", "other"]
+    _, path = export_released_model(tmp_path / "first", merchant=merchants)
+    model = train_banks(tmp_path, *[create_rows(merchant=merchants)] * 2, warm_start=path).get_model()
+    first, second, _ = score_rows(tmp_path, model, None, merchant=merchants)
+    assert first == pytest.approx(second, rel=1e-6)

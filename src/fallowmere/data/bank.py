@@ -1,6 +1,6 @@
 """Stratified sampling from one bank's tables."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from pathlib import Path
 from typing import Self
@@ -13,13 +13,14 @@ from fallowmere.data.disagreements import find_disagreements
 from fallowmere.data.histograms import count_records
 from fallowmere.data.index import BankIndex, open_index
 from fallowmere.data.layout import TRAIN, VALIDATION
-from fallowmere.data.rows import Records, Rows
+from fallowmere.data.rows import Records, Rows, get_hashes
 from fallowmere.data.scaling import Scaling, list_bank_codes
 from fallowmere.data.schema import Schema
 
 HISTOGRAM_ROW_COUNT = 50_000
 # The rarest value that a comparison reports, a sentinel in 0.5% of the rows, occurs 50 times among these.
 COMPARISON_ROW_COUNT = 10_000
+_ALIAS_ROW_COUNT = 250_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,15 +128,28 @@ class BankData:
 
 
 def adapt_scaling(scaling: Scaling, index: BankIndex) -> Scaling:
-    """Return `scaling` with the codes that this bank's training table has instead of nulls."""
+    """Return `scaling` with the null codes and the `Vocabulary.aliases` of this bank's training table."""
     if scaling.encoding_version is None:
         return scaling
+    if scaling.is_upgraded and scaling.vocabulary is not None:
+        scaling = replace(
+            scaling, vocabulary=scaling.vocabulary.add_aliases(*_list_respelled_hashes(index.train))
+        )
     return scaling.adopt_null_codes(_list_codes(index.train), index.train.exact_columns)
 
 
 @lru_cache(maxsize=4096)
 def _list_codes(cache: TableCache) -> NDArray[np.bool_]:
     return list_bank_codes(cache.read_records(COMPARISON_ROW_COUNT)["numeric"])
+
+
+@lru_cache(maxsize=64)
+def _list_respelled_hashes(cache: TableCache) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
+    """Return the distinct category hashes that `unify_spellings` changes, and what they become."""
+    records = cache.read_records(_ALIAS_ROW_COUNT)
+    is_changed = records["categorical_mask"] != 0
+    hashes, indices = np.unique(get_hashes(records, "categorical", False)[is_changed], return_index=True)
+    return hashes, get_hashes(records, "categorical", True)[is_changed][indices]
 
 
 def compute_index_histograms(index: BankIndex) -> NDArray[np.float32]:

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.histograms import ValueCounts, count_values
-from fallowmere.data.rows import Records, get_hashes, hash_category, restore_round_amounts
+from fallowmere.data.rows import Records, hash_category, restore_round_amounts
 from fallowmere.data.scaling import ColumnProfile, Scaling, compute_magnitude
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import Vocabulary
@@ -41,7 +41,7 @@ def find_disagreements(records: Records, schema: Schema, scaling: Scaling) -> di
         name: _describe_numbers(numbers[:, index], scaled[:, index], scaling.get_profile(index))
         for index, name in enumerate(schema.numeric)
     }
-    hashes = get_hashes(records, "categorical", scaling.unifies_spellings)
+    hashes = scaling.get_category_hashes(records)
     for index, name in enumerate(schema.categorical):
         descriptions[name] = _describe_categories(hashes[:, index], index, scaling.vocabulary)
     return {name: description for name, description in descriptions.items() if description}

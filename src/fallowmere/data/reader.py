@@ -16,6 +16,7 @@ from fallowmere.data.rows import SOURCE_HASH_SEED, Records, Rows, create_record_
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, read_batches
+from fallowmere.data.version_one_categories import hash_version_one_spellings
 from fallowmere.errors import InputError
 from fallowmere.files import open_atomically
 
@@ -27,17 +28,21 @@ SCORING_ROW_COUNT = 4096
 _logger = logging.getLogger(__name__)
 
 
-def encode_batch(batch: Batch, schema: Schema) -> Records:
-    """Return `batch` as records. The label and the source are 0 if `batch` does not have them."""
+def encode_batch(batch: Batch, schema: Schema, is_version_one: bool = False) -> Records:
+    """Return `batch` as records. The label and the source are 0 if `batch` does not have them.
+
+    With `is_version_one`, categories and sources have the spellings of format version 1.
+    """
+    hash_column = hash_version_one_spellings if is_version_one else hash_spellings
     records = np.zeros(len(batch.columns), create_record_dtype(schema))
     for index, name in enumerate(schema.numeric):
         records["numeric"][:, index] = convert_numbers(batch, name)
     for index, name in enumerate(schema.categorical):
-        records["categorical"][:, index], records["categorical_mask"][:, index] = hash_spellings(
+        records["categorical"][:, index], records["categorical_mask"][:, index] = hash_column(
             batch, name, seed=index
         )
     if schema.source in batch.columns.column_names:
-        records["source"], records["source_mask"] = hash_spellings(batch, schema.source, SOURCE_HASH_SEED)
+        records["source"], records["source_mask"] = hash_column(batch, schema.source, SOURCE_HASH_SEED)
     if schema.label in batch.columns.column_names:
         records["label"] = convert_labels(batch, schema.label)
     return records
@@ -47,7 +52,9 @@ def iterate_rows(path: Path, schema: Schema, scaling: Scaling, with_label: bool 
     """Yield all rows of the table at `path`, in order and in batches of bounded size."""
     names = (*schema.feature_columns, schema.label) if with_label else schema.feature_columns
     for batch in read_batches(path, names, schema=schema):
-        yield from split_records(encode_batch(batch, schema), schema, scaling)
+        yield from split_records(
+            encode_batch(batch, schema, scaling.has_version_one_spellings), schema, scaling
+        )
 
 
 def split_records(records: Records, schema: Schema, scaling: Scaling) -> Iterator[Rows]:

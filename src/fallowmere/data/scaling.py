@@ -45,7 +45,7 @@ from fallowmere.data.rows import (
     restore_round_amounts,
 )
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import Vocabulary
+from fallowmere.data.vocabulary import ALIASES, Vocabulary
 
 SCALED_LIMIT = 8.0
 PROFILES = "profiles"
@@ -53,9 +53,11 @@ PROFILES = "profiles"
 OWN_NULL_CODES, OWN_EXACT_CODES = "own_null_codes", "own_exact_codes"
 ENCODING_VERSION = "encoding_version"
 EXACT_CODES = "exact_codes"
+VERSION_ONE_SPELLINGS = "version_one_spellings"
 SPLIT_VERSION = 3
+_UPGRADED_VERSION = 1
 
-_OPTIONAL_ARRAYS = (PROFILES, "null_codes", EXACT_CODES, ENCODING_VERSION)
+_OPTIONAL_ARRAYS = (PROFILES, "null_codes", EXACT_CODES, ENCODING_VERSION, VERSION_ONE_SPELLINGS)
 _BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
 # The intermediate results for this many values fit in the processor's cache.
@@ -105,7 +107,8 @@ class Scaling:
             100,000,000 is an amount. In other columns both are null. None if no column has a 1.
         segment_buckets: See `rank_hashes`, as for `source_buckets`.
         encoding_version: [2] or [3] if categories pass through `unify_spellings`, and each bank has its own
-            `null_codes`. None in the scaling of an earlier release, and of a warm start from one.
+            `null_codes`. None in the scaling of an earlier release, and [1] after `upgrade_scaling`.
+        version_one_spellings: [1] if categories are hashed as in `fallowmere.data.version_one_categories`.
     """
 
     center: NDArray[np.float32]
@@ -121,20 +124,42 @@ class Scaling:
     source_buckets: NDArray[np.int64] | None = None
     encoding_version: NDArray[np.float32] | None = None
     exact_codes: NDArray[np.float32] | None = None
+    version_one_spellings: NDArray[np.float32] | None = None
 
     @property
     def unifies_spellings(self) -> bool:
-        """Whether categories pass through `unify_spellings`."""
-        return self.encoding_version is not None
+        """Whether all categories and sources pass through `unify_spellings`."""
+        return self.encoding_version is not None and not self.is_upgraded
+
+    @property
+    def is_upgraded(self) -> bool:
+        """Whether this is a result of `upgrade_scaling`, whose vocabulary may have either spelling."""
+        return self.encoding_version is not None and int(self.encoding_version[0]) == _UPGRADED_VERSION
+
+    @property
+    def has_version_one_spellings(self) -> bool:
+        """The `is_version_one` that `encode_batch` needs for this scaling."""
+        return self.version_one_spellings is not None
+
+    def use_version_one_spellings(self) -> "Scaling":
+        """Return this scaling for parameters that only format version 1 has trained."""
+        return replace(self, version_one_spellings=np.ones(1, np.float32))
 
     @property
     def split_version(self) -> int:
         """The version of `fallowmere.data.held_out.find_held_out_rows` under which the model is trained."""
         return 1 if self.encoding_version is None else int(self.encoding_version[0])
 
+    def get_category_hashes(self, records: Records) -> NDArray[np.uint32]:
+        """Return the hash of each category of `records`, in the spelling that the model reads."""
+        hashes = get_hashes(records, "categorical", self.unifies_spellings)
+        if self.is_upgraded and self.vocabulary is not None:
+            return self.vocabulary.replace_unknown_hashes(hashes, records["categorical"])
+        return hashes
+
     def transform_records(self, records: Records, schema: Schema) -> Rows:
         """Return `records` as model input."""
-        hashes = get_hashes(records, "categorical", self.unifies_spellings)
+        hashes = self.get_category_hashes(records)
         return Rows(
             numeric=self.scale_numbers(records["numeric"]),
             categorical=hashes if self.vocabulary is None else self.vocabulary.encode_hashes(hashes),
@@ -163,20 +188,27 @@ class Scaling:
             exact_codes=_encode_flags(find_exact_codes(has_codes, exact_columns)),
         )
 
-    def list_own_arrays(self, shared: "Scaling") -> dict[str, NDArray[np.float32]]:
+    def list_own_arrays(self, shared: "Scaling") -> dict[str, NDArray[Any]]:
         """Return what `restore_null_codes` needs in order to turn `shared` into this bank's scaling."""
         if self.null_codes is None or self.encoding_version is None:
             return {}
-        if self.exact_codes is not None:
-            return {OWN_NULL_CODES: self.null_codes, OWN_EXACT_CODES: self.exact_codes}
-        return {OWN_NULL_CODES: self.null_codes} if self.has_null_codes or shared.has_null_codes else {}
+        has_codes = self.exact_codes is not None or self.has_null_codes or shared.has_null_codes
+        arrays: dict[str, NDArray[Any] | None] = {
+            OWN_NULL_CODES: self.null_codes if has_codes else None,
+            OWN_EXACT_CODES: self.exact_codes,
+            ALIASES: None if self.vocabulary is None else self.vocabulary.aliases,
+        }
+        return {name: array for name, array in arrays.items() if array is not None}
 
-    def restore_null_codes(self, parameters: Mapping[str, NDArray[np.float32]]) -> "Scaling":
+    def restore_null_codes(self, parameters: Mapping[str, NDArray[Any]]) -> "Scaling":
         """Return the scaling under which a bank has fitted its own `parameters`."""
+        scaling = self
+        if ALIASES in parameters and self.vocabulary is not None:
+            scaling = replace(self, vocabulary=replace(self.vocabulary, aliases=parameters[ALIASES]))
         if OWN_NULL_CODES not in parameters:
-            return self
+            return scaling
         return replace(
-            self, null_codes=parameters[OWN_NULL_CODES], exact_codes=parameters.get(OWN_EXACT_CODES)
+            scaling, null_codes=parameters[OWN_NULL_CODES], exact_codes=parameters.get(OWN_EXACT_CODES)
         )
 
     @property
@@ -257,7 +289,7 @@ class Scaling:
 
 def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     """Fit the scaling to the sum of any number of results of `count_records`."""
-    bins, summaries, narrow_bins, segment_shares, source_shares, fine_segments, fine_sources, exact_votes = (
+    bins, summaries, narrow_bins, segment_shares, source_shares, fine_segments, fine_sources, _ = (
         split_counts(histograms.astype(np.float64))
     )
     column_bins = bins.reshape(-1, BIN_COUNT, BIN_WIDTH), narrow_bins.reshape(-1, BIN_COUNT, NARROW_WIDTH)
@@ -266,19 +298,41 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
     ]
     parameters = [_fit_column(*column) for column in columns]
     center, width, mean, deviation = np.array(parameters, np.float32).reshape(-1, 4).T.copy()
-    bank_counts, shares, code_votes = np.hsplit(summaries.reshape(-1, SUMMARY_WIDTH), [1, -len(NULL_CODES)])
+    bank_counts, shares, _ = _split_summaries(summaries)
     profiles = np.column_stack(
         [[compute_magnitude(*column) for column in columns], shares / bank_counts.clip(1)]
     )
     ranks = _rank_buckets(segment_shares), _rank_buckets(source_shares)
     scaling = Scaling(center, width, mean, deviation, *ranks, profiles=profiles.astype(np.float32).ravel())
     return replace(
-        scaling,
-        # A code that some bank does not write may be a real value there.
-        null_codes=_choose_null_codes(scaling, (code_votes * (code_votes > bank_counts - 0.5)).T),
+        _fit_null_codes(scaling, histograms),
         segment_buckets=reserve_spare_slot(list_buckets(fine_segments)),
         source_buckets=list_buckets(fine_sources),
         encoding_version=np.array([SPLIT_VERSION], np.float32),
+    )
+
+
+def upgrade_scaling(scaling: Scaling, histograms: NDArray[np.floating]) -> Scaling:
+    """Return the scaling of a warm start from `scaling`, which has no `encoding_version`.
+
+    The null codes are fitted again. The export's transforms, ranks and held-out split remain.
+    """
+    version = np.array([_UPGRADED_VERSION], np.float32)
+    return replace(_fit_null_codes(scaling, histograms), encoding_version=version)
+
+
+def _split_summaries(summaries: Vector) -> list[Vector]:
+    """Return each column's bank count, profile shares and votes for NULL_CODES."""
+    return np.hsplit(summaries.reshape(-1, SUMMARY_WIDTH), [1, -len(NULL_CODES)])
+
+
+def _fit_null_codes(scaling: Scaling, histograms: NDArray[np.floating]) -> Scaling:
+    _, summaries, *_, exact_votes = split_counts(histograms.astype(np.float64))
+    bank_counts, _, code_votes = _split_summaries(summaries)
+    return replace(
+        scaling,
+        # A code that some bank does not write may be a real value there.
+        null_codes=_choose_null_codes(scaling, (code_votes * (code_votes > bank_counts - 0.5)).T),
         exact_codes=_encode_flags(exact_votes > bank_counts.ravel().clip(1) - 0.5),
     )
 

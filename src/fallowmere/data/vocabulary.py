@@ -1,7 +1,7 @@
 """The category values that enough banks share, and the ids under which a model reads them."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any
 
@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from fallowmere.errors import InputError
 
 HASHES = "vocabulary_hashes"
+ALIASES = "vocabulary_aliases"
 TOKENS = "vocabulary_tokens"
 SALT = "vocabulary_salt"
 KEY_FINGERPRINT = "vocabulary_key_fingerprint"
@@ -28,12 +29,14 @@ class Vocabulary:
         salt: The salt of the tokens; None if `values` holds plain hashes.
         key_fingerprint: That of the tokens' key; None for plain hashes, and before the first census.
         base: The frozen tables of a warm start, which a bank adds when it decrypts (`privacy.base_tables`).
+        aliases: Each of `values`, or its hash after `unify_spellings`. Only one bank's own copy has them.
     """
 
     values: Words
     salt: bytes | None = None
     key_fingerprint: int | None = None
     base: Mapping[str, Words] = field(default_factory=dict)
+    aliases: Words | None = None
 
     @property
     def is_encrypted(self) -> bool:
@@ -52,10 +55,30 @@ class Vocabulary:
         column_indices = np.arange(column_count, dtype=np.int32)
         return np.where(positions < 0, column_indices, positions + column_count).view(np.uint32)
 
+    def replace_unknown_hashes(self, category_hashes: Words, unified_hashes: Words) -> Words:
+        """Return `category_hashes`. An unknown one becomes the value whose alias is its unified hash."""
+        is_unknown = self.find_positions(category_hashes.ravel()).reshape(category_hashes.shape) < 0
+        positions = self._alias_vocabulary.find_positions(unified_hashes[is_unknown])
+        result = category_hashes.copy()
+        result.put(np.flatnonzero(is_unknown)[positions >= 0], self.values[positions[positions >= 0]])
+        return result
+
+    def add_aliases(self, category_hashes: Words, unified_hashes: Words) -> "Vocabulary":
+        """Return a copy in which each unknown one of `unified_hashes` is the alias of its category hash."""
+        positions = self.find_positions(category_hashes)
+        is_alias = (positions >= 0) & (self.find_positions(unified_hashes) < 0)
+        aliases = self.values.copy()
+        aliases[positions[is_alias]] = unified_hashes[is_alias]
+        return replace(self, aliases=aliases) if is_alias.any() else self
+
+    @cached_property
+    def _alias_vocabulary(self) -> "Vocabulary":
+        return Vocabulary(self.values if self.aliases is None else self.aliases)
+
     def to_arrays(self) -> dict[str, NDArray[Any]]:
         """Return uint32 vectors for `from_arrays`."""
         if self.salt is None:
-            return {HASHES: self.values}
+            return {HASHES: self.values} | ({} if self.aliases is None else {ALIASES: self.aliases})
         fingerprints = [] if self.key_fingerprint is None else [self.key_fingerprint]
         return {
             TOKENS: self.values,
@@ -78,7 +101,8 @@ class Vocabulary:
             base_names = (name for name in arrays if name.startswith(BASE_PREFIX))
             base = {name.removeprefix(BASE_PREFIX): get_vector(name) for name in base_names}
             return cls(get_vector(TOKENS), get_vector(SALT).tobytes(), fingerprint, base)
-        return cls(get_vector(HASHES)) if HASHES in arrays else None
+        aliases = get_vector(ALIASES) if ALIASES in arrays else None
+        return cls(get_vector(HASHES), aliases=aliases) if HASHES in arrays else None
 
     @cached_property
     def _index(self) -> tuple[Words, NDArray[np.int32], NDArray[np.int32], int]:

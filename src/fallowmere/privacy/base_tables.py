@@ -62,6 +62,19 @@ def decrypt_model(parameters: Arrays, scaling: Scaling, key: CategoryKey | None)
     return parameters | sums, plain_scaling
 
 
+def find_exported_hashes(
+    category_hashes: Words, scaling: Scaling, key: CategoryKey | None
+) -> NDArray[np.bool_]:
+    """Return which of `category_hashes` have a table row in the warm start whose round 0 has `scaling`."""
+    vocabulary = decrypt_scaling(scaling, key).vocabulary
+    assert vocabulary is not None
+    assert scaling.vocabulary is not None
+    base = scaling.vocabulary.base
+    if base and _HASHES not in base:  # Without a vocabulary, every hash has a row.
+        return np.ones(category_hashes.shape, np.bool_)
+    return np.isin(category_hashes, vocabulary.values) | np.isin(category_hashes, base.get(_HASHES, []))
+
+
 def _find_base_ids(base: Mapping[str, Words], category_hashes: Words, column_count: int) -> NDArray[np.int64]:
     """Return the export's id for each id of a vocabulary of `category_hashes`, or -1 if it has none."""
     if _HASHES not in base:

@@ -75,7 +75,11 @@ def load_export(path: Path) -> SharedModel:
             )
         fields = metadata.keys() & ModelHeader.__struct_fields__
         header = msgspec.convert({name: msgspec.json.decode(metadata[name]) for name in fields}, ModelHeader)
+        scaling = Scaling.from_arrays(
+            {name.removeprefix(SCALING_PREFIX): array for name, array in tensors.items()}
+        )
         if version == "1":
+            scaling = scaling.use_version_one_spellings()
             header = msgspec.structs.replace(header, settings=upgrade_settings(header.settings))
         return SharedModel(
             header,
@@ -84,9 +88,7 @@ def load_export(path: Path) -> SharedModel:
                 for name in EXPORTED_BLOCKS
                 if name in SCORED_BLOCKS or PARAMETERS_PREFIX + name in tensors
             },
-            Scaling.from_arrays(
-                {name.removeprefix(SCALING_PREFIX): array for name, array in tensors.items()}
-            ),
+            scaling,
         )
     except (OSError, KeyError, SafetensorError, msgspec.DecodeError) as error:
         raise InputError(f"cannot read {path} as an exported {SAFETENSORS_FILE_NAME}: {error}") from error

@@ -16,8 +16,15 @@ from onnx import TensorProto, helper, numpy_helper
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, HEAD, Arrays
 from fallowmere.data.group_ranks import list_spare_ranks
 from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
-from fallowmere.data.scaling import ENCODING_VERSION, EXACT_CODES, SCALED_LIMIT, Scaling
+from fallowmere.data.scaling import (
+    ENCODING_VERSION,
+    EXACT_CODES,
+    SCALED_LIMIT,
+    VERSION_ONE_SPELLINGS,
+    Scaling,
+)
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import HASHES
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 
 NUMERIC_INPUT, CATEGORICAL_INPUT, SCORE_OUTPUT = "numeric", "categorical", "score"
@@ -50,7 +57,9 @@ def build_onnx_model(
 ) -> onnx.ModelProto:
     """Return the graph. Its inputs are matrices with the columns in the order of `schema`."""
     graph = _GraphBuilder()
-    hashes = [_add_hash(graph, index) for index in range(len(schema.categorical))]
+    hashes = [
+        _add_aliases(graph, _add_hash(graph, index), scaling) for index in range(len(schema.categorical))
+    ]
     indices = [
         graph.add_node("Mod", ids, network.dimensions.embedding_rows)
         for ids in _add_ids(graph, hashes, scaling)
@@ -88,6 +97,11 @@ def build_onnx_model(
     )
     if scaling.exact_codes is not None:
         metadata = {**metadata, EXACT_CODES: json.dumps(scaling.exact_codes.tolist())}
+    if scaling.has_version_one_spellings:
+        metadata = {**metadata, VERSION_ONE_SPELLINGS: "1"}
+    if scaling.is_upgraded and scaling.vocabulary is not None:
+        known_hashes = np.unique(np.concatenate(list(scaling.vocabulary.to_arrays().values())))
+        metadata = {**metadata, HASHES: json.dumps(known_hashes.tolist())}
     helper.set_model_props(model, {**metadata, ENCODING_VERSION: "2" if scaling.unifies_spellings else "1"})
     return model
 
@@ -112,6 +126,23 @@ def _add_hash(graph: _GraphBuilder, column_index: int) -> str:
     )
     hashes = graph.add_node("MurmurHash3", text, domain=_RUNTIME_DOMAIN, seed=column_index, positive=1)
     return graph.add_node("Cast", hashes, to=TensorProto.INT64)
+
+
+def _add_aliases(graph: _GraphBuilder, hashes: str, scaling: Scaling) -> str:
+    """Return `hashes` with each of `Vocabulary.aliases` replaced by its value."""
+    vocabulary = scaling.vocabulary
+    if vocabulary is None or vocabulary.aliases is None:
+        return hashes
+    aliases = np.setdiff1d(vocabulary.aliases, vocabulary.values)
+    values = graph.add_node(
+        "LabelEncoder",
+        hashes,
+        domain=_ML_DOMAIN,
+        keys_int64s=aliases.tolist(),
+        values_int64s=vocabulary.replace_unknown_hashes(aliases, aliases).tolist(),
+        default_int64=-1,
+    )
+    return graph.add_node("Where", graph.add_node("Less", values, 0), hashes, values)
 
 
 def _add_ids(graph: _GraphBuilder, hashes: list[str], scaling: Scaling) -> list[str]:

@@ -207,11 +207,16 @@ def read_model_blob(blob: Buffer) -> SharedModel:
         algorithm = create_learner(header.settings, header.schema).resize(None).algorithm
         if isinstance(algorithm, VersionOneConversions):
             parameters = algorithm.convert_model(parameters)
-        return SharedModel(header, parameters, Scaling.from_arrays(groups["scaling"]), fit_arrays)
+        scaling = Scaling.from_arrays(groups["scaling"]).use_version_one_spellings()
+        return SharedModel(header, parameters, scaling, fit_arrays)
     compressed = msgspec.msgpack.decode(groups["compressed"]["groups"].data, type=_CompressedGroups)
     parameters |= {name: decompress_table(table) for name, table in compressed.tables.items()}
-    scaling = {name: decompress_array(array) for name, array in compressed.scaling.items()}
-    return SharedModel(header, parameters, Scaling.from_arrays(scaling), groups.get("version_one"))
+    scaling = Scaling.from_arrays(
+        {name: decompress_array(array) for name, array in compressed.scaling.items()}
+    )
+    if "version_one" in groups:
+        scaling = scaling.use_version_one_spellings()
+    return SharedModel(header, parameters, scaling, groups.get("version_one"))
 
 
 def read_model_header(blob: Buffer) -> ModelHeader:

@@ -13,10 +13,17 @@ from fallowmere.codec.layout import Segment
 from fallowmere.data.bank import compute_index_histograms
 from fallowmere.data.index import BankIndex
 from fallowmere.data.rows import get_hashes
-from fallowmere.data.scaling import ENCODING_VERSION, create_identity_scaling, fit_scaling
+from fallowmere.data.scaling import (
+    ENCODING_VERSION,
+    Scaling,
+    create_identity_scaling,
+    fit_scaling,
+    upgrade_scaling,
+)
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
+from fallowmere.data.vocabulary import HASHES, Vocabulary, Words, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
+from fallowmere.privacy.base_tables import find_exported_hashes
 from fallowmere.privacy.census import (
     CENSUS_ROW_COUNT,
     FINGERPRINT_SEGMENT,
@@ -29,7 +36,7 @@ from fallowmere.privacy.keys import CategoryKey
 from fallowmere.training.histograms import create_histogram_segments, join_histograms, split_histograms
 from fallowmere.training.upload_layouts import create_segment
 
-# The marker. It holds 1 if the round also fits the numeric part, and then the census's token capacity.
+# The marker. It holds 1 if the banks also upload histograms, and then the census's token capacity.
 # A third value means that the banks may lack a category key.
 _FIRST_ROUND = "first_round"
 
@@ -40,9 +47,8 @@ def start_first_round(scaling: Arrays, job: str, token_capacity: int, requires_k
     A plain vocabulary is discarded, and the salt changes, because the coordinator has seen its values.
     Without `requires_key`, the vocabulary stays empty unless every contributor has a category key.
     """
-    marker = {
-        _FIRST_ROUND: np.array([not scaling, token_capacity, *([] if requires_key else [1])], np.float32)
-    }
+    values = [ENCODING_VERSION not in scaling, token_capacity, *([] if requires_key else [1])]
+    marker = {_FIRST_ROUND: np.array(values, np.float32)}
     if has_encrypted_vocabulary(scaling):
         return scaling | marker
     salt = compute_digest(job.encode(), *(scaling[name].tobytes() for name in sorted(scaling)))
@@ -72,8 +78,7 @@ def create_first_round_segments(schema: Schema, scaling: Arrays) -> tuple[Segmen
 
 def compute_first_upload(index: BankIndex, scaling: Arrays, key: CategoryKey | None) -> Segments:
     """Return the census of one bank and, unless a warm start makes them needless, its histograms."""
-    is_unified = _needs_histograms(scaling) or ENCODING_VERSION in scaling
-    category_hashes = get_hashes(index.train.read_records(CENSUS_ROW_COUNT), "categorical", is_unified)
+    category_hashes = _read_census_hashes(index, scaling, key)
     upload: Segments = dict(create_empty_census())
     if key is not None or not is_key_optional(scaling):
         upload |= create_census(category_hashes, _get_vocabulary(scaling), key, _get_token_capacity(scaling))
@@ -93,8 +98,30 @@ def merge_first_round(scaling: Arrays, sums: Segments, bank_count: int) -> Array
     if is_key_optional(scaling) and round(float(tables[FINGERPRINT_SEGMENT].values.sum())) < bank_count:
         tables = create_empty_census()
     vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count)
-    numeric = fit_scaling(join_histograms(sums)).to_arrays() if _needs_histograms(scaling) else scaling
+    numeric = scaling
+    if not _is_warm_start(scaling):
+        numeric = fit_scaling(join_histograms(sums)).to_arrays()
+    elif _needs_histograms(scaling):
+        numeric = upgrade_scaling(Scaling.from_arrays(scaling), join_histograms(sums)).to_arrays()
     return {name: array for name, array in numeric.items() if name != _FIRST_ROUND} | vocabulary.to_arrays()
+
+
+def _read_census_hashes(index: BankIndex, scaling: Arrays, key: CategoryKey | None) -> Words:
+    """Return a sample of unified hashes, except for the spellings that a warm start's export has trained."""
+    records = index.train.read_records(CENSUS_ROW_COUNT)
+    unified_hashes = get_hashes(records, "categorical", True)
+    if not _is_warm_start(scaling) or (exported := Scaling.from_arrays(scaling)).unifies_spellings:
+        return unified_hashes
+    hashes = get_hashes(records, "categorical", False)
+    if not (exported.is_upgraded or _needs_histograms(scaling)):  # An earlier release has stored round 0.
+        return hashes
+    is_kept = find_exported_hashes(hashes, exported, key)
+    is_kept[:, index.schema.segment_index] = True  # A segment outside the vocabulary also has a trained head.
+    return np.where(is_kept, hashes, unified_hashes)
+
+
+def _is_warm_start(scaling: Arrays) -> bool:
+    return "center" in scaling
 
 
 def _needs_histograms(scaling: Arrays) -> bool:

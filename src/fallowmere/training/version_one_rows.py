@@ -95,7 +95,8 @@ class _Table:
         for batch in read_batches(path, names, schema=schema):
             first, last = distinct.searchsorted([start, start + len(batch.columns)])
             if last > first:
-                parts.append(encode_batch(batch.take_rows(distinct[first:last] - start), schema))
+                selected = batch.take_rows(distinct[first:last] - start)
+                parts.append(encode_batch(selected, schema, self.scaling.has_version_one_spellings))
             start += len(batch.columns)
         if start != sum(rows.row_count for rows in self.classes):
             raise InputError(f"{path} changed while it was read")

@@ -7,9 +7,9 @@ import numpy as np
 from safetensors import SafetensorError, safe_open
 
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, EXPORTED_BLOCKS, SCORED_BLOCKS, WARM_START, Arrays
-from fallowmere.data.scaling import Scaling, create_identity_scaling
+from fallowmere.data.scaling import VERSION_ONE_SPELLINGS, Scaling, create_identity_scaling
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import HASHES, Vocabulary
+from fallowmere.data.vocabulary import ALIASES, HASHES, Vocabulary
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import ModelSize
@@ -81,6 +81,8 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
         for name, array in tensors.items()
         if name.startswith(SCALING_PREFIX)
     }
+    scaling.pop(VERSION_ONE_SPELLINGS, None)  # Training reads the sample cache, which lacks those spellings.
+    scaling.pop(ALIASES, None)
     required = create_identity_scaling(schema).to_arrays()
     scaling = Scaling.from_arrays(scaling | read_group(SCALING_PREFIX, required)).to_arrays()
     if EFFECTS in parameters:
