@@ -1,5 +1,7 @@
 """The label-noise likelihood and the directions that the default algorithm derives from it."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -10,7 +12,7 @@ from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.generator.settings import REGIMES
 from fallowmere.models.fraud.fit import create_inner_problem
 from fallowmere.models.fraud.inner import InnerProblem
-from fallowmere.models.fraud.likelihood import Likelihood, Observations
+from fallowmere.models.fraud.likelihood import Likelihood, Observations, RowAssignment
 from fallowmere.models.fraud.sampling import draw_training_rows, draw_validation_rows
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -33,8 +35,14 @@ def parameters():
     return np.random.default_rng(1).standard_normal(FEATURE_COUNT + 2 * SOURCE_COUNT + 1, np.float32)
 
 
-def test_gradient_of_the_likelihood_matches_finite_differences(parameters):
+@pytest.mark.parametrize("has_source_model", [False, True])
+def test_gradient_of_the_likelihood_matches_finite_differences(parameters, has_source_model):
     problem = create_problem(np.arange(ROW_COUNT) % 3, np.linspace(0.5, 2, ROW_COUNT, dtype=np.float32))
+    if has_source_model:
+        log_ratios = np.random.default_rng(2).standard_normal((SOURCE_COUNT, ROW_COUNT), np.float32)
+        assignment, shares = RowAssignment(log_ratios, np.float32([1, -1])), np.float32([0.4, 0])
+        observations = replace(problem.observations, assignment=assignment, confirmed_shares=shares)
+        problem = replace(problem, observations=observations)
     expected = [
         (
             problem.evaluate(parameters + step).compute_loss()

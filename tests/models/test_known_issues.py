@@ -4,7 +4,6 @@ import pytest
 
 from fallowmere.bilevel.registry import complete_options
 from fallowmere.data.generator import GeneratorSettings, generate_data
-from tests.models.test_fraud_model import write_banks
 from tests.support.synthetic_banks import run_simulator
 
 
@@ -15,14 +14,3 @@ def test_baseline_is_calibrated_at_each_bank_with_few_trusted_rows(tmp_path):
     options = complete_options("fedadam", {}, round_count=150, bank_count=6)
     for bank in run_simulator(directory, 150, algorithm="fedadam", options=options).evaluate().banks.values():
         assert 0.5 < bank.mean_score / bank.fraud_rate < 2
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the stop keeps the latest tables, which overfit here")
-def test_run_with_mostly_false_labels_keeps_its_quality_until_the_end(tmp_path):
-    banks = {"rare": (-7.5, 15_000), "typical": (-6, 2000), "frequent": (-5, 15_000), "untrusted": (-6, 1)}
-    write_banks(tmp_path, banks, 2, is_noisy=True)
-    for seed in range(1, 5):
-        early, final = (
-            run_simulator(tmp_path, count, head="global", seed=seed).evaluate() for count in (25, 150)
-        )
-        assert final.mean_average_precision > 0.97 * early.mean_average_precision, seed

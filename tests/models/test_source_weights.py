@@ -6,7 +6,7 @@ import pytest
 
 from fallowmere.bilevel.default import FallowmereOptions
 from fallowmere.bilevel.default.objective import RoundContext
-from fallowmere.bilevel.problem import NOISE, OFFSET_MEANS, SOURCE_WEIGHTS
+from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS
 from fallowmere.models.fraud.sampling import draw_training_rows
 from fallowmere.serving.explain import explain_labels
 from fallowmere.training.quality import compute_bank_quality
@@ -53,7 +53,6 @@ def test_weight_falls_with_the_share_of_false_labels(tmp_path, form, seed, head)
     assert noisy < clean / 2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the shared errors still raise the scores in some runs")
 @pytest.mark.parametrize("seed", range(5))
 def test_errors_that_two_sources_share_are_not_learned_as_frauds(tmp_path, seed):
     directory = write_consortium(
@@ -65,22 +64,16 @@ def test_errors_that_two_sources_share_are_not_learned_as_frauds(tmp_path, seed)
     assert quality.mean_average_precision > 0.95 * best.average_precision
 
 
-def test_false_positive_logits_are_penalized_only_for_a_preferred_source(tmp_path, monkeypatch):
+def test_fraud_labels_are_partly_confirmed_only_for_a_preferred_source(tmp_path):
     simulator = train_consortium(tmp_path / "data", 0, "by_column")
-    model, architecture = simulator.get_model(), simulator.learner.model
-    blocks, shapes = model.parameters, architecture.structure.matrices
-    point = {name: blocks[name][: sum(map(np.prod, shapes[name]))] for name in shapes.keys() & blocks.keys()}
-    problem = architecture.create_problem(simulator.clients["bank-0"].open_bank(model.scaling))
+    model = simulator.get_model()
+    blocks, train = model.parameters, simulator.clients["bank-0"].open_bank(model.scaling).train
     context = RoundContext(
-        "local", 1, FallowmereOptions(), blocks, blocks[SOURCE_WEIGHTS], blocks[OFFSET_MEANS], 200.0, {}
+        "local", 1, FallowmereOptions(), {}, blocks[SOURCE_WEIGHTS], blocks[OFFSET_MEANS], 1.0, {}
     )
-    objective = problem.create_objective(point, context, np.random.default_rng(0))
-    penalized = objective.compute_directions(point, 0).dense[NOISE]
-    monkeypatch.setattr("fallowmere.models.fraud.source_weights.FALSE_POSITIVE_PENALTY", 0)
-    gradient = penalized - objective.compute_directions(point, 0).dense[NOISE]
-    slopes = (gradient * point[NOISE]).reshape(len(context.weighting), -1).sum(axis=1)
-    clean, _, noisy = (slopes[model.scaling.get_source_rank(name)] for name in SOURCES)
-    assert clean > noisy == 0
+    shares = draw_training_rows(train, context, np.random.default_rng(0)).confirmed_shares
+    clean, _, noisy = (shares[model.scaling.get_source_rank(name)] for name in SOURCES)
+    assert 1 > clean > noisy == 0
 
 
 def test_horizon_shrinks_when_most_fraud_labels_lose_their_weight(tmp_path):

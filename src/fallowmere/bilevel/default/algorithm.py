@@ -16,7 +16,12 @@ from fallowmere.bilevel.default.curvature import (
 )
 from fallowmere.bilevel.default.gradient_objective import GradientSource
 from fallowmere.bilevel.default.momentum import MomentumState
-from fallowmere.bilevel.default.objective import ObjectiveSource, RoundContext
+from fallowmere.bilevel.default.objective import (
+    CURRENT_REVISION,
+    FIRST_REVISION,
+    ObjectiveSource,
+    RoundContext,
+)
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.default.packing import pack_state, unpack_state
 from fallowmere.bilevel.default.prior import initialize_precisions
@@ -25,6 +30,7 @@ from fallowmere.bilevel.default.state import (
     HEAD_PRECISION,
     HISTORY,
     PRIOR_DIRECTION,
+    REVISION,
     VALIDATION,
     WEIGHTING_DIRECTION,
     WEIGHTING_PRIOR_SCALE,
@@ -97,7 +103,7 @@ class Fallowmere:
             census=census.Census(),
             monitor=monitor.initialize_monitor(),
         )
-        arrays = pack_state(state) | {CONVERGED: create_scalar(0)}
+        arrays = pack_state(state) | {CONVERGED: create_scalar(0), REVISION: create_scalar(CURRENT_REVISION)}
         arrays[WEIGHTING_PRIOR_SCALE] = create_scalar(structure.weighting_prior_scale)
         for name, values in self._settings.select_tables(parameters).items():
             arrays[name] = values
@@ -108,9 +114,7 @@ class Fallowmere:
 
     def get_view(self, state: Arrays) -> Arrays:
         """Return the point, the consortium's direction, the whiteners and the private parameters' prior."""
-        return pack_state(self._create_view(unpack_state(ServerState, state))) | self._settings.select_tables(
-            state
-        )
+        return pack_state(self._create_view(unpack_state(ServerState, state))) | self._select_copied(state)
 
     def get_download_segments(self, state: Arrays) -> dict[str, Dense | SparseRows]:
         """Declare the precision of each array of a view and of a model."""
@@ -160,6 +164,7 @@ class Fallowmere:
             private,
             _get_source(problem),
             rng,
+            _get_revision(view),
         )
         if LOST_STATE in view:  # The census has counted this bank already.
             upload[census.NEW_BANK] = create_scalar(0)
@@ -171,7 +176,11 @@ class Fallowmere:
         """Apply the transforms of `fallowmere.bilevel.default.server`."""
         current, result = (
             server.Round(
-                self._settings, sums, contributor_count, get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0)
+                self._settings,
+                sums,
+                contributor_count,
+                get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0),
+                _get_revision(state),
             ),
             unpack_state(ServerState, state),
         )
@@ -194,14 +203,14 @@ class Fallowmere:
         current = unpack_state(ServerState, state)
         point = stopping.get_best_point(current.stopping, current.average, current.round)
         view = replace(self._create_view(current), point=point)
-        model = self._create_model(view, self._settings.select_tables(state))
+        model = self._create_model(view, self._select_copied(state))
         if current.round == 0 and POSITIVE_RATIO in state:  # Still the model of format version 1.
             model[POSITIVE_RATIO] = state[POSITIVE_RATIO]
         return model
 
     def get_view_model(self, view: Arrays) -> Arrays:
         """Return the model at the point of `view`."""
-        return self._create_model(unpack_state(View, view), self._settings.select_tables(view))
+        return self._create_model(unpack_state(View, view), self._select_copied(view))
 
     def personalize(
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
@@ -222,6 +231,7 @@ class Fallowmere:
             model[OFFSET_MEANS],
             get_scalar(model, HEAD_PRECISION),
             private={},
+            revision=_get_revision(model),
         )
         fitted = _get_source(problem).fit_head(point, context, rng)
         return _replace_dense_parts(select_blocks(model, SCORED_BLOCKS) | model_tables, fitted)
@@ -232,7 +242,9 @@ class Fallowmere:
         parameters = self._settings.structure.create_optional_blocks() | arrays | model
         if get_scalar(arrays, "round"):
             parameters[WARM_START] = create_scalar(1)
-        return self.initialize(parameters) | select_blocks(model, (POSITIVE_RATIO,))
+        state = self.initialize(parameters) | select_blocks(model, (POSITIVE_RATIO,))
+        del state[REVISION]
+        return state
 
     def convert_private_state(self, arrays: Arrays) -> Arrays:
         """Return no arrays: a bank's next round fits all that it needs."""
@@ -242,6 +254,10 @@ class Fallowmere:
         """Return a model of format version 1 with the initial values of the blocks that it lacks."""
         prior = pack_state(PrivatePrior(arrays[OFFSETS], INITIAL_HEAD_PRECISION))
         return prior | self._settings.structure.create_optional_blocks() | arrays
+
+    def _select_copied(self, arrays: Arrays) -> Arrays:
+        """Return the arrays that a view and a model take over unchanged."""
+        return self._settings.select_tables(arrays) | select_blocks(arrays, arrays.keys() & {REVISION})
 
     def _create_view(self, state: ServerState) -> View:
         step_size = state.step_size / server.compute_mean_weight(self._settings, state)
@@ -272,6 +288,10 @@ class Fallowmere:
 
 def _get_source(problem: BilevelProblem) -> ObjectiveSource:
     return problem if isinstance(problem, ObjectiveSource) else GradientSource(problem)
+
+
+def _get_revision(arrays: Arrays) -> int:
+    return int(get_scalar(arrays, REVISION, FIRST_REVISION))
 
 
 def _measure_blocks(blocks: Arrays) -> Vector:

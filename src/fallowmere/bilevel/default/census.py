@@ -34,6 +34,11 @@ class Census:
         """The effective number of distinct examples in the consortium."""
         return self.bank_count * self.bank_example_count
 
+    @property
+    def lower_example_count(self) -> float:
+        """`example_count`, lowered by one standard error of the mean of the banks' secret log-factors."""
+        return self.example_count * math.exp(-LOG_FACTOR_DEVIATION / math.sqrt(self.bank_count))
+
 
 def report_count(example_count: float, secret_seed: int, is_first_contribution: bool) -> Arrays:
     """Return a bank's upload. The factor is the same in every round, so that it cannot be averaged out."""

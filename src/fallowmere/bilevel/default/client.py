@@ -45,6 +45,7 @@ def run_local_steps(
     private: PrivateState,
     source: ObjectiveSource,
     rng: np.random.Generator,
+    revision: int,
 ) -> tuple[Segments, PrivateState]:
     """Return the upload and the next private state."""
     options, step_count, layout = (
@@ -64,6 +65,7 @@ def run_local_steps(
         view.private_prior.offset_means,
         view.private_prior.head_precision,
         private.inner if is_fresh else {},
+        revision,
     )
     objective = source.create_objective(blocks, context, rng)
     upload: Segments = report_scores(objective.score_held_out(blocks), rng)

@@ -15,6 +15,9 @@ from numpy.typing import NDArray
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.problem import Arrays, HeadMode, HeldOutScores, Matrix, Vector
 
+# A run keeps its revision, so that its merges can be audited and its exported scores do not change.
+FIRST_REVISION, CURRENT_REVISION = 1, 2
+
 
 @dataclass(frozen=True)
 class RoundContext:
@@ -26,6 +29,7 @@ class RoundContext:
         offset_means, head_precision: The prior mean of the private intercepts, and the prior precision of a
             private head's difference from the shared one.
         private: The objective's `private` arrays after the bank's last round, or none if they are stale.
+        revision: The revision of the method with which the run began.
     """
 
     head: HeadMode
@@ -36,6 +40,7 @@ class RoundContext:
     offset_means: Vector
     head_precision: float
     private: Arrays
+    revision: int = CURRENT_REVISION
 
 
 class Directions(NamedTuple):

@@ -17,6 +17,7 @@ from fallowmere.bilevel.default.curvature import (
     update_curvature,
 )
 from fallowmere.bilevel.default.momentum import adapt_scale, add_step
+from fallowmere.bilevel.default.objective import FIRST_REVISION
 from fallowmere.bilevel.default.outliers import DISAGREEMENT
 from fallowmere.bilevel.default.prior import compute_prior_gradient, solve_newton_step, update_precisions
 from fallowmere.bilevel.default.settings import Settings
@@ -49,12 +50,13 @@ MIN_HEAD_PRECISION, MAX_HEAD_PRECISION = 40.0, 1e5
 
 @dataclass(frozen=True)
 class Round:
-    """The sum of `contributor_count` uploads, and the `Structure.weighting_prior_scale` of the run."""
+    """The sum of `contributor_count` uploads, and the run's WEIGHTING_PRIOR_SCALE and REVISION."""
 
     settings: Settings
     sums: Segments
     contributor_count: int
     weighting_prior_scale: float
+    revision: int
 
     @cached_property
     def means(self) -> Arrays:
@@ -210,6 +212,9 @@ def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) ->
     """Return the new values of the rows that the round has read, for the tables and histories in `arrays`."""
     settings, options = current.settings, current.settings.options
     weight = compute_mean_weight(settings, state)
+    # With too high a count, repeated examples count as new evidence, and the tables memorize them.
+    census = state.census
+    example_count = census.example_count if current.revision == FIRST_REVISION else census.lower_example_count
     changes = {}
     for name, values in settings.select_tables(arrays).items():
         table, total, history = settings.structure.tables[name], current.sums[name], f"{HISTORY}/{name}"
@@ -221,6 +226,6 @@ def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) ->
             arrays[history],
             RowValues(total.indices, np.float32(weight) * total.values),
             round_index=state.warm_rounds + state.round,
-            round_passes=current.contributor_count * weight**2 / state.census.example_count,
+            round_passes=current.contributor_count * weight**2 / example_count,
         )
     return changes

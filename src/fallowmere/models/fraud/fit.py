@@ -17,6 +17,7 @@ from fallowmere.bilevel.problem import (
     Matrix,
     Vector,
 )
+from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.encoded_rows import Center, EncodedRows, Outputs
 from fallowmere.models.fraud.inner import (
     InnerProblem,
@@ -25,7 +26,7 @@ from fallowmere.models.fraud.inner import (
     get_log_rate_ratio,
     get_offset_indices,
 )
-from fallowmere.models.fraud.likelihood import Observations
+from fallowmere.models.fraud.likelihood import Observations, RowAssignment
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS, NoisyRows
 
@@ -106,20 +107,30 @@ def create_inner_problem(
         indicators=(np.arange(1 + len(sample.sources))[:, None] == outcomes).astype(np.float32),
         weights=np.concatenate([sample.weights[batch] for batch in batches]),
         false_positive_logits=noise @ features[:-1],
+        assignment=_assign_rows(sample, sample.rows, batches),
+        confirmed_shares=sample.confirmed_shares,
     )
     return InnerProblem(observations, logits[: len(outcomes)], features)
 
 
 def create_unlabelled_problem(
-    sources: Indices, logits: Vector, features: Matrix, point: Arrays
+    sample: NoisyRows, rows: Rows, logits: Vector, features: Matrix, point: Arrays
 ) -> InnerProblem:
     """Return a problem whose rows have no outcome and no weight, so that its likelihood only predicts."""
     observations = Observations(
-        indicators=np.zeros((1 + len(sources), len(logits)), np.float32),
+        indicators=np.zeros((1 + len(sample.sources), len(logits)), np.float32),
         weights=np.zeros_like(logits),
-        false_positive_logits=point[NOISE].reshape(-1, len(features) - 1)[sources] @ features[:-1],
+        false_positive_logits=point[NOISE].reshape(-1, len(features) - 1)[sample.sources] @ features[:-1],
+        assignment=_assign_rows(sample, rows, [slice(None)]),
     )
     return InnerProblem(observations, logits, features)
+
+
+def _assign_rows(sample: NoisyRows, rows: Rows, batches: Sequence[slice]) -> RowAssignment | None:
+    if sample.assignment is None:
+        return None
+    log_ratios = [sample.assignment.get_log_ratios(sample.sources, rows[batch]) for batch in batches]
+    return RowAssignment(np.hstack(log_ratios), sample.log_masses - sample.log_odds)
 
 
 def fit_private(

@@ -10,10 +10,14 @@ proportional to
 
 The intercepts f and l are private to a bank. They also absorb the rates at which the outcomes are sampled
 (Prentice and Pyke, 1979). The source is part of the outcome, so it may depend on the label.
+
+If the source depends on the features, a_s of `fallowmere.models.fraud.source_assignment` is added to both
+exponents of outcome s. Those of a fraud are normalized again, so that z alone gives the odds of fraud.
 """
 
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
@@ -26,6 +30,13 @@ MAX_FALSE_POSITIVE_LOGIT = 5.0
 TEMPERING_EXPONENTS = np.linspace(0.1, 1, 10, dtype=np.float32)
 
 
+class RowAssignment(NamedTuple):
+    """a as [source, row], and the log sampling rate of each source's fraud labels, which f includes."""
+
+    log_ratios: Matrix
+    log_rates: Vector
+
+
 @dataclass(frozen=True)
 class Observations:
     """Rows as the likelihood sees them.
@@ -34,11 +45,16 @@ class Observations:
         indicators: [outcome, row], 1 at the recorded outcome.
         weights: Each row's coefficient in the loss.
         false_positive_logits: [source, row], b.
+        assignment: None if the source does not depend on the features.
+        confirmed_shares: For each source, the share of a fraud label's weight whose true class is not latent
+            but fraud. The Fisher informations ignore it.
     """
 
     indicators: Matrix
     weights: Vector
     false_positive_logits: Matrix
+    assignment: RowAssignment | None = None
+    confirmed_shares: Vector | None = None
 
 
 class Likelihood:
@@ -54,6 +70,9 @@ class Likelihood:
         np.minimum(observations.false_positive_logits, MAX_FALSE_POSITIVE_LOGIT, out=self._legitimate[1:])
         self._legitimate[1:] += intercepts[count:, None]
         self._legitimate[0] = 0
+        self._normalizer_slopes: Matrix | None = None
+        if observations.assignment is not None:
+            self._add_assignment(observations.assignment, intercepts[1:count])
         self._posteriors = apply_sigmoid(np.maximum(self._fraud - self._legitimate, MIN_LOG_PROBABILITY))
         joint -= joint.max(axis=0)
         np.exp(np.maximum(joint, MIN_LOG_PROBABILITY, out=joint), out=joint)
@@ -61,11 +80,27 @@ class Likelihood:
         self._outcomes = self._fraud + self._legitimate
         self._prior: Vector = self._fraud.sum(axis=0)
         self.fraud_probabilities: Vector = np.einsum("ci,ci->i", self._posteriors, self._indicators)
+        self._confirmed_loss = 0.0
+        if observations.confirmed_shares is not None:
+            shares = observations.confirmed_shares @ self._indicators[1:]
+            self._confirmed_loss = -float((self._weights * shares) @ np.log(self.fraud_probabilities))
+            self.fraud_probabilities += shares * (1 - self.fraud_probabilities)
         self.logit_gradient: Vector = self._weights * (self._prior - self.fraud_probabilities)
+
+    def _add_assignment(self, assignment: RowAssignment, intercepts: Vector) -> None:
+        """Add a to the exponents, and keep the derivative of the log-normalizer by f_1..f_S."""
+        log_shares = (intercepts - assignment.log_rates)[:, None]
+        shares = np.exp(log_shares - np.logaddexp.reduce(log_shares))
+        row_shares = shares * np.exp(assignment.log_ratios)
+        normalizers = row_shares.sum(axis=0)
+        self._fraud[1:] += assignment.log_ratios - np.log(normalizers)
+        self._legitimate[1:] += assignment.log_ratios
+        self._normalizer_slopes = row_shares / normalizers - shares
 
     def compute_loss(self) -> float:
         """Return the weighted negative log-likelihood."""
-        return -float(self._weights @ np.log(np.einsum("ci,ci->i", self._outcomes, self._indicators)))
+        probabilities = np.einsum("ci,ci->i", self._outcomes, self._indicators)
+        return self._confirmed_loss - float(self._weights @ np.log(probabilities))
 
     def compute_tempered_loss(self, null_logits: Vector) -> float:
         """Return the lowest loss of the outcome probabilities `p^t * exp(null_logits)^(1 - t)`, normalized.
@@ -89,6 +124,9 @@ class Likelihood:
     def compute_gradient(self, features: Matrix) -> Vector:
         """Return the gradient for the coefficients of `features` in z, then for the intercepts."""
         fraud = self._fraud @ self._weights - self._indicators @ (self._weights * self.fraud_probabilities)
+        if self._normalizer_slopes is not None:
+            missed = self._weights * (self._fraud[0] - self._indicators[0] * self.fraud_probabilities)
+            fraud[1:] -= self._normalizer_slopes @ (self.logit_gradient - missed)
         return np.concatenate([features @ self.logit_gradient, fraud, self._legitimate_gradient.sum(axis=1)])
 
     @cached_property
@@ -103,7 +141,20 @@ class Likelihood:
         return self._weights * information
 
     def compute_information(self, features: Matrix) -> Matrix:
-        """Return the Fisher information for the parameters of `compute_gradient`."""
+        """Return the Fisher information for the parameters of `compute_gradient`.
+
+        A change of the log-normalizer counts as the opposite change of z, although it omits outcome 0.
+        """
+        if self._normalizer_slopes is None:
+            return self._compute_unnormalized_information(features)
+        count = len(self._normalizer_slopes)
+        information = self._compute_unnormalized_information(np.vstack([-self._normalizer_slopes, features]))
+        intercepts = slice(count + len(features) + 1, 2 * count + len(features) + 1)
+        information[intercepts] += information[:count]
+        information[:, intercepts] += information[:, :count]
+        return information[count:, count:]
+
+    def _compute_unnormalized_information(self, features: Matrix) -> Matrix:
         count, weighted = len(self._indicators), self._joint * self._weights
         scaled = features * np.sqrt(self.logit_curvatures)
         cross = features @ (weighted.reshape(2, count, -1) * self._scores).reshape(2 * count, -1).T

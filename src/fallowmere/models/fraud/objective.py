@@ -9,6 +9,7 @@ Hessians are replaced by Fisher informations. All encoder terms share one backwa
 
 import math
 import zlib
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -43,7 +44,6 @@ from fallowmere.models.fraud.sampling import (
 from fallowmere.models.fraud.source_weights import (
     compute_effective_share,
     compute_weighting_direction,
-    differentiate_false_positive_penalty,
     differentiate_uncorrected_loss,
 )
 from fallowmere.models.fraud.trusted import TrustedSample
@@ -133,10 +133,7 @@ class FraudObjective:
         head[0] *= self._network.head_scales[0]
         head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
         noise = np.zeros_like(point[NOISE])
-        noise_gradient = batch.likelihood.false_positive_gradient + differentiate_false_positive_penalty(
-            batch.problem.observations, self._context.weighting[sources]
-        )
-        noise.reshape(-1, len(features))[sources] = noise_gradient @ features.T
+        noise.reshape(-1, len(features))[sources] = batch.likelihood.false_positive_gradient @ features.T
         dense = {
             ENCODER: encoder,
             HEAD: head.ravel(),
@@ -163,7 +160,7 @@ class FraudObjective:
 
     def compute_validation_loss(self, point: Arrays) -> float:
         """Return the tempered loss on a fixed sample of the held-out noisy rows."""
-        sample = draw_validation_rows(self._bank.train)
+        sample = replace(draw_validation_rows(self._bank.train), assignment=self._noisy.assignment)
         outputs = self._run_forward(point, sample.rows)
         problem = create_inner_problem(sample, [slice(None)], outputs.logits, outputs.features, point)
         shifts = np.tile(sample.log_masses - self._noisy.log_masses, 2)
@@ -205,7 +202,7 @@ class FraudObjective:
         noisy, trusted = self._noisy, self._trusted
         rows = concatenate_rows([noisy.rows[np.flatnonzero(noisy.outcomes)], trusted.rows])
         outputs = self._run_forward(point, rows)
-        problem = create_unlabelled_problem(noisy.sources, outputs.logits, outputs.features, point)
+        problem = create_unlabelled_problem(noisy, rows, outputs.logits, outputs.features, point)
         logits, probabilities = problem.evaluate(self._own).predict_fraud_labels()
         return differentiate_uncorrected_loss(
             noisy, trusted, logits, probabilities, outputs.embedding_indices

@@ -6,14 +6,19 @@ from dataclasses import dataclass
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar
-from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.default.objective import FIRST_REVISION, RoundContext
 from fallowmere.bilevel.problem import CORRECTION, HEAD, POSITIVE_RATIO, Arrays
 from fallowmere.models.fraud.encoded_rows import EncodedRows
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
 from fallowmere.models.fraud.inner import get_log_rate_ratio
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.objective import FraudObjective
-from fallowmere.models.fraud.sampling import NoisyRows, compute_source_rates, draw_noisy_rows
+from fallowmere.models.fraud.sampling import (
+    NoisyRows,
+    add_source_model,
+    compute_source_rates,
+    draw_noisy_rows,
+)
 from fallowmere.models.stratified import StratifiedProblem
 
 CHUNK_ROW_COUNT = 1000  # Activations of this many rows stay in the processor's cache.
@@ -46,6 +51,8 @@ class FraudProblem(StratifiedProblem):
         counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
         rates = compute_source_rates(train, context.weighting, context.offset_means, counts[0])
         sample = draw_noisy_rows(train, rates, *counts, rng)
+        if context.revision != FIRST_REVISION:
+            sample = add_source_model(sample, train, context)
         rows = EncodedRows(self.network, sample.rows, context.tables)
         return (
             sample,

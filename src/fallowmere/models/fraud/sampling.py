@@ -1,16 +1,17 @@
 """Draws a bank's rows for the likelihood. The source weights set the rate at which fraud labels are drawn."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.default.objective import FIRST_REVISION, RoundContext
 from fallowmere.bilevel.default.stopping import MAX_VALIDATION_EXAMPLES, VALIDATION_SHARE
 from fallowmere.bilevel.problem import Vector
 from fallowmere.data.bank import StratifiedRows
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.network import Indices
+from fallowmere.models.fraud.source_assignment import SourceAssignment, estimate_source_assignment
 from fallowmere.models.stratified import apply_sigmoid
 
 MAX_SOURCE_COUNT = 32  # Sources are ranked, so up to this many have parameters of their own.
@@ -32,6 +33,8 @@ class NoisyRows:
         example_count: The effective number of fraud labels (Kish, 1965).
         log_masses: For each source, the logarithm of its total weight over that of the legitimate labels.
         log_odds: The same in the bank's table.
+        assignment: Which rows each source labels, or None if that does not depend on the features.
+        confirmed_shares: See `fallowmere.models.fraud.likelihood.Observations`.
     """
 
     rows: Rows
@@ -41,6 +44,8 @@ class NoisyRows:
     example_count: float
     log_masses: Vector
     log_odds: Vector
+    assignment: SourceAssignment | None = None
+    confirmed_shares: Vector | None = None
 
     @property
     def shares(self) -> Vector:
@@ -75,7 +80,26 @@ def draw_training_rows(table: StratifiedRows, context: RoundContext, rng: np.ran
     """Return the rows of one round, none of which is held out."""
     options = context.options
     rates = compute_source_rates(table, context.weighting, context.offset_means, options.fraud_rows)
-    return draw_noisy_rows(table, rates, options.fraud_rows, options.legitimate_rows, rng, is_held_out=False)
+    sample = draw_noisy_rows(
+        table, rates, options.fraud_rows, options.legitimate_rows, rng, is_held_out=False
+    )
+    return add_source_model(sample, table, context)
+
+
+def add_source_model(sample: NoisyRows, table: StratifiedRows, context: RoundContext) -> NoisyRows:
+    """Return `sample` with its `assignment` and `confirmed_shares`.
+
+    The noisy labels alone can swap the latent classes: errors that several sources share become the frauds,
+    and a clean source's frauds become its false positives. The source weights show which source is clean, so
+    the part of a weight above the mean weight of the weighted fraud labels counts as a confirmed fraud.
+    """
+    weights = convert_source_logits(context.weighting[sample.sources])
+    masses = weights * np.exp(sample.log_odds)
+    mean_weight = masses @ weights / (masses.sum() or 1)
+    assignment = (
+        None if context.revision == FIRST_REVISION else estimate_source_assignment(table, MAX_SOURCE_COUNT)
+    )
+    return replace(sample, assignment=assignment, confirmed_shares=np.maximum(1 - mean_weight / weights, 0))
 
 
 def draw_validation_rows(table: StratifiedRows) -> NoisyRows:
