@@ -163,6 +163,15 @@ def test_bank_that_declines_for_its_budget_gets_the_outcome_of_its_payload():
     assert session.advance(script.now)[:1] == [SendOutcome(1)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small budget has no connection reserve")
+def test_control_bytes_of_a_small_budget_stay_charged_after_an_aggregator_crashes():
+    script = start_round(budget_bytes=1_000_000)
+    script.cores["right"].meter_bytes("z", 2200, script.now)
+    script.cores["right"] = AggregatorCore(script.policy, "right again")
+    script.advance(3)
+    assert script.get_status().usage_by_bank.get("z") == 2200
+
+
 def test_query_for_the_leaders_round_adds_no_bank_to_the_status():
     script = start_round()
     query_id = script.cores["left"].open_query("")

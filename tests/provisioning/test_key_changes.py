@@ -97,6 +97,15 @@ def test_new_run_gets_a_category_key_that_a_departed_bank_lacks(output, is_revok
     assert load_member(output, "bank-a").load_category_key() == key
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undone edit looks like a third run")
+def test_undone_edit_of_the_training_settings_restores_the_category_key(output):
+    key = load_member(output, "bank-a").load_category_key()
+    revoke_members(output, ["bank-b"])
+    provision(create_run(training=TrainingSettings(seed=1)), output)
+    provision(create_run(), output)
+    assert load_member(output, "bank-a").load_category_key() == key
+
+
 def test_warm_start_keeps_the_category_key_unless_it_is_replaced_on_request(output):
     former_key = load_member(output, "bank-a").load_category_key()
     revoke_members(output, ["bank-b"])
