@@ -1,4 +1,4 @@
-# One timestamp was several categories
+# One timestamp is several categories (open)
 
 Found by the independent tester of a bank's commands (a model).
 
@@ -6,8 +6,12 @@ Found by the independent tester of a bank's commands (a model).
 
 **Cause.** Only times in UTC had a common spelling. Arrow writes `+0100`, pandas `+01:00`, and Spark converts to UTC.
 
-**Fix.** A time with an offset is converted to UTC. Models of 9d71605 keep their spellings.
+**Failed fix.** ec90021 converted a time with an offset to UTC. The independent tester of rows (a model) showed that this also
+respelled the categories of models that e486f15 had stored: the average precision of one fell from 0.46 to 0.06 on an unchanged
+table. That is worse than the bug, which needs a change of format, so the commit is reverted. The same tester found that the
+held-out rows move when such a table is rewritten as CSV, with or without ec90021.
 
-**Cost.** A model of e486f15 that was trained on such timestamps now takes them for unseen values, and must be trained again.
+**Not tried.** Convert only under `encoding_version` 3. Records hold the hashes of two spellings, and would need a third.
 
-**Test.** `test_spellings_are_one_category` in `tests/data/test_unified_spellings.py`.
+**Tests.** In `tests/data/test_unified_spellings.py`: `test_zoned_timestamp_keeps_the_hash_of_stored_models`, and
+`test_zoned_timestamps_are_one_category`, which is expected to fail.

@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fallowmere.data.columns import encode_categories, hash_categories
+from fallowmere.data.rows import hash_category
 from fallowmere.data.tables import read_batches
 
 KEY = UUID("8f14e45f-ceea-467f-a0e6-1b2c3d4e5f60")
@@ -42,10 +43,8 @@ def hash_value(tmp_path, value):
         [1.5, "1,5"],
         [TIME, "2024-03-01 10:45:00", "2024-03-01T10:45:00.000Z", "2024-03-01 10:45:00+00:00"],
         [TIME.time(), "10:45:00"],
-        [TIME, pa.array([TIME], pa.timestamp("us", "Europe/Berlin")), "2024-03-01 11:45:00+01:00"],
-        [TIME.date(), "2024-02-29T19:00:00.000-05:00", "2024-03-01 01:00:00 +0100"],
     ],
-    ids=range(15),
+    ids=range(13),
 )
 def test_spellings_are_one_category(tmp_path, spellings):
     assert len({hash_value(tmp_path, value) for value in spellings}) == 1
@@ -71,3 +70,20 @@ def test_distinct_values_stay_distinct(tmp_path):
         "10:45:10",
     ]
     assert len({hash_value(tmp_path, value) for value in values}) == len(values)
+
+
+@pytest.mark.xfail(strict=True, reason="only timestamps in UTC have a common spelling")
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        [TIME, pa.array([TIME], pa.timestamp("us", "Europe/Berlin")), "2024-03-01 11:45:00+01:00"],
+        [TIME.date(), "2024-02-29T19:00:00.000-05:00", "2024-03-01 01:00:00 +0100"],
+    ],
+)
+def test_zoned_timestamps_are_one_category(tmp_path, spellings):
+    assert len({hash_value(tmp_path, value) for value in spellings}) == 1
+
+
+@pytest.mark.parametrize("text", ["2024-03-01 11:45:00+01:00", "2024-03-01 01:00:00+0100"])
+def test_zoned_timestamp_keeps_the_hash_of_stored_models(tmp_path, text):
+    assert hash_value(tmp_path, text) == hash_category(text, seed=0)

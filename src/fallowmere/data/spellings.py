@@ -5,8 +5,6 @@ Models whose scaling has no `encoding_version` were trained without this step, a
 
 import re
 import unicodedata
-from contextlib import suppress
-from datetime import UTC, datetime
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -29,7 +27,6 @@ _DECIMAL_COMMA = re.compile(r"-?\d+,\d+", re.ASCII)
 _TIME = re.compile(
     r"(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d:\d\d:\d\d(?:\.\d+)?)(?:Z| UTC| ?\+00(?::?00)?)?", re.ASCII
 )
-_ZONED_TIME = re.compile(r"(\d{4}-\d\d-\d\d[ T]\d\d:\d\d:\d\d)(\.\d+)? ?([-+]\d\d(?::?\d\d)?)", re.ASCII)
 
 
 def unify_spellings(
@@ -66,11 +63,7 @@ def unify_spelling(text: str) -> str:
     text = " ".join(text.split())
     if _POINT_GROUPS.fullmatch(text) and not IPV4_ADDRESS.fullmatch(text):
         return text.replace(".", "")
-    if match := _ZONED_TIME.fullmatch(text):
-        with suppress(ValueError, OverflowError):  # Text that only looks like a time stays as it is.
-            utc_time = datetime.fromisoformat(match[1] + match[3]).astimezone(UTC)
-            text = f"{utc_time.replace(tzinfo=None)}{match[2] or ''}"
     if match := _TIME.fullmatch(text):
         time = match[2].rstrip("0").removesuffix(".") if "." in match[2] else match[2]
-        return f"{match[1]} {time}".removesuffix(" 00:00:00") if match[1] else time
+        return f"{match[1]} {time}" if match[1] else time
     return text
