@@ -10,7 +10,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT, ROUNDED_NULL_CODES, Records
+from fallowmere.data.rows import (
+    FINE_BUCKET_COUNT,
+    HASH_BUCKET_COUNT,
+    ROUNDED_NULL_CODES,
+    Records,
+    restore_round_amounts,
+)
 from fallowmere.data.schema import Schema
 
 Vector = NDArray[np.float64]
@@ -117,8 +123,11 @@ def count_values(column: NDArray[np.float32]) -> ValueCounts:
     """
     distinct, counts = np.unique(column[np.isfinite(column)], return_counts=True)
     values, is_sentinel = distinct.astype(np.float64), np.zeros(len(distinct), np.bool_)
+    # The amount 100,000,000 is one float32 beyond the code 99,999,999, which must still count as the extreme.
+    restored = restore_round_amounts(distinct)
+    is_beside_code = (restored != distinct) & np.isin(restored, distinct[np.isin(distinct, NULL_CODES)])
     for end in (0, -1, 0, -1):
-        indices = np.flatnonzero(~is_sentinel)
+        indices = np.flatnonzero(~is_sentinel & ~is_beside_code)
         if len(indices) < 3 or counts[indices[end]] < max(_MIN_SENTINEL_SHARE * counts.sum(), 3):
             continue
         value, others = values[indices[end]], values[np.delete(indices, end)]
