@@ -18,7 +18,10 @@ _TOTAL_LABEL = rf"({_SUBTOTAL_LABEL}|totals?|total[ei]|totaa?l|sum|summe|summa|s
 # The last of a spreadsheet's subtotals, such as `online Total`, or a statistic that follows the total.
 _SUMMARY_LABEL = r".+ (total|subtotal|ergebnis)|average|mean|median|count|minimum|maximum|mittelwert|anzahl"
 # Subtotals that could be merchants: `Total`, `online Total`, `Total for online`. The groups capture `online`.
-_GROUP_WORD = r"(?:(?:sub-?)?totals?|total[ei]|totaal|sum|summe|suma|gesamt|ergebnis|average|count)"
+_GROUP_WORD = (
+    r"(?:(?:sub-?|sous-)?totals?|total[ei]|totaal|sum|(?:zwischen|gesamt)?summe|suma|gesamt"
+    r"|(?:gesamt)?ergebnis|average|count)"
+)
 _GROUP_LABEL = rf"(?i)^\s*(?:(.+?)[\s:-]+{_GROUP_WORD}|{_GROUP_WORD}(?:[\s:-]+(?:for |of )?(.+?))?)[\s:]*$"
 _NUMBER = re.compile(rf"[-+(]?[\d.,{GROUP_SEPARATORS}]*(e[-+]?\d+)?[-)]?", re.IGNORECASE)
 # With fewer terms, a value can be their sum by chance.
