@@ -1,6 +1,7 @@
 """Which rows are held out of training. A row's content decides, not its position."""
 
 import re
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
@@ -47,20 +48,36 @@ def list_splits(validation_path: Path, schema: Schema) -> list[NDArray[np.bool_]
     stored_keys, text_keys = np.hstack(
         [np.empty((2, 0), np.uint64), *(_hash_features(batch, schema) for batch in batches)]
     )
-    keys = [_number_equal_keys(stored_keys.copy()), _separate_rows(validation_path, schema, stored_keys)]
-    has_uuids = (stored_keys != text_keys).any()
-    keys.append(_separate_rows(validation_path, schema, text_keys) if has_uuids else keys[-1])
+    keys = [
+        _number_equal_keys(stored_keys.copy()),
+        _separate_rows(validation_path, schema, stored_keys, _add_first_distinct_column),
+        _separate_rows(validation_path, schema, text_keys, _add_row_ids),
+    ]
     return list(_mix_bits(np.array(keys)) < np.uint64(HELD_OUT_SHARE * 2**64))
 
 
-def _separate_rows(table_path: Path, schema: Schema, keys: Keys) -> Keys:
+def _separate_rows(
+    table_path: Path,
+    schema: Schema,
+    keys: Keys,
+    add_ids: Callable[[Path, Schema, Keys, NDArray[np.bool_]], Keys],
+) -> Keys:
     """Return a copy of `keys` in which the rows of each frequent key differ."""
     _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
     keys = keys.copy()
     if (is_frequent := counts[indices] > MAX_UNSPLIT_ROW_COUNT).any():
-        keys[is_frequent] = _number_equal_keys(
-            _add_row_ids(table_path, schema, keys[is_frequent], is_frequent)
-        )
+        keys[is_frequent] = _number_equal_keys(add_ids(table_path, schema, keys[is_frequent], is_frequent))
+    return keys
+
+
+def _add_first_distinct_column(table_path: Path, schema: Schema, keys: Keys, mask: NDArray[np.bool_]) -> Keys:
+    """Like `_add_row_ids`, for version 2: the id is the first column in which most rows of `mask` differ."""
+    for name in list_column_names(table_path, schema):
+        if name not in schema.feature_columns:
+            with suppress(ColumnError, DuplicateColumnError):
+                hashes = _hash_column(table_path, schema, name)[mask]
+                if 2 * len(np.unique(hashes)) > len(hashes):
+                    return keys + hashes
     return keys
 
 
@@ -69,7 +86,10 @@ def _add_row_ids(table_path: Path, schema: Schema, keys: Keys, mask: NDArray[np.
 
     An id tells most of these rows apart. Names take precedence over contents, which change with the table.
     """
-    names = sorted(map(normalize_column_name, list_column_names(table_path, schema)), key=_rank_id_name)
+    names = sorted(
+        map(normalize_column_name, list_column_names(table_path, schema)),
+        key=lambda name: (_rank_id_name(name), name),
+    )
     excluded_names = set(map(normalize_column_name, (*schema.feature_columns, schema.label, schema.source)))
     best_keys, best_count = keys, len(keys) // 2
     for _, candidates in groupby((name for name in names if name not in excluded_names), _rank_id_name):
