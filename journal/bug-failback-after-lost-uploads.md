@@ -17,5 +17,7 @@ aggregator ranks last. One small loss does not count, so that banks still return
 **Second check.** Another independent tester (a model) cut each connection after 12 kB of downlink: each cut assignment is charged as
 an upload, and a tight budget gave 2 rounds instead of 4. Counting every lost
 connection was considered and not built, because two restarts of an aggregator would drive its idle banks away for good.
-A connection now counts if it ends between the first blob of a notice and that notice.
+A connection now counts if it ends during a notice's blobs. The first version, 3a05f2e, needed one whole
+frame, and its test injected one. A third tester (a model) showed that the script still failed, because a small view is one frame.
+The bank now counts the bytes since the last frame.
 `test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads` shows it.

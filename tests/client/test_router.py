@@ -12,7 +12,7 @@ from fallowmere.client.meter import Meter
 from fallowmere.client.router import open_router
 from fallowmere.cluster.addresses import PortReservations
 from fallowmere.config import AggregatorConfig, load_node
-from fallowmere.protocol.bank_messages import Chunk, Heartbeat, Offer
+from fallowmere.protocol.bank_messages import Heartbeat, Offer
 from fallowmere.protocol.routing import SilenceEstimator, rank_aggregators
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.transport.diagnosis import UplinkTimeoutError
@@ -36,6 +36,7 @@ class ScriptedAggregator:
     async def handle_connection(self, request):
         await self.is_running.wait()
         self.connection_count += 1
+        self.transport = request.transport
         socket = web.WebSocketResponse()
         await socket.prepare(request)
         with suppress(ConnectionError):
@@ -121,9 +122,10 @@ async def test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads(clus
 async def test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads(cluster):
     router, first, second = cluster
     for _ in range(2):
-        channel = await wait_for_aggregator(router, first)
-        channel._handle_message(Chunk(memoryview(bytes(12_000)), is_last=False))
-        channel.fail(ConnectionResetError())
+        await wait_for_aggregator(router, first)
+        # The first 12,000 bytes of a binary WebSocket frame of 120,000.
+        first.transport.write(b"\x82\x7f" + (120_000).to_bytes(8) + bytes(12_000))
+        first.transport.close()
         channel = await wait_for_aggregator(router, second)
         notice = asyncio.gather(channel.receive_notice(), return_exceptions=True)
     assert not (await asyncio.wait([notice], timeout=4))[0]

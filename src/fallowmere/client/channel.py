@@ -29,6 +29,7 @@ MIN_UPLOAD_BYTES_PER_SECOND = 2000
 # The channel ends if the aggregator reports for this long that no byte of an outstanding request arrives.
 UPLINK_TIMEOUT_SECONDS = 10.0
 
+_MAX_CONTROL_FRAME_BYTES = 1000
 _CLOSE_TIMEOUT_SECONDS = 0.01
 _FIRST_HEARTBEAT_SECONDS = 5.0
 
@@ -67,6 +68,7 @@ class Channel:
         self._changes = Signal()
         self._heartbeat = messages.Heartbeat(_FIRST_HEARTBEAT_SECONDS, is_serving=False)
         self._received_at = time.monotonic()
+        self._partial_frame_bytes = 0
         self._partial_blob = bytearray()
         self._blobs: Blobs = {}
         self._notices: deque[tuple[messages.Notice, Blobs]] = deque()
@@ -88,6 +90,8 @@ class Channel:
                 group.create_task(self._raise_error())
                 while True:
                     frame = await self._socket.receive()
+                    if frame.type in (aiohttp.WSMsgType.BINARY, aiohttp.WSMsgType.PONG):
+                        self._partial_frame_bytes = 0
                     if frame.type is aiohttp.WSMsgType.PONG:
                         self._check_uplink(bytes(frame.data))
                     else:
@@ -113,8 +117,9 @@ class Channel:
         elif not self._heartbeat.is_serving:
             self.fail(RefusalError(Reason.UNAVAILABLE, "the aggregator has no leader or is suspended"))
 
-    def note_received_bytes(self) -> None:
+    def note_received_bytes(self, byte_count: int) -> None:
         """Restart the timeout: bytes have arrived, if not yet a whole message."""
+        self._partial_frame_bytes += byte_count
         was_late = self._get_remaining_seconds() <= 0
         self._observe_silence()
         self._received_at = time.monotonic()
@@ -205,8 +210,8 @@ class Channel:
 
     @property
     def has_partial_notice(self) -> bool:
-        """Whether blobs of a notice have arrived, and the notice has not."""
-        return bool(self._partial_blob or self._blobs)
+        """Whether bytes of a notice's blobs have arrived, and the notice has not."""
+        return bool(self._partial_blob or self._blobs) or self._partial_frame_bytes > _MAX_CONTROL_FRAME_BYTES
 
     def _handle_message(self, message: messages.Response) -> None:
         if isinstance(message, messages.Chunk):

@@ -125,9 +125,9 @@ class Endpoint:
             self._gate.count_bytes(self.name, byte_count)
             self._sent_bytes += byte_count
 
-        def note_received_bytes() -> None:
+        def note_received_bytes(byte_count: int) -> None:
             if self.channel and not self.channel.error:
-                self.channel.note_received_bytes()
+                self.channel.note_received_bytes(byte_count)
 
         node = self._node
         return create_session(

@@ -63,7 +63,7 @@ def create_session(
     server_role: Role,
     proxy: str | None = None,
     on_bytes_sent: Callable[[int], None] | None = None,
-    on_receive: Callable[[], None] | None = None,
+    on_receive: Callable[[int], None] | None = None,
     timeout: aiohttp.ClientTimeout = DEFAULT_TIMEOUT,
     raises_refusals: bool = False,
 ) -> aiohttp.ClientSession:
@@ -73,7 +73,7 @@ def create_session(
         proxy: The `http[s]://[user:password@]host:port` URL of a proxy that tunnels HTTPS with CONNECT.
         on_bytes_sent: Gets the size of each write to a socket before it happens. It may raise a
             `FallowmereError` to prevent the write, which fails the request with a connection error.
-        on_receive: With `on_bytes_sent`, is called whenever bytes arrive.
+        on_receive: With `on_bytes_sent`, is called with the size of each read.
         raises_refusals: Apply `raise_for_refusal` to every response, such as that to a WebSocket handshake.
     """
 

@@ -18,7 +18,7 @@ class SendMeteredSocket(socket.socket):
     """Calls `on_bytes_sent(byte_count)` before those bytes reach the kernel.
 
     If the callback raises a `FallowmereError`, the bytes are not sent and the connection fails.
-    It calls `on_receive()` for each read, which shows progress long before a whole TLS record has arrived.
+    It calls `on_receive(byte_count)` for each read, which shows progress before a TLS record is complete.
     """
 
     def __init__(
@@ -27,7 +27,7 @@ class SendMeteredSocket(socket.socket):
         kind: int,
         protocol: int,
         on_bytes_sent: Callable[[int], None],
-        on_receive: Callable[[], None] | None = None,
+        on_receive: Callable[[int], None] | None = None,
     ) -> None:
         super().__init__(family, kind, protocol)
         self._on_bytes_sent = on_bytes_sent
@@ -57,7 +57,7 @@ class SendMeteredSocket(socket.socket):
         """Receive bytes; asyncio's TLS layer reads only through this method."""
         byte_count = super().recv_into(*args, **kwargs)
         if self._on_receive is not None:
-            self._on_receive()
+            self._on_receive(byte_count)
         return byte_count
 
 
