@@ -34,9 +34,9 @@ def create_schema(numeric_count=2, categorical_count=1):
     )
 
 
-def write_banks(directory, banks, column_count, is_noisy):
+def write_banks(directory, banks, column_count, is_noisy, seed=0):
     """Fraud depends on the first column alone. `banks` has each bank's intercept and trusted row count."""
-    rng = np.random.default_rng(0)
+    rng = np.random.default_rng(seed)
     (directory / "schema.json").write_bytes(msgspec.json.encode(create_schema(column_count, 2)))
     for bank, (intercept, trusted_count) in banks.items():
         (directory / bank).mkdir()

@@ -1,13 +1,20 @@
 """The category tables must not memorize the few heavily weighted labels that every round reads."""
 
+import pytest
+
 from tests.models.test_fraud_model import write_banks
 from tests.support.synthetic_banks import run_simulator
 
+HIGH_CENSUS = pytest.mark.xfail(raises=AssertionError, reason="the census of four banks is far too high")
 
-def test_run_with_mostly_false_labels_keeps_its_quality_until_the_end(tmp_path):
+
+@pytest.mark.parametrize(
+    ("data_seed", "seeds"), [(0, range(1, 5)), pytest.param(23, [23], marks=HIGH_CENSUS)]
+)
+def test_run_with_mostly_false_labels_keeps_its_quality_until_the_end(tmp_path, data_seed, seeds):
     banks = {"rare": (-7.5, 15_000), "typical": (-6, 2000), "frequent": (-5, 15_000), "untrusted": (-6, 1)}
-    write_banks(tmp_path, banks, 2, is_noisy=True)
-    for seed in range(1, 5):
+    write_banks(tmp_path, banks, 2, is_noisy=True, seed=data_seed)
+    for seed in seeds:
         early, final = (
             run_simulator(tmp_path, count, head="global", seed=seed).evaluate() for count in (25, 150)
         )
