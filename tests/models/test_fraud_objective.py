@@ -40,8 +40,8 @@ def test_gradient_of_the_likelihood_matches_finite_differences(parameters, has_s
     problem = create_problem(np.arange(ROW_COUNT) % 3, np.linspace(0.5, 2, ROW_COUNT, dtype=np.float32))
     if has_source_model:
         log_ratios = np.random.default_rng(2).standard_normal((SOURCE_COUNT, ROW_COUNT), np.float32)
-        assignment, shares = RowAssignment(log_ratios, np.float32([1, -1])), np.float32([0.4, 0])
-        observations = replace(problem.observations, assignment=assignment, confirmed_shares=shares)
+        assignment = RowAssignment(log_ratios, np.float32([1, -1]))
+        observations = replace(problem.observations, assignment=assignment)
         problem = replace(problem, observations=observations)
     expected = [
         (

@@ -15,6 +15,9 @@ from tests.support.synthetic_banks import run_simulator, write_consortium
 SOURCE_RULES = {
     "by_channel": lambda columns: columns["channel"],
     "by_channel_for_frauds": lambda columns: np.where(columns["label"], columns["channel"], "undisputed"),
+    "by_channel_for_legitimate_rows": lambda columns: np.where(
+        columns["label"], np.roll(columns["channel"], 1), columns["channel"]
+    ),
     "by_amount": lambda columns: np.where(columns["n1"] > 0.6, "review", "chargeback"),
 }
 

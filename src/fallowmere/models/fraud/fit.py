@@ -108,7 +108,6 @@ def create_inner_problem(
         weights=np.concatenate([sample.weights[batch] for batch in batches]),
         false_positive_logits=noise @ features[:-1],
         assignment=_assign_rows(sample, sample.rows, batches),
-        confirmed_shares=sample.confirmed_shares,
     )
     return InnerProblem(observations, logits[: len(outcomes)], features)
 

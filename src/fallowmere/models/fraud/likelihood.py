@@ -46,15 +46,12 @@ class Observations:
         weights: Each row's coefficient in the loss.
         false_positive_logits: [source, row], b.
         assignment: None if the source does not depend on the features.
-        confirmed_shares: For each source, the share of a fraud label's weight whose true class is not latent
-            but fraud. The Fisher informations ignore it.
     """
 
     indicators: Matrix
     weights: Vector
     false_positive_logits: Matrix
     assignment: RowAssignment | None = None
-    confirmed_shares: Vector | None = None
 
 
 class Likelihood:
@@ -80,11 +77,6 @@ class Likelihood:
         self._outcomes = self._fraud + self._legitimate
         self._prior: Vector = self._fraud.sum(axis=0)
         self.fraud_probabilities: Vector = np.einsum("ci,ci->i", self._posteriors, self._indicators)
-        self._confirmed_loss = 0.0
-        if observations.confirmed_shares is not None:
-            shares = observations.confirmed_shares @ self._indicators[1:]
-            self._confirmed_loss = -float((self._weights * shares) @ np.log(self.fraud_probabilities))
-            self.fraud_probabilities += shares * (1 - self.fraud_probabilities)
         self.logit_gradient: Vector = self._weights * (self._prior - self.fraud_probabilities)
 
     def _add_assignment(self, assignment: RowAssignment, intercepts: Vector) -> None:
@@ -99,8 +91,7 @@ class Likelihood:
 
     def compute_loss(self) -> float:
         """Return the weighted negative log-likelihood."""
-        probabilities = np.einsum("ci,ci->i", self._outcomes, self._indicators)
-        return self._confirmed_loss - float(self._weights @ np.log(probabilities))
+        return -float(self._weights @ np.log(np.einsum("ci,ci->i", self._outcomes, self._indicators)))
 
     def compute_tempered_loss(self, null_logits: Vector) -> float:
         """Return the lowest loss of the outcome probabilities `p^t * exp(null_logits)^(1 - t)`, normalized.

@@ -44,6 +44,7 @@ from fallowmere.models.fraud.sampling import (
 from fallowmere.models.fraud.source_weights import (
     compute_effective_share,
     compute_weighting_direction,
+    differentiate_false_positive_penalty,
     differentiate_uncorrected_loss,
 )
 from fallowmere.models.fraud.trusted import TrustedSample
@@ -133,7 +134,10 @@ class FraudObjective:
         head[0] *= self._network.head_scales[0]
         head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
         noise = np.zeros_like(point[NOISE])
-        noise.reshape(-1, len(features))[sources] = batch.likelihood.false_positive_gradient @ features.T
+        noise_gradient = batch.likelihood.false_positive_gradient + differentiate_false_positive_penalty(
+            batch.problem.observations, self._context.weighting[sources]
+        )
+        noise.reshape(-1, len(features))[sources] = noise_gradient @ features.T
         dense = {
             ENCODER: encoder,
             HEAD: head.ravel(),

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar
-from fallowmere.bilevel.default.objective import FIRST_REVISION, RoundContext
+from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.problem import CORRECTION, HEAD, POSITIVE_RATIO, Arrays
 from fallowmere.models.fraud.encoded_rows import EncodedRows
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
@@ -50,9 +50,7 @@ class FraudProblem(StratifiedProblem):
         """Fit the private parameters on many more rows than a round has."""
         counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
         rates = compute_source_rates(train, context.weighting, context.offset_means, counts[0])
-        sample = draw_noisy_rows(train, rates, *counts, rng)
-        if context.revision != FIRST_REVISION:
-            sample = add_source_model(sample, train, context)
+        sample = add_source_model(draw_noisy_rows(train, rates, *counts, rng), train, context)
         rows = EncodedRows(self.network, sample.rows, context.tables)
         return (
             sample,

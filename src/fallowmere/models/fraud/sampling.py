@@ -34,7 +34,6 @@ class NoisyRows:
         log_masses: For each source, the logarithm of its total weight over that of the legitimate labels.
         log_odds: The same in the bank's table.
         assignment: Which rows each source labels, or None if that does not depend on the features.
-        confirmed_shares: See `fallowmere.models.fraud.likelihood.Observations`.
     """
 
     rows: Rows
@@ -45,7 +44,6 @@ class NoisyRows:
     log_masses: Vector
     log_odds: Vector
     assignment: SourceAssignment | None = None
-    confirmed_shares: Vector | None = None
 
     @property
     def shares(self) -> Vector:
@@ -87,19 +85,10 @@ def draw_training_rows(table: StratifiedRows, context: RoundContext, rng: np.ran
 
 
 def add_source_model(sample: NoisyRows, table: StratifiedRows, context: RoundContext) -> NoisyRows:
-    """Return `sample` with its `assignment` and `confirmed_shares`.
-
-    The noisy labels alone can swap the latent classes: errors that several sources share become the frauds,
-    and a clean source's frauds become its false positives. The source weights show which source is clean, so
-    the part of a weight above the mean weight of the weighted fraud labels counts as a confirmed fraud.
-    """
-    weights = convert_source_logits(context.weighting[sample.sources])
-    masses = weights * np.exp(sample.log_odds)
-    mean_weight = masses @ weights / (masses.sum() or 1)
-    assignment = (
-        None if context.revision == FIRST_REVISION else estimate_source_assignment(table, MAX_SOURCE_COUNT)
-    )
-    return replace(sample, assignment=assignment, confirmed_shares=np.maximum(1 - mean_weight / weights, 0))
+    """Return `sample` with its `assignment`, unless the run began before that was estimated."""
+    if context.revision == FIRST_REVISION:
+        return sample
+    return replace(sample, assignment=estimate_source_assignment(table, MAX_SOURCE_COUNT))
 
 
 def draw_validation_rows(table: StratifiedRows) -> NoisyRows:

@@ -85,12 +85,18 @@ def estimate_source_assignment(table: StratifiedRows, max_source_count: int) -> 
     covered_count = sum(
         stratum.row_count for stratum in table.strata if stratum.label and stratum.source in sources
     )
+    frauds = table.sample(rng, counts[0], 0)
     if 2 * covered_count < table.positive_count:
-        return _estimate_from_fraud_labels(table.sample(rng, counts[0], 0), legitimate, source_count)
+        return _estimate_from_fraud_labels(frauds, legitimate, source_count)
     column_count = 1 + legitimate.categorical.shape[1] + legitimate.numeric.shape[1]
     tables = (_ContingencyTable(legitimate, index, source_count) for index in range(column_count))
     best = max(tables, key=_ContingencyTable.compute_gain)
-    return best.create_assignment() if best.compute_gain() > MIN_GAIN else None
+    if best.compute_gain() <= MIN_GAIN:
+        return None
+    # The sources of the fraud labels may follow another rule than those of the legitimate ones.
+    assignment = best.create_assignment()
+    log_ratios = assignment.get_log_ratios(np.arange(source_count), frauds)
+    return assignment if log_ratios[frauds.source % source_count, np.arange(len(frauds))].mean() > 0 else None
 
 
 def _estimate_from_fraud_labels(frauds: Rows, legitimate: Rows, source_count: int) -> SourceAssignment | None:

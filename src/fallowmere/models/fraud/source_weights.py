@@ -17,6 +17,7 @@ import numpy as np
 
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import StratifiedRows
+from fallowmere.models.fraud.likelihood import Observations
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows, convert_source_logits
 from fallowmere.models.fraud.trusted import TrustedSample
@@ -24,6 +25,7 @@ from fallowmere.models.fraud.trusted import TrustedSample
 PENALTY = 0.3  # Without it, only the most precise source would keep any weight.
 UPLOAD_SCALE = 0.1  # Keeps a typical direction within the upload's norm limit.
 CATEGORY_PRIOR_COUNT = 2.0  # At a category value, the label model counts as this many fraud labels.
+FALSE_POSITIVE_PENALTY = 0.1  # The curvature of `differentiate_false_positive_penalty` for one fraud label.
 
 
 def differentiate_uncorrected_loss(
@@ -46,6 +48,18 @@ def compute_weighting_direction(hypergradient: Vector, weights: Vector, shares: 
     """Return the direction, given the `hypergradient` by log w for one trusted fraud. `shares` is m."""
     direction: Vector = hypergradient / shares + PENALTY * np.log(weights)
     return np.float32(UPLOAD_SCALE) * (direction - shares @ direction)
+
+
+def differentiate_false_positive_penalty(observations: Observations, source_logits: Vector) -> Matrix:
+    """Return the gradient for b of a quadratic penalty on b > 0 at the fraud labels of preferred sources.
+
+    The noisy labels alone can swap the latent classes: errors that several sources share become the frauds,
+    and a clean source's frauds become its false positives. The weights show which source is clean.
+    """
+    strengths = np.float32(FALSE_POSITIVE_PENALTY) * np.maximum(np.tanh(source_logits / 2), 0)
+    masses = observations.indicators[1:] * observations.weights
+    gradient: Matrix = strengths[:, None] * masses * np.maximum(observations.false_positive_logits, 0)
+    return gradient
 
 
 def compute_effective_share(table: StratifiedRows, source_logits: Vector) -> float:
