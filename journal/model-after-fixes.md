@@ -33,6 +33,12 @@ On the data below it is outside 0.8-1.25 for one `drifting` seed (1.4), and for 
 The loss on `irregular` appeared with cd0e201. The probable reason is that a small consortium has few fraud labels, and the
 weights discount some that the noise model could have used. The 600-bank job and the public data were not measured again.
 
+## 5582d70 against 9d71605, seeds 41-43
+
+The same sizes. This commit had the confirmed shares that were [undone](bug-shared-errors-learned-as-frauds.md). With private heads and
+with a global one: `typical` -3.0% and -1.1%, `irregular` -5.0% and -2.2%, `drifting` -3.8% and +0.9%, `disputed` -1.3% and -4.8%,
+`wide` +5.3% and +3.5%. The other four regimes were within 2%.
+
 ## The global head against 8a9433c
 
 The project lead (a model) had found AP 6-9% below that of 8a9433c on three consortia of 60 small banks. That did not repeat on
@@ -45,7 +51,7 @@ rounds, and falls as AP on the 19 trusted frauds reaches 1. With FedBiO's `embed
 
 ## Open
 
-`tests/models/test_known_issues.py` shows two defects. An independent tester (a model) found the first.
+`tests/models/test_known_issues.py` and `test_table_prior.py` show two defects. An independent tester (a model) found the first.
 
 - With 300 trusted rows, a baseline predicts 0.2 to 2.6 times a bank's frauds. It has no other unfitted rows to calibrate on.
 - The late overfitting of tables in [bug-source-weights-ignore-noise.md](bug-source-weights-ignore-noise.md).
