@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fallowmere import api
 from fallowmere.audit.budget import Transfer, compute_peak_bytes
 from fallowmere.cluster.faults.schedule import Kill
+from fallowmere.data import scaling
 from fallowmere.protocol.records import compute_record_digest, encode_record
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.replication.mirror import STAGED_FILE_NAME
@@ -183,13 +184,24 @@ def test_missing_evidence_is_inconclusive(run, patterns, expected_text):
     assert_audit(run, 3, expected_text)
 
 
-def test_mismatch_is_inconclusive_only_if_the_leader_had_other_arithmetic(run):
+def set_other_arithmetic(run):
     for replica in REPLICAS:
         events = load_events(run / replica)
         for event in events:
             if event["event"] == "round_merged":
                 event["arithmetic"] = "another release"
         store_events(run / replica / "events.jsonl", events)
+
+
+def test_first_round_with_an_earlier_encoding_is_excused_only_for_another_release(run, monkeypatch):
+    monkeypatch.setattr(scaling, "SPLIT_VERSION", scaling.SPLIT_VERSION + 1)
+    assert_audit(run, 1, "round 1 is not the merge")
+    set_other_arithmetic(run)
+    assert_audit(run, 0, "an earlier release merged it: round 1")
+
+
+def test_mismatch_is_inconclusive_only_if_the_leader_had_other_arithmetic(run):
+    set_other_arithmetic(run)
     assert_audit(run, 0, f"{ROUND_COUNT} recomputed rounds")
     layout = replace(get_records(run)[ROUND_COUNT].layout, rotation_seed=1)
     change_record(run, ROUND_COUNT, layout=layout)

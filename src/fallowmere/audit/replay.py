@@ -14,6 +14,7 @@ from fallowmere.audit.report import Findings
 from fallowmere.codec.container import ContainerError
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import PayloadError
+from fallowmere.data.scaling import ENCODING_VERSION
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.records import CommitRecord
@@ -116,6 +117,17 @@ class Replayer:
                 return expected_digest
         return compute_digest(blob)
 
+    def _has_earlier_format(self, record: CommitRecord, recomputed_state: Buffer) -> bool:
+        """Return whether `record`, or the scaling in its state, has an earlier format version."""
+        with suppress(ContainerError, KeyError):
+            if record.format_version > 2 and (stored_state := self._read_blob(record.state)):
+                stored, recomputed = (
+                    (decode_delta(blob).scaling or {})[ENCODING_VERSION].tolist()
+                    for blob in (stored_state, recomputed_state)
+                )
+                return bool(stored < recomputed)
+        return record.format_version == 2
+
     def _compare_merge(self, state: ServerState, total: IntegerSum, record: CommitRecord) -> None:
         """Advance `state` if merging `total` into it gives `record`, and otherwise report the difference."""
         try:
@@ -138,9 +150,9 @@ class Replayer:
             state.apply_result(result)
             return
         others = self._leaders.arithmetics.get(record.round, set()) - {describe_arithmetic()}
-        # The release of format version 2 fitted the scaling and converted states by other rules.
+        # Earlier releases fitted the scaling and converted states by other rules.
         is_setup_round = state.header.needs_conversion or is_first_round(state.scaling)
-        if others and is_setup_round and record.format_version == 2:
+        if others and is_setup_round and self._has_earlier_format(record, result.state):
             self._findings.add_gap(_EARLIER_RELEASE_GAP, f"round {record.round}")
         elif others:
             self._findings.add_gap(
