@@ -55,3 +55,10 @@ def test_lower_round_count_never_cuts_the_fine_tuning_silently(tmp_path):
         options = {"pretraining_rounds": round_count}
         training = provision_run(tmp_path, 40, algorithm="fedadam-finetune", options=options)
         assert training.options["pretraining_rounds"] == round_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undone edit looks like a third run")
+def test_undone_edit_of_the_seed_restores_the_implicit_settings(tmp_path):
+    first = provision_run(tmp_path, 60, algorithm="fedadam-finetune")
+    provision_run(tmp_path, 100, algorithm="fedadam-finetune", seed=1)
+    assert provision_run(tmp_path, 100, algorithm="fedadam-finetune") == first
