@@ -14,7 +14,9 @@ segment, and only if nearly every source is absent from some segment. The same d
 frauds and 0.99 of the AP. Runs that earlier commits began keep revision 1 of the method, and so their scores.
 
 **Second check.** An independent tester of the fix (a model) showed a regression: if only the legitimate rows' sources followed the
-channel, one channel got half its frauds. The estimate is now used only if it also fits the fraud labels.
+channel, one channel got half its frauds. The estimate is now used only if it also fits the fraud labels. The first such check
+rejected it when 30% of the frauds came from another channel's source. The next tester (a model) showed that, and proposed to test
+an equal mixture of the estimate and no dependence instead.
 
 **Cost and limits.** Each round reads up to 8,000 more rows. Only one column is used; see
 [the open cases](bug-latent-classes-confused.md).

@@ -18,6 +18,9 @@ SOURCE_RULES = {
     "by_channel_for_legitimate_rows": lambda columns: np.where(
         columns["label"], np.roll(columns["channel"], 1), columns["channel"]
     ),
+    "by_channel_with_exceptions": lambda columns: np.where(
+        columns["label"] & (np.arange(len(columns["label"])) % 10 < 3), "clean", columns["channel"]
+    ),
     "by_amount": lambda columns: np.where(columns["n1"] > 0.6, "review", "chargeback"),
 }
 

@@ -96,7 +96,9 @@ def estimate_source_assignment(table: StratifiedRows, max_source_count: int) -> 
     # The sources of the fraud labels may follow another rule than those of the legitimate ones.
     assignment = best.create_assignment()
     log_ratios = assignment.get_log_ratios(np.arange(source_count), frauds)
-    return assignment if log_ratios[frauds.source % source_count, np.arange(len(frauds))].mean() > 0 else None
+    # An equal mixture with no dependence limits the cost of each exception.
+    gains = np.logaddexp(0, log_ratios[frauds.source % source_count, np.arange(len(frauds))]) - np.log(2)
+    return assignment if gains.mean() > 0 else None
 
 
 def _estimate_from_fraud_labels(frauds: Rows, legitimate: Rows, source_count: int) -> SourceAssignment | None:
