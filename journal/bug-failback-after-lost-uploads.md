@@ -21,3 +21,6 @@ A connection now counts if it ends during a notice's blobs. The first version, 3
 frame, and its test injected one. A third tester (a model) showed that the script still failed, because a small view is one frame.
 The bank now counts the bytes since the last frame.
 `test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads` shows it.
+
+**Still open.** The second tester's script still gives 3 rounds instead of 6. Its relay drops the read that crosses the limit, so the
+bank may get no byte of the assignment, and cannot tell that from a restart. That case of the test is expected to fail.

@@ -33,11 +33,24 @@ On the data below it is outside 0.8-1.25 for one `drifting` seed (1.4), and for 
 The loss on `irregular` appeared with cd0e201. The probable reason is that a small consortium has few fraud labels, and the
 weights discount some that the noise model could have used. The 600-bank job and the public data were not measured again.
 
-## 5582d70 against 9d71605, seeds 41-43
+## 89f0b53 against 9d71605, seeds 41-43
 
-The same sizes. This commit had the confirmed shares that were [undone](bug-shared-errors-learned-as-frauds.md). With private heads and
-with a global one: `typical` -3.0% and -1.1%, `irregular` -5.0% and -2.2%, `drifting` -3.8% and +0.9%, `disputed` -1.3% and -4.8%,
-`wide` +5.3% and +3.5%. The other four regimes were within 2%.
+The same sizes, with 60 test frauds at each bank.
+
+| Regime | Private heads | Global head |
+| --- | --- | --- |
+| clean | +0.8% | +0.7% |
+| conflicting | -0.5% | -0.2% |
+| corrupted | +2.8% | +0.5% |
+| disputed | -1.0% | -4.7% |
+| drifting | -2.7% | +0.0% |
+| irregular | -3.3% | -2.6% |
+| misconfigured | -0.9% | -0.6% |
+| typical | -2.4% | -0.7% |
+| wide | +3.3% | +8.6% |
+
+With mostly false labels at four banks (seeds 21-30, both heads), the delivered model had 0.94-1.0 of the true model's AP, and 0.82-1.0 in
+round 25. A bank without trusted rows predicted 0.83-1.37 times its frauds.
 
 ## The global head against 8a9433c
 

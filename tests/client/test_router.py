@@ -119,12 +119,19 @@ async def test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads(clus
     await notice
 
 
-async def test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads(cluster):
+@pytest.mark.parametrize(
+    "byte_count",
+    [
+        12_000,
+        pytest.param(0, marks=pytest.mark.xfail(raises=AssertionError, reason="this looks like a restart")),
+    ],
+)
+async def test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads(cluster, byte_count):
     router, first, second = cluster
     for _ in range(2):
         await wait_for_aggregator(router, first)
-        # The first 12,000 bytes of a binary WebSocket frame of 120,000.
-        first.transport.write(b"\x82\x7f" + (120_000).to_bytes(8) + bytes(12_000))
+        # The start of a binary WebSocket frame of 120,000 bytes.
+        first.transport.write(b"\x82\x7f" + (120_000).to_bytes(8) + bytes(byte_count))
         first.transport.close()
         channel = await wait_for_aggregator(router, second)
         notice = asyncio.gather(channel.receive_notice(), return_exceptions=True)
