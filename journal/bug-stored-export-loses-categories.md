@@ -18,3 +18,6 @@ the built-in model's head fit and `read_onnx_inputs` then spell categories as 8a
 such categories again; a resumed run cannot, and `predict` warns. A third hash in the cache was not tried.
 
 **Test.** `tests/training/test_stored_encodings.py`, on scores that 8a9433c wrote for six tables. The open part is an expected failure.
+
+**With the lowest supported Arrow.** Its `utf8_normalize` decomposes accents even for NFC, so
+`test_released_export_gives_the_same_scores[csv]` failed there. The standard library now normalizes these values.

@@ -1,5 +1,7 @@
 """The text of a category as the release of format version 1 hashed it. Its models know no other spelling."""
 
+import unicodedata
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -19,8 +21,10 @@ def encode_version_one_categories(batch: Batch, name: str) -> tuple[list[str], N
     values = encoded.dictionary
     if batch.decimal_marks.separator is not None:
         values = pc.replace_substring_regex(pc.utf8_trim_whitespace(values), r"^(-?\d+)\.0$", r"\1")
-        values = pc.if_else(pc.is_in(values, _CSV_NULL_TEXTS), None, pc.utf8_normalize(values, "NFC"))
-    if pa.types.is_floating(values.type) or pa.types.is_decimal(values.type):
+        values = pc.if_else(pc.is_in(values, _CSV_NULL_TEXTS), None, values)
+        # In older versions of Arrow, `utf8_normalize` does not compose.
+        texts = [unicodedata.normalize("NFC", value or "") for value in values.to_pylist()]
+    elif pa.types.is_floating(values.type) or pa.types.is_decimal(values.type):
         texts = [
             "" if value is None or value != value else f"{value:.0f}" if value % 1 == 0 else str(value)
             for value in values.to_pylist()
