@@ -12,7 +12,7 @@ from aiohttp import WSMsgType
 
 from fallowmere.client.channel import Channel
 from fallowmere.client.meter import Meter
-from fallowmere.client.storage import ProgressFile
+from fallowmere.client.storage import ProgressFile, read_progress
 from fallowmere.client.worker import Worker
 from fallowmere.codec.downloads import compress_rows
 from fallowmere.config import load_node
@@ -24,6 +24,7 @@ from fallowmere.protocol.bank_messages import (
     Decline,
     Finished,
     Join,
+    Outcome,
     Prefetch,
     Request,
 )
@@ -139,3 +140,33 @@ async def test_whole_view_on_a_new_connection_replaces_the_rows_of_a_lost_round(
         worker = Worker(node, policy, Progress(job=policy.job), file, meter, trainer=None, column_check=None)
         await worker.run_rounds(ScriptedRouter(channels))
     assert worker._views.get_view().arrays["table"].tolist() == [0, 1]
+
+
+@pytest.mark.parametrize("notice_name", ["prefetch", "assignment", "outcome", "catch_up"])
+async def test_signed_round_is_stored_although_no_payload_follows(tmp_path, notice_name):
+    provision(create_run(), tmp_path)
+    node = load_node(get_bundle_directory(tmp_path, "bank-a"), state_directory=tmp_path)
+    policy = node.run.get_policy()
+    proof = RoundSigner(get_member_credentials(tmp_path, "coordinator-0"), policy.job).sign_record(RECORD)
+    progress = Progress(job=policy.job, highest_round=3)
+    if notice_name in ("outcome", "catch_up"):
+        progress = add_pending(progress, "base", 0, b"payload", b"")
+    notices = {
+        "prefetch": [CatchUp(4, (), None), Prefetch(proof)],
+        "assignment": [CatchUp(4, (), None), Assignment(proof, 1, 0)],
+        "outcome": [CatchUp(3, (), None), Outcome(proof)],
+        # Round 9 has no signature.
+        "catch_up": [CatchUp(9, (), proof)],
+    }[notice_name]
+    with closing(ProgressFile(tmp_path)) as file, closing(Meter(tmp_path, policy)) as meter:
+        file.write_progress(progress)
+        worker = Worker(node, policy, progress, file, meter, trainer=None, column_check=None)
+        with (
+            mock.patch.object(worker, "_update_view"),
+            mock.patch.object(worker, "_views"),
+            mock.patch.object(worker, "_compute_payload", return_value=None),
+            pytest.raises(IndexError, match="pop from empty list"),
+        ):
+            await worker.run_rounds(ScriptedRouter([ScriptedChannel(notices, b"view")]))
+    stored = read_progress(tmp_path)
+    assert (stored.highest_round, stored.run_id, stored.pending) == (4, RECORD.run_id, None)

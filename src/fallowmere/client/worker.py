@@ -45,7 +45,8 @@ class Worker:
     """Takes part in rounds until the run is finished, and outlasts every failure of the network.
 
     Attributes:
-        progress: Stored with each new payload. What changes in between, the next catch-up restores.
+        progress: Stored with each new payload and each new signed round, which restored coordinators may
+            lack. The round of a `CatchUp` has no signature and may be another run's, so it is not stored.
     """
 
     node: NodeConfig
@@ -65,6 +66,7 @@ class Worker:
         self._is_caught_up = False
         self._has_confirmed_run = False
         self._last_contribution_round = 0
+        self._stored_round = self.progress.highest_round
 
     async def run_rounds(self, router: Router) -> Buffer:
         """Return the blob of the final model."""
@@ -156,23 +158,33 @@ class Worker:
     def _accept_outcome(self, channel: Channel, statement: RoundStatement) -> None:
         digest = self.progress.pending.digest if self.progress.pending else ""
         is_merged = statement.includes(self.node.name, digest)
-        log_event(
-            "outcome_received",
-            aggregator=channel.aggregator,
-            round=statement.round,
-            digest=digest,
-            is_merged=is_merged,
-            is_recovered=not self._is_caught_up,
-        )
-        self.progress = participant.accept_outcome(self.progress, statement.round, is_merged)
+        try:
+            self._advance_progress(participant.accept_outcome(self.progress, statement.round, is_merged))
+        finally:
+            log_event(
+                "outcome_received",
+                aggregator=channel.aggregator,
+                round=statement.round,
+                digest=digest,
+                is_merged=is_merged,
+                is_recovered=not self._is_caught_up,
+            )
 
     def _accept_round(
         self, event: str, channel: Channel, statement: RoundStatement, **fields: object
     ) -> None:
-        # Logged first, so that the audit also sees a round that the bank refuses.
         committed = {"aggregator": channel.aggregator, "round": statement.round, "state": statement.state}
-        log_event(event, **committed | fields)
-        self.progress = participant.accept_round(self.progress, statement.round, statement.state)
+        try:
+            self._advance_progress(participant.accept_round(self.progress, statement.round, statement.state))
+        finally:
+            # The audit must also see a round that the bank refuses.
+            log_event(event, **committed | fields)
+
+    def _advance_progress(self, progress: Progress) -> None:
+        self.progress = progress
+        if progress.highest_round > self._stored_round:
+            self.progress_file.write_progress(progress)
+            self._stored_round = progress.highest_round
 
     def _update_view(self, channel: Channel, statement: RoundStatement, blobs: Blobs) -> None:
         if statement.view != self._view_digest:
