@@ -16,9 +16,10 @@ def draw_rows(seed):
     return rng, probabilities, rng.random(ROW_COUNT) < probabilities, rng.integers(3, size=ROW_COUNT)
 
 
-def explain_sources(scores, sources, labels, is_fraud, trusted_count=16_000):
+def explain_sources(scores, sources, labels, is_fraud, trusted_count=16_000, is_kept=True):
     """Return the reported error rates by source and label, and each source's bounds."""
-    counts = [count_scores(scores[2 * sources + labels == group]) for group in range(2 * sources.max() + 2)]
+    groups = np.where(is_kept, 2 * sources + labels, -1)
+    counts = [count_scores(scores[groups == group]) for group in range(2 * sources.max() + 2)]
     histograms = np.array(counts, float).reshape(len(counts) // 2, 2, -1)
     trusted = scores[:trusted_count], is_fraud[:trusted_count]
     noise = fit_label_noise(histograms, *trusted)
@@ -90,11 +91,15 @@ def test_source_that_labels_each_row_with_its_fraud_probability_is_not_cleared()
     assert explain_sources(scores, sources, labels, is_fraud)[0].get((2, 1), 1) > 0.5
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the bound takes the trusted rows' fraud rate")
-def test_undeclared_downsampling_blames_no_exact_source():
-    rng, scores, is_fraud, _ = draw_rows(0)
-    masks = ~is_fraud & (rng.random(ROW_COUNT) < 0.05), is_fraud
-    histograms = np.array([[count_scores(scores[mask]) for mask in masks]], float)
-    trusted = scores[:16_000], is_fraud[:16_000]
-    [bounds] = compute_error_bounds(histograms, fit_label_noise(histograms, *trusted), *trusted)
-    assert bounds.minimum == 0
+@pytest.mark.parametrize("kept_share", [0.02, 0.05, 0.3])
+@pytest.mark.parametrize("layout", ["one source", "three sources", "fraud labels only", "random scores"])
+def test_undeclared_downsampling_blames_no_exact_source(layout, kept_share):
+    rng, scores, is_fraud, sources = draw_rows(0)
+    sources = {"one source": 0 * sources, "fraud labels only": np.where(is_fraud, sources, 3)}.get(
+        layout, sources
+    )
+    scores = rng.permutation(scores) if layout == "random scores" else scores
+    is_kept = is_fraud | (rng.random(ROW_COUNT) < kept_share)
+    rates, bounds = explain_sources(scores, sources, is_fraud, is_fraud, is_kept=is_kept)
+    assert {entry.minimum for entry in bounds} == {0}
+    assert max(rates.values(), default=0) < 0.3

@@ -66,6 +66,8 @@ def compute_error_bounds(
     curves = None
     if trusted_scores is not None and totals.any():
         curves = _fit_curves(totals, rates, trusted_scores, trusted_labels)
+    if _may_be_downsampled(histograms, rates, curves):
+        return [ErrorBounds(0.0, 0.0, 1.0)] * len(histograms)
     if curves is None:
         label_counts = histograms[:, 1].sum(axis=1)
         minimums = (_bound_error_rate(count, rates[-1] * totals.sum(), 2) for count in label_counts)
@@ -97,6 +99,43 @@ def estimate_error_rates(
     # A source without fraud labels has the frauds that all others missed.
     are_all_supported = bool(is_supported) and all(is_supported.values())
     return {key: rate for key, rate in rates.items() if is_supported.get(key[0], are_all_supported)}
+
+
+def _may_be_downsampled(histograms: Floats, rates: Floats, curves: Floats | None) -> bool:
+    """Return whether omitted legitimate rows explain an excess of fraud labels as well as false labels do.
+
+    Down-sampling raises the odds of a fraud label by one factor, at every score and in every source.
+    """
+    rows, labelled = histograms.sum(axis=1), histograms[:, 1]
+    totals, all_labelled = rows.sum(axis=0), labelled.sum(axis=0)
+    probabilities = np.full((1, len(totals)), rates[-1]) if curves is None else curves
+    frauds = probabilities * totals
+    fraud_count = frauds.sum(axis=1).max()
+    if not _bound_error_rate(all_labelled.sum(), fraud_count, 1):
+        return False
+    factor = all_labelled.sum() / fraud_count
+
+    def contradicts_factor(label_count: float, max_correct: float) -> bool:
+        is_lower = np.sqrt(label_count) < np.sqrt(factor * max_correct) - _STANDARD_ERROR_COUNT / 2
+        return bool(is_lower) and not _bound_error_rate(label_count, max_correct, 1)
+
+    # One source may miss most of its frauds, so only the sources of most rows are evidence.
+    contradicting_row_count = sum(
+        source_rows.sum()
+        for labels, source_rows in zip(labelled, rows, strict=True)
+        if labels.any() and contradicts_factor(labels.sum(), (probabilities @ source_rows).max())
+    )
+    if contradicting_row_count > totals.sum() / 2:
+        return False
+    if curves is None:
+        return True
+    # Labels with the scores of legitimate rows are false in any sample.
+    if contradicts_factor(_bound_fraud_counts(all_labelled, totals, curves).mean(axis=0).max(), fraud_count):
+        return False
+    is_low = frauds.sum(axis=0).cumsum() < frauds.sum() / 2
+    return not any(
+        contradicts_factor(all_labelled @ mask, (frauds @ mask).max()) for mask in (is_low, ~is_low)
+    )
 
 
 def _bound_source_errors(
