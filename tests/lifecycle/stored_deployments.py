@@ -69,6 +69,7 @@ class StoredDeployment(Consortium):
     async def restore_stage(self):
         """Put the stored files beside new credentials, and return the directory of the stage."""
         assert (await run_command(*self.write_config()))[0] == 0
+        (self.output_directory / "authority" / "runs.json").unlink(missing_ok=True)
         extract_fixture(f"deployments_{self.commit}", self.directory / "stored")
         stored, bundles = self.directory / "stored" / self.stage, self.output_directory / "bundles"
         for path in stored.glob("*/run.toml"):

@@ -57,8 +57,29 @@ def test_lower_round_count_never_cuts_the_fine_tuning_silently(tmp_path):
         assert training.options["pretraining_rounds"] == round_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undone edit looks like a third run")
-def test_undone_edit_of_the_seed_restores_the_implicit_settings(tmp_path):
+@pytest.mark.parametrize(
+    "edits",
+    [
+        [{"seed": 1}],
+        [{"seed": 1}, {"local_steps": 3}],
+        [{"warm_start": "model.safetensors"}],
+        [{"options": {"pretraining_rounds": 10}}],
+    ],
+)
+def test_undone_edit_restores_the_implicit_settings(tmp_path, edits):
     first = provision_run(tmp_path, 60, algorithm="fedadam-finetune")
-    provision_run(tmp_path, 100, algorithm="fedadam-finetune", seed=1)
+    for edit in edits:
+        assert provision_run(tmp_path, 100, algorithm="fedadam-finetune", **edit) != first
+    for _ in range(2):
+        assert provision_run(tmp_path, 100, algorithm="fedadam-finetune") == first
+
+
+def test_damaged_history_is_named_and_the_latest_run_survives_its_deletion(tmp_path):
+    first = provision_run(tmp_path, 60, algorithm="fedadam-finetune")
+    path = tmp_path / "consortium" / "authority" / "runs.json"
+    path.write_bytes(path.read_bytes()[:-9])
+    output = run_command("provision", tmp_path / "run.toml", "--output", tmp_path / "consortium", exit_code=1)
+    assert f"cannot read {path}" in output
+    path.unlink()
+    provision_run(tmp_path, 100, seed=1)
     assert provision_run(tmp_path, 100, algorithm="fedadam-finetune") == first

@@ -10,10 +10,12 @@ from fallowmere.config import load_run
 from fallowmere.plurals import format_count
 from fallowmere.provisioning import lifecycle
 from fallowmere.provisioning.provision import (
+    AUTHORITY_DIRECTORY_NAME,
     BUNDLES_DIRECTORY_NAME,
     DEFAULT_LIFETIME,
     provision,
 )
+from fallowmere.provisioning.run_history import ProvisionedRun, record_run
 
 _days_option = click.option(
     "--days",
@@ -61,8 +63,10 @@ def create_bundles(
     # Rejects an unknown model, algorithm or option before any bundle is handed out.
     create_learner(run.training, run.schema)
     signing_requests = lifecycle.find_signing_requests(requests) if requests else None
-    run, note = complete_run(run, output)
-    result = provision(run, output, signing_requests, lifetime, new_category_key)
+    completed_run, note = complete_run(run, output)
+    result = provision(completed_run, output, signing_requests, lifetime, new_category_key)
+    entry = ProvisionedRun.from_run(completed_run, run.training.options)
+    record_run(output / AUTHORITY_DIRECTORY_NAME, entry)
     click.echo(
         f"Issued {format_count(len(result.issued), 'certificate')} and kept {len(result.unchanged)}. "
         f"The bundles are in {output / BUNDLES_DIRECTORY_NAME}."

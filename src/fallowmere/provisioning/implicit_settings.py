@@ -12,6 +12,7 @@ from fallowmere.files import write_atomically
 from fallowmere.protocol.settings import DEFAULT_ROUND_COUNT
 from fallowmere.provisioning.category_keys import FINGERPRINT_FILE_NAME
 from fallowmere.provisioning.provision import AUTHORITY_DIRECTORY_NAME, get_bundle_directory
+from fallowmere.provisioning.run_history import ProvisionedRun, read_run_history, record_run
 from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.training.settings import compute_job_digest, list_version_one_variants
 
@@ -35,42 +36,70 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
         bank_count=len(run.banks),
     )
     new_run = replace(run, training=replace(run.training, options=options))
-    path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
-    if not path.exists():
+    history = _update_history(output_directory)
+    if not history:
         return CompletedRun(new_run)
-    previous = load_run(path)
-    stored_options = previous.training.options
+    job_path = output_directory / AUTHORITY_DIRECTORY_NAME / VERSION_ONE_JOB_FILE_NAME
+    matches = [entry for entry in history if _is_continued(entry, run, job_path)]
+    if not matches:
+        differences = describe_differences(
+            describe_settings(history[0].training, history[0].schema),
+            describe_settings(new_run.training, run.schema),
+        )
+        note = f"These bundles are for a new run, which needs empty state directories: {differences}."
+        return CompletedRun(new_run, note)
+    # An option that was set and is now deleted returns to the implicit value that it had before.
+    previous = min(matches, key=lambda entry: len(entry.explicit_options.difference(run.training.options)))
+    same_run = replace(run, training=previous.training)
+    _check_fine_tuning(same_run, new_run)
+    is_default_count = run.rounds.count is None and previous.round_count == DEFAULT_ROUND_COUNT
+    if is_default_count and _is_version_one(previous, job_path):
+        same_run = replace(same_run, rounds=replace(run.rounds, count=DEFAULT_ROUND_COUNT))
+    if (previous.training, previous.schema) != (history[0].training, history[0].schema):
+        note = (
+            "These bundles return to the settings of an earlier run, with the defaults that it began with. "
+            "For a new run, change training.seed and start with empty state directories."
+        )
+    elif same_run != new_run:
+        note = (
+            "These bundles continue the run of the previous ones, and keep the defaults that it began with. "
+            "For a new run with today's defaults, change training.seed."
+        )
+    else:
+        note = ""
+    return CompletedRun(same_run, note)
+
+
+def _update_history(output_directory: Path) -> list[ProvisionedRun]:
+    """Record the operator's bundle, which an earlier release or a restored backup lacks; return all runs."""
+    directory = output_directory / AUTHORITY_DIRECTORY_NAME
+    path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
+    if path.exists() and directory.exists():
+        previous, history = ProvisionedRun.from_run(load_run(path)), read_run_history(directory)
+        if not history or replace(history[0], explicit_options=frozenset()) != previous:
+            record_run(directory, previous)
+        # The release that wrote format version 1 had no category key.
+        if not (directory / FINGERPRINT_FILE_NAME).exists():
+            job = compute_job_digest(previous.training, previous.schema)
+            write_atomically(directory / VERSION_ONE_JOB_FILE_NAME, job.encode())
+    return read_run_history(directory)
+
+
+def _is_version_one(entry: ProvisionedRun, job_path: Path) -> bool:
+    job = compute_job_digest(entry.training, entry.schema)
+    return job_path.exists() and job_path.read_bytes() == job.encode()
+
+
+def _is_continued(entry: ProvisionedRun, run: RunConfig, job_path: Path) -> bool:
+    """Return whether `run` differs from `entry` only by omitting settings that were filled in."""
+    stored_options = entry.training.options
     kept_options = {
         key: stored_options[key]
         for key in stored_options.keys() & list_size_dependent_options(run.training.algorithm)
     }
     training = replace(run.training, options=kept_options | run.training.options)
-    job_path = output_directory / AUTHORITY_DIRECTORY_NAME / VERSION_ONE_JOB_FILE_NAME
-    job = compute_job_digest(previous.training, previous.schema).encode()
-    # The release that wrote format version 1 had no category key.
-    is_version_one = not job_path.with_name(FINGERPRINT_FILE_NAME).exists() or (
-        job_path.exists() and job_path.read_bytes() == job
-    )
-    variants = list_version_one_variants(training) if is_version_one else [training]
-    differences = describe_differences(
-        describe_settings(previous.training, previous.schema), describe_settings(new_run.training, run.schema)
-    )
-    if run.schema != previous.schema or previous.training not in variants:
-        note = f"These bundles are for a new run, which needs empty state directories: {differences}."
-        return CompletedRun(new_run, note)
-    same_run = replace(run, training=previous.training)
-    _check_fine_tuning(same_run, new_run)
-    if is_version_one and job_path.parent.exists():
-        write_atomically(job_path, job)
-        if run.rounds.count is None and previous.rounds.count == DEFAULT_ROUND_COUNT:
-            same_run = replace(same_run, rounds=replace(run.rounds, count=DEFAULT_ROUND_COUNT))
-    if same_run == new_run:
-        return CompletedRun(same_run)
-    note = (
-        "These bundles continue the run of the previous ones, and keep the defaults that it began with. "
-        "For a new run with today's defaults, change training.seed."
-    )
-    return CompletedRun(same_run, note)
+    variants = list_version_one_variants(training) if _is_version_one(entry, job_path) else [training]
+    return run.schema == entry.schema and entry.training in variants
 
 
 def _check_fine_tuning(same_run: RunConfig, new_run: RunConfig) -> None:
@@ -79,7 +108,7 @@ def _check_fine_tuning(same_run: RunConfig, new_run: RunConfig) -> None:
     round_count = same_run.rounds.count or DEFAULT_ROUND_COUNT
     if int(kept) > int(default):
         raise InputError(
-            f"the previous bundles have pretraining_rounds = {kept}, which cuts the fine-tuning of a run of "
+            f"the earlier bundles have pretraining_rounds = {kept}, which cuts the fine-tuning of a run of "
             f"{round_count} rounds. Set training.options.pretraining_rounds to {kept} if that run "
             f"has started, and otherwise to {default}"
         )
