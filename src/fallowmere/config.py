@@ -13,7 +13,7 @@ import msgspec
 
 from fallowmere.data.schema import Schema, load_schema
 from fallowmere.errors import InputError
-from fallowmere.privacy.keys import CategoryKey, find_category_key, read_category_key
+from fallowmere.privacy.keys import CategoryKey, find_category_key, read_backup_keys, read_category_key
 from fallowmere.protocol.settings import (
     BudgetSettings,
     Policy,
@@ -270,8 +270,15 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def load_category_key(self) -> CategoryKey | None:
         """Return the key at `category_key_path`, or else the bundle's, or None if the bundle has none."""
         if self.category_key_path is not None:
-            return read_category_key(self.category_key_path)
-        return find_category_key(self.bundle_directory / CATEGORY_KEY_FILE_NAME)
+            key: CategoryKey | None = read_category_key(self.category_key_path)
+        else:
+            key = find_category_key(self.bundle_directory / CATEGORY_KEY_FILE_NAME)
+        return key and CategoryKey(key.secret, self.load_backup_keys())
+
+    def load_backup_keys(self) -> dict[int, CategoryKey]:
+        """Return the category keys that `provision` has set aside or the client has used, by fingerprint."""
+        in_bundle = read_backup_keys(self.bundle_directory / CATEGORY_KEY_FILE_NAME)
+        return in_bundle | read_backup_keys(self.state_directory / CATEGORY_KEY_FILE_NAME)
 
     @property
     def etcd_credentials(self) -> Credentials:

@@ -1,5 +1,7 @@
 """The state of one run is never taken for that of the next, and an extended run stays the same run."""
 
+import pytest
+
 from tests.support.consortium import Consortium
 
 
@@ -88,8 +90,36 @@ async def test_bank_exports_the_latest_round_of_an_extended_run(consortium, capl
     assert len({record.run_id for record in consortium.list_commits()}) == 1
 
 
-async def test_stored_model_is_exported_after_the_next_runs_category_key_is_installed(consortium):
-    await finish_first_run(consortium)
+@pytest.mark.parametrize("file_name", ["category.key", "banks.key"])
+async def test_stored_model_is_exported_after_the_next_runs_category_key_is_installed(consortium, file_name):
+    await consortium.provision_run(3)
     bank = consortium.banks[0]
-    (consortium.get_bundle(bank) / "category.key").write_text("ab" * 32)
+    bundle = consortium.get_bundle(bank)
+    if file_name == "banks.key":
+        (bundle / "category.key").rename(bundle / file_name)
+        with (bundle / "node.toml").open("a") as file:
+            file.write(f'category_key_path = "{file_name}"\n')
+    await consortium.finish_run(*consortium.banks)
+    # A client under systemd cannot write to its bundle.
+    for path in bundle.glob("*.key"):
+        path.unlink()
+    (bundle / file_name).write_text("ab" * 32)
     assert "Exported round 3" in (await consortium.export_model(bank, "--round", 3))[1]
+
+
+async def test_run_keeps_its_category_key_after_an_undone_edit(consortium):
+    first_bank, departed_bank, added_bank = consortium.banks
+    consortium.banks = (first_bank, departed_bank)
+    await finish_first_run(consortium)
+    key = (consortium.get_bundle(first_bank) / "category.key").read_text()
+    await consortium.stop_members(*consortium.servers)
+    consortium.banks = (first_bank,)
+    await consortium.provision_run(3, seed=1)
+    consortium.banks = (first_bank, added_bank)
+    await consortium.provision_run(5)
+    # A new run with these bundles would not use the key that the departed bank holds.
+    assert (consortium.get_bundle(added_bank) / "category.key").read_text() != key
+    await consortium.finish_run(*consortium.banks)
+    assert {entry.bank for entry in consortium.list_commits()[5].contributions} == set(consortium.banks)
+    assert "earlier category key" in consortium.read_output(added_bank)
+    assert "Exported round 5" in (await consortium.export_model(added_bank))[1]

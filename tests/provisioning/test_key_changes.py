@@ -97,13 +97,20 @@ def test_new_run_gets_a_category_key_that_a_departed_bank_lacks(output, is_revok
     assert load_member(output, "bank-a").load_category_key() == key
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undone edit looks like a third run")
-def test_undone_edit_of_the_training_settings_restores_the_category_key(output):
+@pytest.mark.parametrize("has_copy", [True, False])
+def test_last_copies_of_an_earlier_releases_category_key_are_replaced_only_on_request(output, has_copy):
     key = load_member(output, "bank-a").load_category_key()
-    revoke_members(output, ["bank-b"])
-    provision(create_run(training=TrainingSettings(seed=1)), output)
-    provision(create_run(), output)
-    assert load_member(output, "bank-a").load_category_key() == key
+    (output / "authority" / "category-key.retained").unlink(missing_ok=True)
+    for name in ("bank-a",) if has_copy else ("bank-a", "bank-b"):
+        (get_bundle_directory(output, name) / "category.key").unlink()
+    run = create_run(banks=("bank-a",), training=TrainingSettings(seed=1))
+    if not has_copy:
+        with pytest.raises(InputError, match="--new-category-key"):
+            provision(run, output)
+        assert load_member(output, "operator").run.training.seed == 0
+    assert provision(run, output, replaces_category_key=not has_copy).has_replaced_category_key
+    backup_paths = get_bundle_directory(output, "bank-a").glob("category-*.key")
+    assert list(map(read_category_key, backup_paths)) == ([key] if has_copy else [])
 
 
 def test_warm_start_keeps_the_category_key_unless_it_is_replaced_on_request(output):

@@ -12,7 +12,7 @@ from fallowmere.client.latest_model import load_latest_model
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, NodeConfig, load_node, load_run
 from fallowmere.errors import InputError
-from fallowmere.privacy.keys import CategoryKey, find_category_key, get_backup_path
+from fallowmere.privacy.keys import CategoryKey, find_category_key
 from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.serving.checkpoints import LocalBank, read_committed_model
 from fallowmere.training.blobs import SharedModel
@@ -80,11 +80,10 @@ def _load_from_run(directory: RunDirectory, location: ModelLocation) -> tuple[Sh
 
 
 def _find_backup_key(node: NodeConfig, model: SharedModel) -> CategoryKey | None:
-    """Return the copy of the key of `model` that the bundle keeps, if there is one."""
+    """Return the copy of the key of `model` that the bank keeps, if there is one."""
     if (vocabulary := model.scaling.vocabulary) is None or vocabulary.key_fingerprint is None:
         return None
-    path = node.bundle_directory / CATEGORY_KEY_FILE_NAME
-    return find_category_key(get_backup_path(path, vocabulary.key_fingerprint))
+    return node.load_backup_keys().get(vocabulary.key_fingerprint)
 
 
 def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedModel, LocalBank | None]:

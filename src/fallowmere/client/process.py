@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 
@@ -28,7 +28,7 @@ from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.files import lock_directory, write_atomically
 from fallowmere.hashing import Buffer
 from fallowmere.memory import trim_heap, tune_client_memory
-from fallowmere.privacy.keys import encode_category_key, get_backup_path
+from fallowmere.privacy.keys import encode_category_key, get_backup_path, read_backup_keys
 from fallowmere.protocol.participant import Progress
 from fallowmere.training.blobs import JobDigests, read_model_blob
 from fallowmere.training.client import ClientTrainer
@@ -46,6 +46,7 @@ async def run_client(node: NodeConfig) -> None:
     with ExitStack() as stack:
         stack.enter_context(lock_directory(directory))
         open_event_log(directory)
+        _back_up_category_key(node)
         progress = _load_progress(node)
         # Its token bucket for connections fills while the tables are indexed.
         meter = stack.enter_context(open_client_meter(directory, policy))
@@ -84,11 +85,12 @@ def _load_progress(node: NodeConfig) -> Progress:
 
 
 def _back_up_category_key(node: NodeConfig) -> None:
-    """Keep the stored model readable when the next run's bundle is copied over a writable one."""
-    if node.category_key_path is None and (key := node.load_category_key()):
-        path = get_backup_path(node.bundle_directory / CATEGORY_KEY_FILE_NAME, key.fingerprint)
-        with suppress(OSError):
-            write_atomically(path, encode_category_key(key))
+    """Keep the run and its stored model readable after another bundle has replaced the key."""
+    if (key := node.load_category_key()) is None:
+        return
+    path = node.state_directory / CATEGORY_KEY_FILE_NAME
+    if key.fingerprint not in read_backup_keys(path):
+        write_atomically(get_backup_path(path, key.fingerprint), encode_category_key(key))
 
 
 async def _finish_run(
@@ -101,7 +103,6 @@ async def _finish_run(
     round_number = worker.progress.highest_round
     await evaluate_failpoint(ClientPhase.PREDICT, round_number)
     model = read_model_blob(model_blob).decrypt_vocabulary(worker.node.load_category_key())
-    _back_up_category_key(worker.node)
     fit_parameters = partial(trainer.personalize_model, model, worker.progress.private_state)
     parameters = await asyncio.to_thread(
         load_own_parameters, model, directory, data_directory, fit_parameters

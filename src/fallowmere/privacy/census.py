@@ -98,6 +98,8 @@ def decrypt_scaling(scaling: Scaling, key: CategoryKey | None) -> Scaling:
         return scaling
     if vocabulary.key_fingerprint is None and not len(vocabulary.values):
         return replace(scaling, vocabulary=Vocabulary(vocabulary.values))
+    if key and vocabulary.key_fingerprint is not None:
+        key = key.backups.get(vocabulary.key_fingerprint, key)
     key, salt = _check_key(vocabulary, key)
     return replace(scaling, vocabulary=_decrypt_vocabulary(vocabulary.values.tobytes(), key, salt))
 

@@ -1,6 +1,8 @@
 """The key that all banks share and no server has, and the permutation of category hashes that it defines."""
 
 import secrets
+from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
@@ -27,9 +29,14 @@ class CategoryKey:
 
     The map is a balanced Feistel network. Its round functions are tables of AES-256-CTR output under a key
     that HKDF-SHA256 derives from `secret` and the salt.
+
+    Attributes:
+        backups: The bank's other keys by fingerprint. They decrypt the vocabulary of a run that already
+            uses one of them, and never encrypt.
     """
 
     secret: bytes = field(repr=False)
+    backups: Mapping[int, "CategoryKey"] = field(default_factory=dict, compare=False, repr=False)
 
     @classmethod
     def generate(cls) -> Self:
@@ -84,6 +91,16 @@ def find_category_key(path: Path) -> CategoryKey | None:
 def get_backup_path(path: Path, fingerprint: int) -> Path:
     """Return where the key with `fingerprint` is kept when another one replaces it at `path`."""
     return path.with_stem(f"{path.stem}-{fingerprint:08x}")
+
+
+def read_backup_keys(path: Path) -> dict[int, CategoryKey]:
+    """Return the intact keys at the backup paths of `path`, by fingerprint."""
+    keys = {}
+    for backup_path in path.parent.glob(f"{path.stem}-*{path.suffix}"):
+        with suppress(InputError):
+            key = read_category_key(backup_path)
+            keys[key.fingerprint] = key
+    return keys
 
 
 def encode_category_key(key: CategoryKey) -> bytes:

@@ -1,17 +1,25 @@
 """Supplies the banks' category key. The authority keeps only its fingerprint."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor
 from pathlib import Path
 
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, RunConfig
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
-from fallowmere.privacy.keys import CategoryKey, encode_category_key, get_backup_path, read_category_key
+from fallowmere.privacy.keys import (
+    CategoryKey,
+    encode_category_key,
+    get_backup_path,
+    read_backup_keys,
+    read_category_key,
+)
 from fallowmere.provisioning.authority import Authority
 from fallowmere.transport.identity import Role
 
 FINGERPRINT_FILE_NAME = "category-key-fingerprint.txt"
+# In the authority's directory if every client that has used the key keeps a copy beside its stored model.
+RETAINED_KEY_MARKER_NAME = "category-key.retained"
 
 
 def list_departed_serials(authority: Authority, run: RunConfig) -> frozenset[int]:
@@ -22,6 +30,17 @@ def list_departed_serials(authority: Authority, run: RunConfig) -> frozenset[int
         for issuance in authority.list_issuances()
         if issuance.member.role is Role.CLIENT and (issuance.is_revoked or issuance.member.name not in banks)
     )
+
+
+def check_key_is_replaceable(authority_directory: Path, key_paths: Iterable[Path]) -> None:
+    """Raise `InputError` if a new key at `key_paths` may overwrite the last copies of the present one."""
+    if not any(path.exists() for path in (authority_directory / RETAINED_KEY_MARKER_NAME, *key_paths)):
+        raise InputError(
+            f"a bank has left, so the new run needs a new {CATEGORY_KEY_FILE_NAME}. It would overwrite the "
+            "banks' only copies of the key that an earlier release generated, which their stored models "
+            "need. Once each bank has exported its model, or has started its client with this release, "
+            "repeat this command with --new-category-key"
+        )
 
 
 def discard_category_key(authority_directory: Path, bundles_directory: Path) -> None:
@@ -39,7 +58,8 @@ def supply_category_key(authority_directory: Path, key_paths: Sequence[Path], ex
     """Write the consortium's key to those of `key_paths` that do not exist.
 
     The key is generated once, and afterwards copied from another of `key_paths`. Once the operator has
-    deleted all copies, nothing is written: a second key would split the banks.
+    deleted all copies, nothing is written: a second key would split the banks. The keys that were set
+    aside are copied with it, because the run that a bank joins may have begun with one of them.
     """
     missing_paths = {path for path in key_paths if not path.exists()}
     if not missing_paths:
@@ -51,5 +71,16 @@ def supply_category_key(authority_directory: Path, key_paths: Sequence[Path], ex
         return
     else:
         key = CategoryKey.generate()
-    list(executor.map(lambda path: write_atomically(path, encode_category_key(key)), missing_paths))
+        (authority_directory / RETAINED_KEY_MARKER_NAME).touch()
+    bundles = next(iter(missing_paths)).parents[1].glob("*/")
+    earlier_keys = {
+        entry for bundle in bundles for entry in read_backup_keys(bundle / CATEGORY_KEY_FILE_NAME).values()
+    }
+
+    def write_keys(path: Path) -> None:
+        for entry in earlier_keys.difference(read_backup_keys(path).values()):
+            write_atomically(get_backup_path(path, entry.fingerprint), encode_category_key(entry))
+        write_atomically(path, encode_category_key(key))
+
+    list(executor.map(write_keys, missing_paths))
     write_atomically(fingerprint_path, b"%08x\n" % key.fingerprint)

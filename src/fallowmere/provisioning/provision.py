@@ -35,6 +35,7 @@ from fallowmere.provisioning.authority import (
 from fallowmere.provisioning.bundles import update_registry, write_bundles
 from fallowmere.provisioning.category_keys import (
     FINGERPRINT_FILE_NAME,
+    check_key_is_replaceable,
     discard_category_key,
     list_departed_serials,
     supply_category_key,
@@ -118,8 +119,11 @@ def provision(
         ]
         departed_serials = list_departed_serials(authority, run)
         had_key = (authority_directory / FINGERPRINT_FILE_NAME).exists()
-        if had_key and departed_serials - authority.departed_serials:
-            replaces_category_key |= _is_new_cold_start(output_directory, run)
+        is_key_exposed = had_key and departed_serials - authority.departed_serials
+        if is_key_exposed and not replaces_category_key and _is_new_cold_start(output_directory, run):
+            copies = (output_directory / BUNDLES_DIRECTORY_NAME).glob(f"*/{CATEGORY_KEY_FILE_NAME}")
+            check_key_is_replaceable(authority_directory, copies)
+            replaces_category_key = True
         if replaces_category_key:
             discard_category_key(authority_directory, output_directory / BUNDLES_DIRECTORY_NAME)
         if replaces_category_key or not had_key:

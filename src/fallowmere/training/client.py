@@ -171,6 +171,14 @@ class ClientTrainer:
         """Return the bank's labelled rows under `scaling`."""
         return BankData.from_index(self._get_index(), decrypt_scaling(scaling, self._category_key))
 
+    def _report_earlier_key(self, scaling: Scaling) -> None:
+        fingerprint = scaling.vocabulary.key_fingerprint if scaling.vocabulary is not None else None
+        if self._category_key and fingerprint not in (None, self._category_key.fingerprint):
+            _warn_once(
+                f"the run uses this bank's earlier category key, {fingerprint:08x}, and not its current one, "
+                f"{self._category_key.fingerprint:08x}. A bank that has left may hold the earlier key."
+            )
+
     def _compute_upload(
         self, view: View, private: Arrays, rng: np.random.Generator, work_share: float, has_lost_state: bool
     ) -> tuple[Segments, Arrays]:
@@ -184,7 +192,9 @@ class ClientTrainer:
             # A round 0 that an earlier release has stored has fewer histograms.
             return {segment.name: upload[segment.name] for segment in view.header.layout.segments}, private
         learner = self._learner.resize(view.header.dimensions)
-        arrays, scaling = decrypt_model(view.arrays, Scaling.from_arrays(view.scaling), self._category_key)
+        encrypted_scaling = Scaling.from_arrays(view.scaling)
+        arrays, scaling = decrypt_model(view.arrays, encrypted_scaling, self._category_key)
+        self._report_earlier_key(encrypted_scaling)
         if learner.dimensions is None:
             check_block_sizes(self._settings, learner.model, _get_view_model(learner.algorithm, view.arrays))
             self._probe.check_scores(view.header.probe_scores)
