@@ -14,10 +14,13 @@ the built-in model's head fit and `read_onnx_inputs` then spell categories as 8a
 
 **Cost.** As in 8a9433c, such a model reads `shop` and a padded `shop` as two categories; `predict` warns.
 
-**Open.** Further training, in a resumed run or a warm start, reads the sample cache, which lacks those spellings. A warm start learns
-such categories again; a resumed run cannot, and `predict` warns. A third hash in the cache was not tried.
+**Second fix.** Further training read the sample cache, which lacked those spellings. A warm start had to learn such categories again,
+and a resumed run, whose tables are frozen, scored them wrongly. Records now hold that hash too (`Spelling.VERSION_ONE`), and the converting
+round and a warm start set `version_one_spellings`. In a warm start, a bank's aliases also map the trimmed text to the padded one.
+A run that 9d71605 or e486f15 has converted was trained further on the trimmed text, so it keeps its scores and the warning.
 
-**Test.** `tests/training/test_stored_encodings.py`, on scores that 8a9433c wrote for six tables. The open part is an expected failure.
+**Tests.** `tests/training/test_stored_encodings.py`, on scores that 8a9433c wrote for six tables, and
+`test_resumed_run_keeps_the_spellings_of_its_categories` in `tests/training/test_migration.py`.
 
 **With the lowest supported Arrow.** Its `utf8_normalize` decomposes accents even for NFC, so
 `test_released_export_gives_the_same_scores[csv]` failed there. The standard library now normalizes these values.

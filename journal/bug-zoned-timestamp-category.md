@@ -1,4 +1,4 @@
-# One timestamp is several categories (open)
+# One timestamp was several categories
 
 Found by the independent tester of a bank's commands (a model).
 
@@ -11,7 +11,13 @@ respelled the categories of models that e486f15 had stored: the average precisio
 table. That is worse than the bug, which needs a change of format, so the commit is reverted. The same tester found that the
 held-out rows move when such a table is rewritten as CSV, with or without ec90021.
 
-**Not tried.** Convert only under `encoding_version` 3. Records hold the hashes of two spellings, and would need a third.
+**Fix.** `Spelling` names the rules of each release, a record holds a hash for each, and the scaling selects one. Only `encoding_version` 3
+converts a timestamp to UTC, with the parser of numeric times, so named zones count too. Version 3 of the held-out split hashes times and
+numbers in that spelling, also in an id column.
 
-**Tests.** In `tests/data/test_unified_spellings.py`: `test_zoned_timestamp_keeps_the_hash_of_stored_models`, and
-`test_zoned_timestamps_are_one_category`, which is expected to fail.
+**Cost.** A record takes 16 instead of 8 bytes a category. The record size decided how the cache is shuffled, so the shuffle keeps
+the earlier size, and stored models get the same samples. A model of e486f15, and a warm start from one, keeps the old reading.
+
+**Tests.** `test_zoned_timestamps_are_one_category` and `test_zoned_timestamp_keeps_the_hash_of_stored_models` in
+`tests/data/test_unified_spellings.py`; `test_only_new_models_convert_a_timestamp_to_utc` and
+`test_held_out_rows_do_not_depend_on_the_text_of_a_timestamp` in `tests/training/test_stored_encodings.py`.

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 from fallowmere.data.reader import iterate_rows
-from fallowmere.data.rows import FINE_BUCKET_COUNT, SOURCE_HASH_SEED, hash_category
+from fallowmere.data.rows import FINE_BUCKET_COUNT, SOURCE_HASH_SEED, Spelling, hash_category
 from fallowmere.models.fraud.model import create_fraud_model
 from fallowmere.training import first_round
 from tests.support.commands import run_command
@@ -156,7 +156,9 @@ def test_model_reads_the_spellings_that_it_was_trained_on(
             first_round, "fit_scaling", lambda sums: replace(fit_scaling(sums), encoding_version=None)
         )
         monkeypatch.setattr(
-            first_round, "get_hashes", lambda records, field, _: get_hashes(records, field, False)
+            first_round,
+            "get_hashes",
+            lambda records, field, _: get_hashes(records, field, Spelling.FORMATTED),
         )
     merchants = pa.concat_arrays([trained, pa.nulls(1, trained.type)])
     model = train_banks(

@@ -11,6 +11,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -21,6 +22,7 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.row_values import RowValues
 from tests.support.commands import run_command
 from tests.support.stored_runs import extract_fixture
+from tests.support.tables import replace_column
 
 
 @pytest.fixture(autouse=True)
@@ -77,6 +79,16 @@ def test_stored_run_resumes_after_one_round_of_conversion():
         scores = compute_exported_scores("--round", round_number)
         np.testing.assert_allclose(scores, read_scores("shared_scores.parquet"), rtol=1e-2)
     assert read_average_precision() > 0.8 * stored_precision
+
+
+def test_resumed_run_keeps_the_spellings_of_its_categories():
+    table = pq.read_table(path := "data/bank-a/test.parquet")
+    for name in json.loads(Path("data/schema.json").read_text())["categorical"]:
+        table = replace_column(table, name, pa.array(f"{value}  " for value in table[name].to_pylist()))
+    pq.write_table(table, path)
+    expected = compute_exported_scores()
+    resume_run("--rounds", "4")
+    np.testing.assert_allclose(compute_exported_scores("--round", 3), expected, rtol=1e-2)
 
 
 def test_bank_exports_the_scores_that_it_stored():

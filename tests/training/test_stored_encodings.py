@@ -7,9 +7,13 @@ from uuid import UUID
 import numpy as np
 import onnxruntime
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.data import scaling
+from fallowmere.data.held_out import find_held_out_rows
+from fallowmere.data.rows import Spelling
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
 from fallowmere.serving.predict import predict_table
@@ -18,7 +22,7 @@ from fallowmere.training.blobs import read_model_blob
 from tests.support.commands import run_command
 from tests.support.encodings import create_rows, score_rows, train_banks
 from tests.support.stored_runs import FIXTURE_DIRECTORY, extract_fixture
-from tests.support.tables import replace_column
+from tests.support.tables import SCHEMA, replace_column
 
 EXPORT_DIRECTORY = FIXTURE_DIRECTORY / "export_v1"
 # The output of `predict` at 8a9433c for each table beside this file.
@@ -64,7 +68,6 @@ def test_round_of_format_version_one_is_exported_with_its_spellings(tmp_path):
     assert load_export(tmp_path / "model").scaling.has_version_one_spellings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stored-export-loses-categories.md")
 def test_warm_start_from_format_version_one_keeps_a_padded_category(tmp_path):
     merchants, path = ["100000000011  "], str(EXPORT_DIRECTORY / "model.safetensors")
     tables = [create_rows(merchant=merchants)] * 2
@@ -73,13 +76,57 @@ def test_warm_start_from_format_version_one_keeps_a_padded_category(tmp_path):
     assert score_rows(tmp_path, model, None, merchant=merchants) == pytest.approx(expected, rel=1e-5)
 
 
+def test_warm_start_from_format_version_one_also_reads_the_trimmed_category(tmp_path):
+    merchants, path = ["100000000011  ", "100000000012  "], str(EXPORT_DIRECTORY / "model.safetensors")
+    model = train_banks(tmp_path, *[create_rows(merchant=merchants)] * 2, warm_start=path).get_model()
+    padded, trimmed, unknown = (
+        score_rows(tmp_path, model, "bank-0", merchant=[value])[0]
+        for value in (merchants[0], merchants[0].strip(), "unknown")
+    )
+    assert padded == trimmed != unknown
+
+
+@pytest.mark.parametrize("spelling", [Spelling.UNIFIED, Spelling.CURRENT])
+def test_only_new_models_convert_a_timestamp_to_utc(tmp_path, monkeypatch, spelling):
+    get_hashes = first_round.get_hashes
+    monkeypatch.setattr(scaling, "SPLIT_VERSION", spelling.value)
+    monkeypatch.setattr(
+        first_round, "get_hashes", lambda records, name, _: get_hashes(records, name, spelling)
+    )
+    times = pa.array([1_709_289_900_000, None], pa.timestamp("ms", "Europe/Berlin"))
+    model = train_banks(tmp_path, *(create_rows(seed=seed, merchant=times) for seed in (0, 1))).get_model()
+    known, respelled, unknown = (
+        score_rows(tmp_path, model, "bank-0", merchant=values)[0]
+        for values in (times[:1], ["2024-03-01 11:45:00+01:00"], ["unknown"])
+    )
+    assert known != unknown
+    assert respelled == (known if spelling == Spelling.CURRENT else unknown)
+
+
+@pytest.mark.parametrize("name", ["merchant", "created_at"])
+def test_held_out_rows_do_not_depend_on_the_text_of_a_timestamp(tmp_path, name):
+    times = pa.array(1_709_289_900_000 + 60_000 * np.arange(2000), pa.timestamp("ms", "Europe/Berlin"))
+    table = create_rows(amount=[20], row_id=[5], merchant=[1])
+    table = table.select([column for column in table.column_names if column != name])
+    paths = tmp_path / "validation.parquet", tmp_path / "validation.csv"
+    pq.write_table(table.append_column(name, times), paths[0])
+    pyarrow.csv.write_csv(table.append_column(name, pa.array(map(str, times.to_pylist()))), paths[1])
+    for version in (2, 3):
+        first, second = (find_held_out_rows(path, SCHEMA, version) for path in paths)
+        assert np.array_equal(first, second) == (version == 3)
+
+
 def export_released_model(directory, is_encrypted=False, **columns):
     """Train two banks on `columns` with the encoding of 9d71605. Return the model and its export's path."""
     fit_scaling, get_hashes = first_round.fit_scaling, first_round.get_hashes
     absent = dict.fromkeys(["encoding_version", "segment_buckets", "source_buckets"])
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(first_round, "fit_scaling", lambda sums: replace(fit_scaling(sums), **absent))
-        patch.setattr(first_round, "get_hashes", lambda records, field, _: get_hashes(records, field, False))
+        patch.setattr(
+            first_round,
+            "get_hashes",
+            lambda records, field, _: get_hashes(records, field, Spelling.FORMATTED),
+        )
         simulator = train_banks(directory, *(create_rows(seed=seed, **columns) for seed in (0, 1)))
     model = simulator.get_model()
     exported = read_model_blob(simulator.server.export_model(simulator.state)) if is_encrypted else model

@@ -14,7 +14,7 @@ from fallowmere.audit.report import Findings
 from fallowmere.codec.container import ContainerError
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import PayloadError
-from fallowmere.data.scaling import ENCODING_VERSION
+from fallowmere.data.scaling import ENCODING_VERSION, VERSION_ONE_SPELLINGS
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.records import CommitRecord
@@ -122,10 +122,11 @@ class Replayer:
         with suppress(ContainerError, KeyError):
             if record.format_version > 2 and (stored_state := self._read_blob(record.state)):
                 stored, recomputed = (
-                    (decode_delta(blob).scaling or {})[ENCODING_VERSION].tolist()
-                    for blob in (stored_state, recomputed_state)
+                    decode_delta(blob).scaling or {} for blob in (stored_state, recomputed_state)
                 )
-                return bool(stored < recomputed)
+                if VERSION_ONE_SPELLINGS in recomputed.keys() - stored.keys():
+                    return True
+                return bool(stored[ENCODING_VERSION].tolist() < recomputed[ENCODING_VERSION].tolist())
         return record.format_version == 2
 
     def _compare_merge(self, state: ServerState, total: IntegerSum, record: CommitRecord) -> None:

@@ -13,7 +13,7 @@ from fallowmere.data.disagreements import find_disagreements
 from fallowmere.data.histograms import count_records
 from fallowmere.data.index import BankIndex, open_index
 from fallowmere.data.layout import TRAIN, VALIDATION
-from fallowmere.data.rows import Records, Rows, get_hashes
+from fallowmere.data.rows import Records, Rows, Spelling, get_hashes
 from fallowmere.data.scaling import Scaling, list_bank_codes
 from fallowmere.data.schema import Schema
 
@@ -61,8 +61,7 @@ class StratifiedRows:
     def strata(self) -> tuple[Stratum, ...]:
         """The strata that can be sampled, positives first."""
         extents = [extent for extent in self.cache.extents if extent.record_count]
-        is_unified = self.scaling.unifies_spellings
-        hashes = [extent.source ^ (0 if is_unified else extent.source_mask) for extent in extents]
+        hashes = [extent.source_hashes[self.scaling.spelling] for extent in extents]
         ranks = self.scaling.rank_sources(np.array(hashes, np.uint32)).tolist()
         return tuple(
             Stratum(extent.label, rank, extent.row_count, extent.record_count)
@@ -132,9 +131,8 @@ def adapt_scaling(scaling: Scaling, index: BankIndex) -> Scaling:
     if scaling.encoding_version is None:
         return scaling
     if scaling.is_upgraded and scaling.vocabulary is not None:
-        scaling = replace(
-            scaling, vocabulary=scaling.vocabulary.add_aliases(*_list_respelled_hashes(index.train))
-        )
+        hashes = _list_respelled_hashes(index.train, scaling.spelling)
+        scaling = replace(scaling, vocabulary=scaling.vocabulary.add_aliases(*hashes))
     return scaling.adopt_null_codes(_list_codes(index.train), index.train.exact_columns)
 
 
@@ -144,17 +142,20 @@ def _list_codes(cache: TableCache) -> NDArray[np.bool_]:
 
 
 @lru_cache(maxsize=64)
-def _list_respelled_hashes(cache: TableCache) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
-    """Return the distinct category hashes that `unify_spellings` changes, and what they become."""
+def _list_respelled_hashes(
+    cache: TableCache, spelling: Spelling
+) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
+    """Return the distinct category hashes in `spelling` that are not current, and the current ones."""
     records = cache.read_records(_ALIAS_ROW_COUNT)
-    is_changed = records["categorical_mask"] != 0
-    hashes, indices = np.unique(get_hashes(records, "categorical", False)[is_changed], return_index=True)
-    return hashes, get_hashes(records, "categorical", True)[is_changed][indices]
+    hashes, aliases = get_hashes(records, "categorical", spelling), records["categorical"]
+    is_changed = hashes != aliases
+    distinct_hashes, indices = np.unique(hashes[is_changed], return_index=True)
+    return distinct_hashes, aliases[is_changed][indices]
 
 
 def compute_index_histograms(index: BankIndex) -> NDArray[np.float32]:
     """Return the bank's term of the sum that `fit_scaling` takes. All values are in [0, 1]."""
-    source_hashes = [extent.source for extent in index.train.extents]
+    source_hashes = [extent.source_hashes[Spelling.CURRENT] for extent in index.train.extents]
     return count_records(
         index.train.read_records(HISTOGRAM_ROW_COUNT), index.schema, source_hashes, index.train.exact_columns
     )

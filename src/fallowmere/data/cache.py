@@ -30,7 +30,7 @@ class Extent(msgspec.Struct, frozen=True):
     Attributes:
         group: An index of the source in a training table. In a validation table, 1 for held-out rows.
         start: The index of the first record in the file.
-        source: The field of that name in the records of a training table, as is `source_mask`.
+        source_hashes: The hash of the source of a training table's stratum, in each `Spelling`.
     """
 
     label: int
@@ -38,8 +38,7 @@ class Extent(msgspec.Struct, frozen=True):
     start: int
     record_count: int
     row_count: int
-    source: int = 0
-    source_mask: int = 0
+    source_hashes: tuple[int, ...]
 
 
 class Footer(msgspec.Struct, frozen=True):

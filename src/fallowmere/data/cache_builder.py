@@ -19,7 +19,7 @@ from fallowmere.data.columns import convert_labels, convert_numbers, encode_cate
 from fallowmere.data.fingerprints import compute_table_digest
 from fallowmere.data.held_out import find_stopping_rows, hash_numbers, list_splits
 from fallowmere.data.reader import encode_batch
-from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, create_record_dtype
+from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, Spelling, create_record_dtype
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch
 from fallowmere.errors import InputError
@@ -55,7 +55,7 @@ class CacheBuilder:
             chunk.row_group is not None for chunk in self._table.chunks
         )
         self._groups: dict[tuple[int, int], int] = {}
-        self._sources: dict[int, tuple[int, int]] = {}
+        self._sources: dict[int, tuple[int, ...]] = {}
         self._splits = [] if with_source else list_splits(table_path, schema)
         self._is_held_out: NDArray[np.bool_] | None = None
 
@@ -100,7 +100,9 @@ class CacheBuilder:
         # Every row of a class gets the same probability, which no chunk's own probability may be below.
         rates = np.minimum(limits / totals.clip(1), 1 / (weights * (class_counts > 0)).max(axis=0, initial=1))
         dtype = create_record_dtype(self._schema)
-        bucket_count = math.ceil(rates @ totals * dtype.itemsize / BUCKET_BYTES)
+        # The buckets determine the order of the records, which stored models need to keep their heads.
+        nominal_size = 4 * len(self._schema.numeric) + 8 * len(self._schema.categorical) + 16
+        bucket_count = math.ceil(rates @ totals * nominal_size / BUCKET_BYTES)
         start = file.tell() // dtype.itemsize
         record_counts = _shuffle_records(
             self._thin_rows(chunks, rates), file, dtype, bucket_count, scratch_directory
@@ -149,18 +151,19 @@ class CacheBuilder:
 
     def _group_sources(self, batch: Batch) -> Strata:
         """Return the group of each row. Sources share one only if there are more than HASH_BUCKET_COUNT."""
-        hashes, masks = hash_spellings(batch, self._schema.source, SOURCE_HASH_SEED)
-        encoded = pa.array(hashes.astype(np.uint64) << np.uint64(32) | masks).dictionary_encode()
-        groups = [self._assign_group(divmod(key, 2**32)) for key in encoded.dictionary.to_pylist()]
+        hashes, indices = hash_spellings(batch, self._schema.source, SOURCE_HASH_SEED)
+        encoded = pa.array(indices).dictionary_encode()
+        groups = list(map(self._assign_group, hashes.T[encoded.dictionary.to_numpy()].tolist()))
         row_groups: Strata = np.array(groups, np.uint16).take(encoded.indices.to_numpy())
         return row_groups
 
-    def _assign_group(self, source: tuple[int, int]) -> int:
+    def _assign_group(self, source_hashes: list[int]) -> int:
+        source = source_hashes[Spelling.UNIFIED], source_hashes[Spelling.FORMATTED]
         group = source[0] % HASH_BUCKET_COUNT
         if source not in self._groups and len(self._groups) < HASH_BUCKET_COUNT:
             while group in self._sources:
                 group = (group + 1) % HASH_BUCKET_COUNT
-            self._groups[source], self._sources[group] = group, source
+            self._groups[source], self._sources[group] = group, tuple(source_hashes)
         return self._groups.get(source, group)
 
     def _count_rows(self, chunks: Sequence[Chunk], names: Sequence[str]) -> tuple[Vector, Vector]:
@@ -244,7 +247,7 @@ def _shuffle_records(
 
 
 def _list_extents(
-    row_counts: Vector, record_counts: NDArray[np.int64], sources: Mapping[int, tuple[int, int]]
+    row_counts: Vector, record_counts: NDArray[np.int64], sources: Mapping[int, tuple[int, ...]]
 ) -> tuple[Extent, ...]:
     starts = np.cumsum(record_counts) - record_counts
     # Rounding the cumulative counts preserves the total of each class.
@@ -256,8 +259,7 @@ def _list_extents(
             start=int(starts[index]),
             record_count=int(record_counts[index]),
             row_count=int(rounded[index]),
-            source=sources.get(int(index % HASH_BUCKET_COUNT), (0, 0))[0],
-            source_mask=sources.get(int(index % HASH_BUCKET_COUNT), (0, 0))[1],
+            source_hashes=sources.get(int(index % HASH_BUCKET_COUNT), (0,) * len(Spelling)),
         )
         for index in np.flatnonzero(rounded)
     )

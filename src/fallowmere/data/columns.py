@@ -1,6 +1,8 @@
 """Converts a column of any Arrow type to numbers, labels or category hashes."""
 
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
@@ -8,10 +10,11 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fallowmere.data.categories import format_categories, is_uuid_type
-from fallowmere.data.rows import ROUNDED_NULL_CODES, hash_category
-from fallowmere.data.spellings import unify_spellings
+from fallowmere.data.rows import ROUNDED_NULL_CODES, Spelling, hash_category
+from fallowmere.data.spellings import convert_times_to_utc, unify_spellings
 from fallowmere.data.tables import Batch
 from fallowmere.data.text_numbers import TextValueError, parse_numbers
+from fallowmere.data.version_one_categories import format_version_one_categories
 from fallowmere.errors import InputError
 
 _FALSE_LABELS, _TRUE_LABELS = ("0", "false", "f", "no", "n"), ("1", "true", "t", "yes", "y")
@@ -79,50 +82,51 @@ def convert_labels(batch: Batch, name: str) -> NDArray[np.float32]:
     return labels
 
 
-def hash_categories(batch: Batch, name: str, seed: int) -> NDArray[np.uint32]:
+def hash_categories(
+    batch: Batch, name: str, seed: int, spelling: Spelling = Spelling.CURRENT
+) -> NDArray[np.uint32]:
     """Return the hash of each value's text."""
-    return hash_spellings(batch, name, seed)[0]
+    texts, indices = encode_categories(batch, name, spelling)
+    return _hash_texts([texts], seed).ravel().take(indices)
 
 
-def hash_spellings(batch: Batch, name: str, seed: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
-    """Return the hash of each value's text, and its XOR with the hash before `unify_spellings`."""
+def hash_spellings(batch: Batch, name: str, seed: int) -> tuple[NDArray[np.uint32], NDArray[np.int32]]:
+    """Return the hashes [`Spelling`, value] of the column `name`, and the index of each row's value."""
     column = batch.columns[name]
     if _is_text_dictionary(column) and column.null_count == 0 and len(column.dictionary) < len(column):
         # An invalid entry may be unused. If not, the general path names its row.
         with suppress(TextValueError):
-            texts = format_categories(column.dictionary, name, batch.decimal_marks)
-            unified = unify_spellings(texts, column.dictionary, name, batch.decimal_marks)
-            return _hash_texts(unified, texts, column.indices.to_numpy(), seed)
-    return _hash_texts(*_encode_spellings(batch, name), seed)
+            spellings = _list_spellings(batch, name, column.dictionary)
+            return _hash_texts(list(spellings), seed), column.indices.to_numpy()
+    texts, indices = _encode_spellings(batch, name, Spelling.CURRENT)
+    return _hash_texts(texts, seed), indices
 
 
 def _is_text_dictionary(column: pa.Array) -> bool:
     return bool(pa.types.is_dictionary(column.type) and column.type.value_type == pa.string())
 
 
-def _hash_texts(
-    unified: list[str], texts: list[str], indices: NDArray[np.int32], seed: int
-) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
-    hashes = np.array([hash_category(text, seed) for text in unified], np.uint32)
-    if unified == texts:
-        return hashes.take(indices), np.zeros(len(indices), np.uint32)
-    masks = hashes ^ np.array([hash_category(text, seed) for text in texts], np.uint32)
-    return hashes.take(indices), masks.take(indices)
+def _hash_texts(spellings: list[list[str]], seed: int) -> NDArray[np.uint32]:
+    hashes = np.empty((len(spellings), len(spellings[0])), np.uint32)
+    for index, texts in enumerate(spellings):
+        is_unchanged = index > 0 and texts == spellings[index - 1]
+        hashes[index] = hashes[index - 1] if is_unchanged else [hash_category(text, seed) for text in texts]
+    return hashes
 
 
 def encode_categories(
-    batch: Batch, name: str, is_unified: bool = True
+    batch: Batch, name: str, spelling: Spelling = Spelling.CURRENT
 ) -> tuple[list[str], NDArray[np.int32]]:
     """Return the distinct values of the column `name` as text, and each row's index among them.
 
-    Null is the empty text, and 17, 17.0 and "17" are the same value. With `is_unified`, the texts are those
-    of `unify_spellings`.
+    Null is the empty text, and 17, 17.0 and "17" are the same value.
     """
-    unified, texts, indices = _encode_spellings(batch, name)
-    return unified if is_unified else texts, indices
+    texts, indices = _encode_spellings(batch, name, spelling)
+    return texts[spelling], indices
 
 
-def _encode_spellings(batch: Batch, name: str) -> tuple[list[str], list[str], NDArray[np.int32]]:
+def _encode_spellings(batch: Batch, name: str, last: Spelling) -> tuple[list[list[str]], NDArray[np.int32]]:
+    """Return `encode_categories` of each spelling up to `last`. A later one may refuse more values."""
     column = batch.columns[name]
     if _is_text_dictionary(column):
         encoded = pc.dictionary_encode(column.indices, null_encoding="encode")
@@ -132,16 +136,23 @@ def _encode_spellings(batch: Batch, name: str) -> tuple[list[str], list[str], ND
         values = encoded.dictionary
     indices = encoded.indices.to_numpy()
     try:
-        texts = format_categories(values, name, batch.decimal_marks)
+        return list(islice(_list_spellings(batch, name, values), last + 1)), indices
     except TextValueError as error:
         raise ColumnError(batch, name, int((indices == error.index).argmax()), error.expected) from None
     except pa.ArrowException as error:
         raise ColumnError(batch, name, 0, f"a value that can be written as text ({error})") from None
-    return (
-        unify_spellings(texts, values, name, batch.decimal_marks, is_uuid_type(column.type)),
-        texts,
-        indices,
-    )
+
+
+def _list_spellings(batch: Batch, name: str, values: pa.Array) -> Iterator[list[str]]:
+    """Yield the texts of `values` of the column `name`, in each `Spelling`."""
+    marks = batch.decimal_marks
+    yield (texts := format_version_one_categories(values, is_csv=marks.separator is not None))
+    if pa.types.is_integer(values.type):
+        yield from [texts] * (len(Spelling) - 1)
+        return
+    yield (texts := format_categories(values, name, marks))
+    yield (texts := unify_spellings(texts, values, name, marks, is_uuid_type(batch.columns[name].type)))
+    yield convert_times_to_utc(texts)
 
 
 def get_scalar_column(batch: Batch, name: str) -> pa.Array:

@@ -36,11 +36,9 @@ def find_merged_groups(
     samples: Sequence[Records], schema: Schema, scaling: Scaling
 ) -> Iterator[tuple[int, str, str]]:
     """Yield as `find_foreign_codes` does, for a segment or a source that has the rank of another one."""
-    is_unified = scaling.unifies_spellings
-    segments = [
-        get_hashes(records, "categorical", is_unified)[:, schema.segment_index] for records in samples
-    ]
-    sources = [get_hashes(records, "source", is_unified) for records in samples]
+    spelling = scaling.spelling
+    segments = [get_hashes(records, "categorical", spelling)[:, schema.segment_index] for records in samples]
+    sources = [get_hashes(records, "source", spelling) for records in samples]
     for name, columns, rank_hashes in (
         (schema.segment, segments, scaling.rank_segments),
         (schema.source, sources, scaling.rank_sources),

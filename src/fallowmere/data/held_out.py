@@ -10,9 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.categories import is_binary_type
-from fallowmere.data.columns import ColumnError, get_scalar_column, hash_categories
+from fallowmere.data.columns import ColumnError, encode_categories, get_scalar_column, hash_categories
 from fallowmere.data.reader import encode_batch
-from fallowmere.data.rows import Records, get_hashes, restore_round_amounts
+from fallowmere.data.rows import Records, Spelling, get_hashes, restore_round_amounts
 from fallowmere.data.scaling import SPLIT_VERSION
 from fallowmere.data.schema import Schema, normalize_column_name
 from fallowmere.data.tables import Batch, DuplicateColumnError, list_column_names, read_batches
@@ -26,6 +26,7 @@ _ID_NAME = re.compile(
 _POSITION_NAME = re.compile(
     r"_?(index|idx|row|row_?(id|index|no|nr|num|number)|(index_)?level_\d+|unnamed:_\d+)_?"
 )
+_NUMBER_OR_TIME = re.compile(r"[-\d:. ]+")
 
 Keys = NDArray[np.uint64]
 
@@ -43,7 +44,7 @@ def find_held_out_rows(
 
 
 def list_splits(validation_path: Path, schema: Schema) -> list[NDArray[np.bool_]]:
-    """Return `find_held_out_rows` of each version: 1 uses no ids, and 1 and 2 hash the bytes of a UUID."""
+    """Return `find_held_out_rows` of each version: 1 uses no ids, and 1 and 2 depend on the file format."""
     batches = read_batches(validation_path, schema.feature_columns, schema=schema)
     stored_keys, text_keys = np.hstack(
         [np.empty((2, 0), np.uint64), *(_hash_features(batch, schema) for batch in batches)]
@@ -75,7 +76,7 @@ def _add_first_distinct_column(table_path: Path, schema: Schema, keys: Keys, mas
     for name in list_column_names(table_path, schema):
         if name not in schema.feature_columns:
             with suppress(ColumnError, DuplicateColumnError):
-                hashes = _hash_column(table_path, schema, name)[mask]
+                hashes = _hash_column(table_path, schema, name, Spelling.UNIFIED)[mask]
                 if 2 * len(np.unique(hashes)) > len(hashes):
                     return keys + hashes
     return keys
@@ -95,7 +96,7 @@ def _add_row_ids(table_path: Path, schema: Schema, keys: Keys, mask: NDArray[np.
     for _, candidates in groupby((name for name in names if name not in excluded_names), _rank_id_name):
         for name in candidates:
             with suppress(ColumnError, DuplicateColumnError):
-                id_keys = keys + _hash_column(table_path, schema, name)[mask]
+                id_keys = keys + _hash_column(table_path, schema, name, Spelling.CURRENT)[mask]
                 if (count := len(np.unique(id_keys))) > best_count:
                     best_keys, best_count = id_keys, count
             if best_count == len(keys):
@@ -110,9 +111,9 @@ def _rank_id_name(name: str) -> int:
     return 0 if _ID_NAME.fullmatch(name) else 2 if _POSITION_NAME.fullmatch(name) else 1
 
 
-def _hash_column(table_path: Path, schema: Schema, name: str) -> NDArray[np.uint32]:
+def _hash_column(table_path: Path, schema: Schema, name: str, spelling: Spelling) -> NDArray[np.uint32]:
     parts = [
-        hash_categories(batch, name, seed=0)
+        hash_categories(batch, name, seed=0, spelling=spelling)
         if name in batch.columns.column_names
         else np.zeros(len(batch.columns), np.uint32)
         for batch in read_batches(table_path, schema.feature_columns, [name], schema)
@@ -147,15 +148,21 @@ def hash_numbers(records: Records) -> Keys:
 
 
 def _hash_features(batch: Batch, schema: Schema) -> Keys:
-    """Return [2, row]: the hash of the features with each UUID as it is stored, and as text."""
+    """Return [2, row]: the hash of the features as they are stored, and one that no file format changes."""
     records = encode_batch(batch, schema)
-    # Models of all releases can be compared only if they hold out the same rows, so spellings stay apart.
-    stored, unified = (get_hashes(records, "categorical", is_unified) for is_unified in (False, True))
-    is_binary = [is_binary_type(get_scalar_column(batch, name).type) for name in schema.categorical]
-    number_keys = hash_numbers(records)
-    return np.array(
-        [_mix_columns(number_keys, words) for words in (stored, np.where(is_binary, unified, stored))]
-    )
+    stored = get_hashes(records, "categorical", Spelling.FORMATTED)
+    # A comparison with models of earlier releases needs their held-out rows, so other spellings stay apart.
+    is_typed = np.column_stack([_find_typed_values(batch, name) for name in schema.categorical])
+    number_keys, portable = hash_numbers(records), np.where(is_typed, records["categorical"], stored)
+    return np.array([_mix_columns(number_keys, words) for words in (stored, portable)])
+
+
+def _find_typed_values(batch: Batch, name: str) -> NDArray[np.bool_]:
+    """Return which values of the column `name` are bytes, numbers or times, whose text the writer chooses."""
+    if is_binary_type(get_scalar_column(batch, name).type):
+        return np.ones(len(batch.columns), np.bool_)
+    texts, indices = encode_categories(batch, name)
+    return np.array([_NUMBER_OR_TIME.fullmatch(text) is not None for text in texts], np.bool_).take(indices)
 
 
 def _mix_columns(keys: Keys, words: NDArray[np.uint32]) -> Keys:

@@ -10,13 +10,18 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_spellings
+from fallowmere.data.columns import (
+    convert_labels,
+    convert_numbers,
+    encode_categories,
+    hash_categories,
+    hash_spellings,
+)
 from fallowmere.data.csv_output import format_csv_column
-from fallowmere.data.rows import SOURCE_HASH_SEED, Records, Rows, create_record_dtype
+from fallowmere.data.rows import SOURCE_HASH_SEED, Records, Rows, Spelling, create_record_dtype
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, read_batches
-from fallowmere.data.version_one_categories import hash_version_one_spellings
 from fallowmere.errors import InputError
 from fallowmere.files import open_atomically
 
@@ -31,18 +36,23 @@ _logger = logging.getLogger(__name__)
 def encode_batch(batch: Batch, schema: Schema, is_version_one: bool = False) -> Records:
     """Return `batch` as records. The label and the source are 0 if `batch` does not have them.
 
-    With `is_version_one`, categories and sources have the spellings of format version 1.
+    With `is_version_one`, every hash is that of `Spelling.VERSION_ONE`, which refuses no category.
     """
-    hash_column = hash_version_one_spellings if is_version_one else hash_spellings
+
+    def hash_column(name: str, seed: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32] | int]:
+        if is_version_one:
+            return hash_categories(batch, name, seed, Spelling.VERSION_ONE), 0
+        hashes, indices = hash_spellings(batch, name, seed)
+        masks = (hashes[:-1] ^ hashes[-1]).T
+        return hashes[-1].take(indices), masks.take(indices, axis=0) if masks.any() else 0
+
     records = np.zeros(len(batch.columns), create_record_dtype(schema))
     for index, name in enumerate(schema.numeric):
         records["numeric"][:, index] = convert_numbers(batch, name)
     for index, name in enumerate(schema.categorical):
-        records["categorical"][:, index], records["categorical_mask"][:, index] = hash_column(
-            batch, name, seed=index
-        )
+        records["categorical"][:, index], records["categorical_mask"][..., index] = hash_column(name, index)
     if schema.source in batch.columns.column_names:
-        records["source"], records["source_mask"] = hash_column(batch, schema.source, SOURCE_HASH_SEED)
+        records["source"], records["source_mask"] = hash_column(schema.source, SOURCE_HASH_SEED)
     if schema.label in batch.columns.column_names:
         records["label"] = convert_labels(batch, schema.label)
     return records

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, fields
+from enum import IntEnum
 
 import mmh3
 import numpy as np
@@ -19,6 +20,15 @@ HASH_BUCKET_COUNT, FINE_BUCKET_COUNT = 1024, 2**18
 ROUNDED_NULL_CODES = 10.0 ** np.arange(8, 13)
 
 
+class Spelling(IntEnum):
+    """The rules that give a category its text. A model reads the spelling that it was trained on."""
+
+    VERSION_ONE = 0  # `format_version_one_categories`
+    FORMATTED = 1  # `format_categories`
+    UNIFIED = 2  # FORMATTED, then `unify_spellings`
+    CURRENT = 3  # UNIFIED, then `convert_times_to_utc`
+
+
 def hash_category(text: str, seed: int) -> int:
     """Return the 32-bit MurmurHash3 of `text` with A-Z in lower case, as ONNX Runtime can compute it."""
     return mmh3.hash(text.encode().lower(), seed, signed=False)
@@ -27,7 +37,7 @@ def hash_category(text: str, seed: int) -> int:
 def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
     """Return the fixed-size form of one transaction: raw numbers (NaN for null) and hashed categories.
 
-    Each hash XOR its mask is the hash of the text before `unify_spellings`. Only a cache sets
+    Each hash XOR its mask at the index of an earlier `Spelling` is the hash of that one. Only a cache sets
     `is_stopping_row`; see `fallowmere.data.held_out.find_stopping_rows`.
     """
     return np.dtype(
@@ -36,8 +46,8 @@ def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
             ("categorical", "<u4", (len(schema.categorical),)),
             ("source", "<u4"),
             ("label", "<f4"),
-            ("categorical_mask", "<u4", (len(schema.categorical),)),
-            ("source_mask", "<u4"),
+            ("categorical_mask", "<u4", (len(Spelling) - 1, len(schema.categorical))),
+            ("source_mask", "<u4", (len(Spelling) - 1,)),
             ("is_stopping_row", "<u4"),
         ]
     )
@@ -59,11 +69,10 @@ def restore_round_amounts(
     return np.where(is_restored, previous, numbers)
 
 
-def get_hashes(records: Records, field: str, is_unified: bool) -> NDArray[np.uint32]:
-    """Return a copy of the `field` "categorical" or "source", after or before `unify_spellings`."""
-    hashes: NDArray[np.uint32] = (
-        records[field].copy() if is_unified else records[field] ^ records[f"{field}_mask"]
-    )
+def get_hashes(records: Records, field: str, spelling: Spelling) -> NDArray[np.uint32]:
+    """Return a copy of the `field` "categorical" or "source", in `spelling`."""
+    masks = np.uint32(0) if spelling == Spelling.CURRENT else records[f"{field}_mask"][:, spelling]
+    hashes: NDArray[np.uint32] = records[field] ^ masks
     return hashes
 
 

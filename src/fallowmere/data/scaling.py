@@ -40,6 +40,7 @@ from fallowmere.data.rows import (
     SOURCE_HASH_SEED,
     Records,
     Rows,
+    Spelling,
     get_hashes,
     hash_category,
     restore_round_amounts,
@@ -106,9 +107,9 @@ class Scaling:
         exact_codes: 1 for each column whose code, such as 99,999,999, was trained on unrounded, so that
             100,000,000 is an amount. In other columns both are null. None if no column has a 1.
         segment_buckets: See `rank_hashes`, as for `source_buckets`.
-        encoding_version: [2] or [3] if categories pass through `unify_spellings`, and each bank has its own
+        encoding_version: [2] or [3], which is the `Spelling` of the categories, if each bank has its own
             `null_codes`. None in the scaling of an earlier release, and [1] after `upgrade_scaling`.
-        version_one_spellings: [1] if categories are hashed as in `fallowmere.data.version_one_categories`.
+        version_one_spellings: [1] if categories have `Spelling.VERSION_ONE`.
     """
 
     center: NDArray[np.float32]
@@ -127,9 +128,9 @@ class Scaling:
     version_one_spellings: NDArray[np.float32] | None = None
 
     @property
-    def unifies_spellings(self) -> bool:
-        """Whether all categories and sources pass through `unify_spellings`."""
-        return self.encoding_version is not None and not self.is_upgraded
+    def spelling(self) -> Spelling:
+        """The spelling in which the model has learned its categories and sources."""
+        return Spelling(self.split_version) if self.version_one_spellings is None else Spelling.VERSION_ONE
 
     @property
     def is_upgraded(self) -> bool:
@@ -139,10 +140,10 @@ class Scaling:
     @property
     def has_version_one_spellings(self) -> bool:
         """The `is_version_one` that `encode_batch` needs for this scaling."""
-        return self.version_one_spellings is not None
+        return self.spelling == Spelling.VERSION_ONE and not self.is_upgraded
 
     def use_version_one_spellings(self) -> "Scaling":
-        """Return this scaling for parameters that only format version 1 has trained."""
+        """Return this scaling for parameters that format version 1 has trained."""
         return replace(self, version_one_spellings=np.ones(1, np.float32))
 
     @property
@@ -152,7 +153,7 @@ class Scaling:
 
     def get_category_hashes(self, records: Records) -> NDArray[np.uint32]:
         """Return the hash of each category of `records`, in the spelling that the model reads."""
-        hashes = get_hashes(records, "categorical", self.unifies_spellings)
+        hashes = get_hashes(records, "categorical", self.spelling)
         if self.is_upgraded and self.vocabulary is not None:
             return self.vocabulary.replace_unknown_hashes(hashes, records["categorical"])
         return hashes
@@ -164,7 +165,7 @@ class Scaling:
             numeric=self.scale_numbers(records["numeric"]),
             categorical=hashes if self.vocabulary is None else self.vocabulary.encode_hashes(hashes),
             segment=self.rank_segments(hashes[:, schema.segment_index]),
-            source=self.rank_sources(get_hashes(records, "source", self.unifies_spellings)),
+            source=self.rank_sources(get_hashes(records, "source", self.spelling)),
             label=records["label"].copy(),
         )
 

@@ -1,16 +1,18 @@
 """Makes one category of the spellings that exports and keyboards give to the same value.
 
-Models whose scaling has no `encoding_version` were trained without this step, and are read without it.
+Models of earlier releases were trained without these steps, and are read without them; see `Spelling`.
 """
 
 import re
 import unicodedata
+from contextlib import suppress
+from datetime import UTC
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from fallowmere.data.categories import IPV4_ADDRESS, format_uuid, is_binary_type, trim_fraction
-from fallowmere.data.text_numbers import DecimalMarks
+from fallowmere.data.text_numbers import DecimalMarks, parse_timestamp
 
 # Matches at least the texts that `unify_spellings` changes.
 _IRREGULAR_TEXT = r"[^ -~]|  |^[-\d]+[.,][\d.]+$|\d\d:\d\d:\d\d"
@@ -27,6 +29,22 @@ _DECIMAL_COMMA = re.compile(r"-?\d+,\d+", re.ASCII)
 _TIME = re.compile(
     r"(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d:\d\d:\d\d(?:\.\d+)?)(?:Z| UTC| ?\+00(?::?00)?)?", re.ASCII
 )
+_TIMESTAMP_START = r"^\d{4}[-/]\d\d[-/]\d\d[ Tt]\d\d:\d\d"
+_SECOND_FRACTION = re.compile(r"[.,](\d*[1-9])")
+
+
+def convert_times_to_utc(texts: list[str]) -> list[str]:
+    """Return `texts` with each timestamp in UTC, as `2024-03-01 10:45:00.5`. Midnight is only the date."""
+    converted = texts.copy()
+    is_timestamp = pc.match_substring_regex(pa.array(texts, pa.string()), _TIMESTAMP_START)
+    for index in pc.indices_nonzero(is_timestamp).to_pylist():
+        if time := parse_timestamp(texts[index]):
+            # `datetime` would drop nanoseconds.
+            fraction = f".{match[1]}" if (match := _SECOND_FRACTION.search(texts[index])) else ""
+            with suppress(OverflowError):  # In UTC, the time is outside the years 1 to 9999.
+                utc_time = time.astimezone(UTC).replace(microsecond=0, tzinfo=None)
+                converted[index] = f"{utc_time}{fraction}".removesuffix(" 00:00:00")
+    return converted
 
 
 def unify_spellings(
@@ -39,8 +57,6 @@ def unify_spellings(
             (value and format_uuid(value, is_uuid)) or text
             for value, text in zip(values.to_pylist(), texts, strict=True)
         ]
-    elif pa.types.is_integer(values.type):
-        return unified
     is_irregular = pc.match_substring_regex(pa.array(unified, pa.string()), _IRREGULAR_TEXT)
     for index in pc.indices_nonzero(is_irregular).to_pylist():
         text = unify_spelling(unified[index])

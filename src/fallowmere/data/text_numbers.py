@@ -194,9 +194,16 @@ def _parse_time(index: int, text: str | None) -> float | None:
             raise TextValueError(index, _TIME_EXAMPLE)
         hours = int(match[1]) % 12 + 12 * (match[4] in "Pp") if match[4] else int(match[1])
         return 3600 * hours + 60 * int(match[2]) + float(match[3] or 0)
+    if (time := parse_timestamp(text)) is None:
+        raise TextValueError(index, _TIME_EXAMPLE)
+    return time.timestamp()
+
+
+def parse_timestamp(text: str) -> datetime | None:
+    """Return the date and time in `text`, or None if it has none. Without a zone it is in UTC."""
     local, offset, zone = match.groups("") if (match := _ZONED_TIME.fullmatch(text)) else (text, "", "")
     with suppress(ValueError, KeyError, OSError):
         if _ISO_TIME.fullmatch(iso_text := local.replace("/", "-").upper() + offset):
             time = datetime.fromisoformat(iso_text)
-            return time.replace(tzinfo=time.tzinfo or (ZoneInfo(zone) if zone else UTC)).timestamp()
-    raise TextValueError(index, _TIME_EXAMPLE)
+            return time.replace(tzinfo=time.tzinfo or (ZoneInfo(zone) if zone else UTC))
+    return None

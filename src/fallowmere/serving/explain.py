@@ -17,7 +17,6 @@ from fallowmere.data.columns import encode_categories
 from fallowmere.data.layout import TRAIN, require_table
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.tables import Batch, read_batches
-from fallowmere.data.version_one_categories import encode_version_one_categories
 from fallowmere.errors import InputError
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, compute_source_rates
@@ -110,11 +109,7 @@ def _explain_table(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
         )
         scores = architecture.score(parameters, rows)
         probabilities = calibration.adjust_scores(scores, rows.segment)
-        sources, source_indices = (
-            encode_version_one_categories(batch, schema.source)
-            if scaling.has_version_one_spellings
-            else encode_categories(batch, schema.source, scaling.unifies_spellings)
-        )
+        sources, source_indices = encode_categories(batch, schema.source, scaling.spelling)
         codes = 2 * source_indices + rows.label.astype(int)
         for code in np.unique(codes).tolist():
             groups[sources[code // 2]][code % 2].add_rows(batch, scores, probabilities, codes == code)

@@ -97,12 +97,12 @@ def build_onnx_model(
     )
     if scaling.exact_codes is not None:
         metadata = {**metadata, EXACT_CODES: json.dumps(scaling.exact_codes.tolist())}
-    if scaling.has_version_one_spellings:
+    if scaling.version_one_spellings is not None:
         metadata = {**metadata, VERSION_ONE_SPELLINGS: "1"}
     if scaling.is_upgraded and scaling.vocabulary is not None:
         known_hashes = np.unique(np.concatenate(list(scaling.vocabulary.to_arrays().values())))
         metadata = {**metadata, HASHES: json.dumps(known_hashes.tolist())}
-    helper.set_model_props(model, {**metadata, ENCODING_VERSION: "2" if scaling.unifies_spellings else "1"})
+    helper.set_model_props(model, {**metadata, ENCODING_VERSION: str(scaling.split_version)})
     return model
 
 

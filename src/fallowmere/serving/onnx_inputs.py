@@ -10,11 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.columns import convert_numbers, encode_categories, hash_spellings
-from fallowmere.data.rows import restore_round_amounts
+from fallowmere.data.rows import Spelling, restore_round_amounts
 from fallowmere.data.scaling import ENCODING_VERSION, EXACT_CODES, VERSION_ONE_SPELLINGS
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, read_batches
-from fallowmere.data.version_one_categories import encode_version_one_categories
 from fallowmere.data.vocabulary import HASHES, Vocabulary
 
 
@@ -23,8 +22,8 @@ def read_onnx_inputs(
 ) -> Iterator[dict[str, NDArray[Any]]]:
     """Yield the inputs for consecutive nonempty batches of a table, given the model's custom `metadata`."""
     schema = msgspec.json.decode(metadata["schema"], type=Schema)
-    is_unified = metadata.get(ENCODING_VERSION, "1") != "1"
     is_version_one = metadata.get("format_version") == "1" or VERSION_ONE_SPELLINGS in metadata
+    spelling = Spelling.VERSION_ONE if is_version_one else Spelling(int(metadata.get(ENCODING_VERSION, "1")))
     vocabulary = Vocabulary(np.array(msgspec.json.decode(metadata.get(HASHES, "[]")), np.uint32))
     exact_codes = msgspec.json.decode(metadata.get(EXACT_CODES, "null"))
     for batch in read_batches(Path(table_path), schema.feature_columns, schema=schema):
@@ -33,22 +32,18 @@ def read_onnx_inputs(
         for index, name in enumerate(schema.numeric):
             numeric[:, index] = convert_numbers(batch, name)
         for index, name in enumerate(schema.categorical):
-            texts, text_indices = (
-                encode_version_one_categories(batch, name)
-                if is_version_one
-                else encode_categories(batch, name, is_unified)
-            )
+            texts, text_indices = encode_categories(batch, name, spelling)
             categorical[:, index] = np.array(texts, object)[text_indices]
             if len(vocabulary.values):
-                _replace_unknown_texts(categorical[:, index], batch, name, index, vocabulary)
+                _replace_unknown_texts(categorical[:, index], batch, name, index, vocabulary, spelling)
         yield {"numeric": restore_round_amounts(numeric, exact_codes), "categorical": categorical}
 
 
 def _replace_unknown_texts(
-    texts: NDArray[Any], batch: Batch, name: str, seed: int, vocabulary: Vocabulary
+    texts: NDArray[Any], batch: Batch, name: str, seed: int, vocabulary: Vocabulary, spelling: Spelling
 ) -> None:
     """Give `texts`, those of the column `name`, the spellings that `Scaling.get_category_hashes` selects."""
-    hashes, masks = hash_spellings(batch, name, seed)
-    is_unified = vocabulary.replace_unknown_hashes(hashes ^ masks, hashes) == hashes
+    hashes, indices = hash_spellings(batch, name, seed)
+    is_unified = (vocabulary.replace_unknown_hashes(hashes[spelling], hashes[-1]) == hashes[-1])[indices]
     unified_texts, indices = encode_categories(batch, name)
     texts[is_unified] = np.array(unified_texts, object)[indices[is_unified]]

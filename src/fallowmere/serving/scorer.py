@@ -7,8 +7,8 @@ import numpy as np
 from fallowmere.bilevel.problem import Vector
 from fallowmere.data.columns import encode_categories
 from fallowmere.data.reader import encode_batch, split_records
+from fallowmere.data.rows import Spelling
 from fallowmere.data.tables import Batch
-from fallowmere.data.version_one_categories import encode_version_one_categories
 from fallowmere.training.blobs import SharedModel
 
 _KEPT_SPELLING = (
@@ -44,8 +44,8 @@ class Scorer:
 
     def _report_changed_spelling(self, batch: Batch, name: str) -> None:
         """Warn if format version 1 gave a value of the column `name` another text than later versions."""
-        texts, indices = encode_categories(batch, name, is_unified=False)
-        stored_texts, stored_indices = encode_version_one_categories(batch, name)
+        texts, indices = encode_categories(batch, name, Spelling.FORMATTED)
+        stored_texts, stored_indices = encode_categories(batch, name, Spelling.VERSION_ONE)
         for row_index in np.unique(indices, return_index=True)[1]:
             stored, text = stored_texts[stored_indices[row_index]], texts[indices[row_index]]
             if stored != text:

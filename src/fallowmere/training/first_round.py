@@ -12,7 +12,7 @@ from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.layout import Segment
 from fallowmere.data.bank import compute_index_histograms
 from fallowmere.data.index import BankIndex
-from fallowmere.data.rows import get_hashes
+from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.scaling import (
     ENCODING_VERSION,
     Scaling,
@@ -109,11 +109,12 @@ def merge_first_round(scaling: Arrays, sums: Segments, bank_count: int) -> Array
 def _read_census_hashes(index: BankIndex, scaling: Arrays, key: CategoryKey | None) -> Words:
     """Return a sample of unified hashes, except for the spellings that a warm start's export has trained."""
     records = index.train.read_records(CENSUS_ROW_COUNT)
-    unified_hashes = get_hashes(records, "categorical", True)
-    if not _is_warm_start(scaling) or (exported := Scaling.from_arrays(scaling)).unifies_spellings:
+    unified_hashes = get_hashes(records, "categorical", Spelling.CURRENT)
+    if not _is_warm_start(scaling):
         return unified_hashes
-    hashes = get_hashes(records, "categorical", False)
-    if not (exported.is_upgraded or _needs_histograms(scaling)):  # An earlier release has stored round 0.
+    exported = Scaling.from_arrays(scaling)
+    hashes = get_hashes(records, "categorical", exported.spelling)
+    if not (exported.is_upgraded or _needs_histograms(scaling)):
         return hashes
     is_kept = find_exported_hashes(hashes, exported, key)
     is_kept[:, index.schema.segment_index] = True  # A segment outside the vocabulary also has a trained head.

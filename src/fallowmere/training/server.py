@@ -14,6 +14,7 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.codec.row_indices import Indices, are_valid_indices
+from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
@@ -132,9 +133,11 @@ class ServerTrainer:
                 header = replace(
                     self._create_next_header(state), norm_limits={}, row_counts={}, budget_bytes=budget_bytes
                 )
-                scaling = state.scaling or start_first_round(
-                    {}, self._job.current, choose_token_capacity(budget_bytes), requires_key=False
-                )
+                if state.scaling:
+                    scaling = Scaling.from_arrays(state.scaling).use_version_one_spellings().to_arrays()
+                else:
+                    token_capacity = choose_token_capacity(budget_bytes)
+                    scaling = start_first_round({}, self._job.current, token_capacity, requires_key=False)
                 return self._create_result(state, _create_snapshot(header, arrays, scaling), {"skipped": 1.0})
             merge_sum = self._merge_first_round if is_first_round(state.scaling) else self._merge_updates
             return self._create_result(state, *merge_sum(state, total))

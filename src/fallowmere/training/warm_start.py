@@ -81,7 +81,6 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
         for name, array in tensors.items()
         if name.startswith(SCALING_PREFIX)
     }
-    scaling.pop(VERSION_ONE_SPELLINGS, None)  # Training reads the sample cache, which lacks those spellings.
     scaling.pop(ALIASES, None)
     required = create_identity_scaling(schema).to_arrays()
     scaling = Scaling.from_arrays(scaling | read_group(SCALING_PREFIX, required)).to_arrays()
@@ -95,7 +94,8 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
 def _read_tensors(path: str, schema: Schema) -> Arrays:
     try:
         with safe_open(path, framework="numpy") as file:
-            exported = msgspec.json.decode((file.metadata() or {}).get(SCHEMA_KEY, ""), type=Schema)
+            metadata = file.metadata() or {}
+            exported = msgspec.json.decode(metadata.get(SCHEMA_KEY, ""), type=Schema)
             names = file.keys()
             tensors = {name: file.get_tensor(name) for name in names}
     except (OSError, SafetensorError, msgspec.DecodeError, TypeError) as error:
@@ -106,4 +106,6 @@ def _read_tensors(path: str, schema: Schema) -> Arrays:
                 f"warm_start {path} was trained with {role} = {getattr(exported, role)}, "
                 f"but the schema has {getattr(schema, role)}"
             )
+    if metadata.get("format_version") == "1":
+        tensors[SCALING_PREFIX + VERSION_ONE_SPELLINGS] = np.ones(1, np.float32)
     return tensors
