@@ -1,4 +1,4 @@
-# Some subtotals were scored, and one purchase is refused (partly open)
+# Some subtotals were scored, and one purchase was refused
 
 Found by the independent tester of rows (a model).
 
@@ -7,9 +7,19 @@ Since afe5b32 it refuses a purchase at `Total Wine` that has no other text and t
 
 **Cause.** `_GROUP_WORD` lacked those words. `find_group_labels` takes a row's only text cell for its label.
 
-**Fix.** The words are added.
+**Insufficient fix.** dc05b90 added the words. The next tester (a model) found `Teilergebnis`, `Somme chip` and a no-break space.
 
-**Open.** No fix was tried for the subtotal with two text cells. The purchase has the same form as the subtotal `online Total,12,`.
-afe5b32 stays: the refusal names the row, whereas subtotals were scored silently.
+**Fix.** `SubtotalSearch` needs no word. It keeps the running sum of each numeric column, and follows the rows that are blank in the same
+columns as one that equals this sum, or as the first row, since subtotals may precede their terms. It decides at the end of the file:
+half of those rows must be the sums of the rows between them, with 10 terms and digits together. The word rules remain for averages and
+wrong sums. They now accept `Subtotal` beside one other text, and no longer refuse a row that is like a purchase for one null alone.
 
-**Tests.** In `tests/data/test_exported_tables.py`: `test_totals_row_is_refused_with_its_number`, and two expected failures.
+**Rejected on paper.** Refusing the first row that equals a sum: small counts, repeated prices and signed values do that by chance.
+For the same reason, terms that mostly cancel do not count, and a row with many other filled cells is a transaction.
+
+**Limits.** A subtotal without any blank cell is read as a transaction. So is one with an unknown label, if it has too few terms.
+
+**Cost.** Every read of a CSV file parses its numeric columns once more. Encoding 500,000 rows with 12 of them took
+2.2, 3.3 and 3.2 s of CPU time instead of 2.1, 1.3 and 1.5 s, on a loaded machine.
+
+**Tests.** `tests/data/test_subtotal_sums.py`, with 300 random tables that must be read, and the last four of `tests/data/test_exported_tables.py`.

@@ -192,14 +192,12 @@ def test_subtotal_is_told_from_a_merchant_by_the_whole_file(tmp_path, monkeypatc
     assert len(read_column(tmp_path)) == 35
 
 
-@pytest.mark.xfail(strict=True, reason="a subtotal is recognized only if it has one text cell")
 def test_subtotal_with_two_text_cells_is_refused(tmp_path):
     write_files(tmp_path, {"a.csv": "id,amount,hour,channel\n1,5,3,chip\nSubtotal,5,,chip\n2,7,4,online\n"})
     with pytest.raises(InputError, match="totals row"):
         read_column(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the row has the form of a subtotal")
 def test_merchant_named_total_with_the_only_null_is_read(tmp_path):
     write_files(tmp_path, {"a.csv": "id,merchant,channel\n1,Shell,chip\n2,Total Wine,\n3,Shell,chip\n"})
     assert read_column(tmp_path) == ["1", "2", "3"]

@@ -20,6 +20,7 @@ from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.row_values import RowValues
+from fallowmere.serving.export import load_export
 from tests.support.commands import run_command
 from tests.support.stored_runs import extract_fixture
 from tests.support.tables import replace_column
@@ -89,6 +90,8 @@ def test_resumed_run_keeps_the_spellings_of_its_categories():
     expected = compute_exported_scores()
     resume_run("--rounds", "4")
     np.testing.assert_allclose(compute_exported_scores("--round", 3), expected, rtol=1e-2)
+    run_command("export", "run", "--output", "export")
+    assert load_export(Path("export")).scaling.has_version_one_spellings
 
 
 def test_bank_exports_the_scores_that_it_stored():

@@ -7,7 +7,7 @@ import lzma
 import re
 import zipfile
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property, partial
 from pathlib import Path
@@ -76,14 +76,23 @@ class CsvFile:
         else:
             self._padding_indices = range(0)
 
-    def read_columns(self, names: Sequence[str]) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
-        """Yield batches of the columns `names` as text, with the number of each row."""
+    def read_columns(
+        self,
+        names: Sequence[str],
+        inspect_rows: Callable[[pa.RecordBatch, NDArray[np.int64]], None] | None = None,
+    ) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
+        """Yield batches of the columns `names` as text, with the number of each row.
+
+        `inspect_rows` receives all columns of each batch.
+        """
         if self.is_empty:
             return
         last_row = None
         for cells, row_numbers in self._read_rows():
             if self._has_group_label and self._group_subtotal_row is not None:
                 raise InputError(f"{self._path}, row {self._group_subtotal_row}: {TOTALS_MESSAGE}")
+            if inspect_rows:
+                inspect_rows(cells, row_numbers)
             last_row = cells.slice(len(cells) - 1)
             columns = {name: cells.column(self.column_names.index(name)) for name in names}
             yield pa.record_batch(columns), row_numbers

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from fallowmere.data.csv_files import CSV_ERRORS, CsvFile
 from fallowmere.data.layout import list_file_constants
 from fallowmere.data.schema import Schema, normalize_column_name
+from fallowmere.data.subtotal_sums import SubtotalSearch
 from fallowmere.data.text_numbers import DecimalMarks
 from fallowmere.data.totals import (
     TOTALS_MESSAGE,
@@ -158,11 +159,21 @@ class TableFile:
 
     def read_batches(self, names: Sequence[str], row_group: int | None = None) -> Iterator[Batch]:
         """Yield the columns `names` of the whole file, or of one row group of a Parquet file."""
-        batch = None
-        for columns, row_numbers in self._read_columns(names, row_group):
+        batch, search = None, self._create_subtotal_search()
+        for columns, row_numbers in self._read_columns(names, row_group, search):
             yield (batch := Batch(self.path, columns, row_numbers, self._decimal_marks))
         if batch and isinstance(self.reader, CsvFile) and self._is_totals_row(self.reader.last_cells, batch):
             raise InputError(f"{self.path}, row {batch.row_numbers[-1]}: {TOTALS_MESSAGE}")
+        if search and (row_number := search.find_row_number()):
+            raise InputError(f"{self.path}, row {row_number}: {TOTALS_MESSAGE}")
+
+    def _create_subtotal_search(self) -> SubtotalSearch | None:
+        names = {
+            self.reader.column_names.index(self.stored_names[name]): name
+            for name in (self._numeric_names if isinstance(self.reader, CsvFile) else ())
+            if self.stored_names[name] in self.reader.column_names
+        }
+        return SubtotalSearch(names, self._decimal_marks) if names else None
 
     def _is_totals_row(self, cells: Sequence[str], last_batch: Batch) -> bool:
         marks, columns = self._decimal_marks, last_batch.columns
@@ -218,12 +229,13 @@ def _read_columns(
     partition: Mapping[str, str | None],
     names: Sequence[str],
     row_group: int | None = None,
+    search: SubtotalSearch | None = None,
 ) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
     in_file = list(
         dict.fromkeys(stored_names[name] for name in names if stored_names[name] in reader.column_names)
     )
     batches = (
-        reader.read_columns(in_file)
+        reader.read_columns(in_file, search.add_rows if search else None)
         if isinstance(reader, CsvFile)
         else reader.read_columns(in_file, row_group)
     )

@@ -13,16 +13,21 @@ from fallowmere.data.text_numbers import GROUP_SEPARATORS, DecimalMarks, TextVal
 
 TOTALS_MESSAGE = "this is a totals row or a footer, not a transaction; delete it"
 # `Total` is also a merchant, so that word alone identifies only the last row.
-_SUBTOTAL_LABEL = r"(sub[- ]?totals?|grand totals?|sous-total|zwischensumme|gesamtsumme|gesamtergebnis)"
+_SUBTOTAL_LABEL = r"(sub[- ]?totals?|grand totals?|sous-total|(zwischen|gesamt)summe|(gesamt|teil)ergebnis)"
 _TOTAL_LABEL = rf"({_SUBTOTAL_LABEL}|totals?|total[ei]|totaa?l|sum|summe|summa|suma|gesamt|ergebnis)"
 # The last of a spreadsheet's subtotals, such as `online Total`, or a statistic that follows the total.
 _SUMMARY_LABEL = r".+ (total|subtotal|ergebnis)|average|mean|median|count|minimum|maximum|mittelwert|anzahl"
 # Subtotals that could be merchants: `Total`, `online Total`, `Total for online`. The groups capture `online`.
 _GROUP_WORD = (
-    r"(?:(?:sub-?|sous-)?totals?|total[ei]|totaal|sum|(?:zwischen|gesamt)?summe|suma|gesamt"
-    r"|(?:gesamt)?ergebnis|average|count)"
+    r"(?:(?:sub-?|sous-)?totals?|total[ei]|totaal|sum|(?:zwischen|gesamt)?summe|suma|somme|gesamt"
+    r"|(?:gesamt|teil)?ergebnis|average|count)"
 )
-_GROUP_LABEL = rf"(?i)^\s*(?:(.+?)[\s:-]+{_GROUP_WORD}|{_GROUP_WORD}(?:[\s:-]+(?:for |of )?(.+?))?)[\s:]*$"
+_GAP = "[\\s\u00a0\u202f:-]"
+_GROUP_LABEL = rf"(?i)^\s*(?:(.+?){_GAP}+{_GROUP_WORD}|{_GROUP_WORD}(?:{_GAP}+(?:for |of )?(.+?))?){_GAP}*$"
+# No merchant has such a name, so it may stand beside the name of its group.
+_CERTAIN_LABEL = rf"(?i)^\s*{_SUBTOTAL_LABEL}{_GAP}*$"
+# `Total Wine`, unlike `Total for online`.
+_MERCHANT_NAME = re.compile(r"\s*(total|sum|average|count) (?!for |of )[^\W\d][^:]*", re.IGNORECASE)
 _NUMBER = re.compile(rf"[-+(]?[\d.,{GROUP_SEPARATORS}]*(e[-+]?\d+)?[-)]?", re.IGNORECASE)
 # With fewer terms, a value can be their sum by chance.
 _MIN_TERM_COUNT = 10
@@ -46,25 +51,29 @@ def has_group_word(text: bytes) -> bool:
 
 
 def find_group_labels(cells: pa.RecordBatch) -> NDArray[np.intp]:
-    """Return for each row the column of its only text, if that is like `online Total`, and otherwise -1."""
-    text_counts, text_columns = np.zeros(len(cells), np.intp), np.full(len(cells), -1)
-    for index, column in enumerate(cells.columns):
-        is_text = ~_match_cells(column, rf"(?i)^\s*{_NUMBER.pattern}\s*$")
-        text_counts += is_text
-        text_columns[is_text] = index
-        if (text_counts > 1).all():
+    """Return for each row the column of its label, or -1.
+
+    A label is the row's only text if that is like `online Total`, or one of two texts if it is `Subtotal`.
+    """
+    text_counts = np.zeros(len(cells), np.intp)
+    for column in cells.columns:
+        text_counts += ~_match_cells(column, rf"(?i)^\s*{_NUMBER.pattern}\s*$")
+        if (text_counts > 2).all():
             break
     label_columns = np.full(len(cells), -1)
-    for index in np.unique(text_columns[text_counts == 1]).tolist():
-        label_columns[(text_counts == 1) & _match_cells(cells[index], _GROUP_LABEL)] = index
+    for text_count, pattern in ((1, _GROUP_LABEL), (2, _CERTAIN_LABEL)):
+        row_indices = np.flatnonzero(text_counts == text_count)
+        for index, column in enumerate(cells.take(row_indices).columns if len(row_indices) else ()):
+            label_columns[row_indices[_match_cells(column, pattern)]] = index
     return label_columns
 
 
 def find_group_subtotal(read_rows: RowReader, cell_count: int) -> int | None:
     """Return the number of a row of `find_group_labels` that the whole file shows to be no transaction.
 
-    All rows with its label are blank in a column that the transactions always fill. If the label names
-    another value of its column, as `online Total` names `online`, they need only fill it mostly.
+    All rows with its label are blank in a column that the transactions always fill, and are not like a
+    purchase. If the label names another value, as `online Total` names `online`, any such blank suffices; if
+    that value is in the label's column, so does one that the transactions mostly fill.
     """
     labels: dict[tuple[int, str], tuple[int, NDArray[np.bool_]]] = {}
     blank_counts, row_count = np.zeros(cell_count, np.int64), 0
@@ -80,17 +89,33 @@ def find_group_subtotal(read_rows: RowReader, cell_count: int) -> int | None:
             labels[key] = row_number, is_always_blank & is_blank[row_index]
     groups: dict[int, dict[str, int]] = {}
     for (index, label), (row_number, is_always_blank) in labels.items():
-        if row_count and (is_always_blank & (blank_counts == 0)).any():
+        missing_count = int((is_always_blank & (blank_counts == 0)).sum()) if row_count else 0
+        if missing_count and not _can_be_purchase(label, missing_count, int((~is_always_blank).sum())):
             return row_number
         group = re.sub(_GROUP_LABEL, r"\1\2", label)
         if group and (is_always_blank & (blank_counts < row_count / 2)).any():
-            groups.setdefault(index, {}).setdefault(group, row_number)
+            for group_index in range(cell_count) if missing_count else [index]:
+                groups.setdefault(group_index, {}).setdefault(group, row_number)
     for cells, _ in read_rows() if groups else ():
         for index, group_rows in groups.items():
             for value in pc.utf8_trim_whitespace(pc.unique(cells[index])).to_pylist():
                 if value in group_rows:
                     return group_rows[value]
     return None
+
+
+def _can_be_purchase(label: str, missing_count: int, filled_count: int) -> bool:
+    """Return whether `label` may be a merchant, in a row with the only nulls of `missing_count` columns."""
+    if re.search(rf"(?i)\b{_SUBTOTAL_LABEL}\b|:|^\s*(average|count)\s*$", label):
+        return False
+    if _MERCHANT_NAME.fullmatch(label):
+        return missing_count < filled_count
+    return missing_count == 1 and filled_count > 2
+
+
+def is_group_label(text: str) -> bool:
+    """Return whether `text` is like `Total`, `online Total` or `Total for online`."""
+    return re.match(_GROUP_LABEL, text) is not None
 
 
 def _match_cells(column: pa.Array, pattern: str) -> NDArray[np.bool_]:
@@ -123,7 +148,7 @@ def can_be_sum_row(cells: Sequence[str]) -> bool:
 def ends_with_maximum(column: pa.Array, name: str, marks: DecimalMarks) -> bool:
     """Return whether the last value of the text `column` has a larger magnitude than every other."""
     with suppress(TextValueError):
-        magnitudes = np.abs(_parse_column(column, name, marks))
+        magnitudes = np.abs(parse_terms(column, name, marks))
         return bool(magnitudes[-1] > magnitudes[:-1].max(initial=0))
     return False
 
@@ -133,7 +158,7 @@ def ends_with_sum(columns: Iterable[pa.Array], name: str, marks: DecimalMarks) -
     total, last, term_count = 0.0, 0.0, -1
     with suppress(TextValueError):
         for column in columns:
-            numbers = _parse_column(column, name, marks)
+            numbers = parse_terms(column, name, marks)
             total, last, term_count = (
                 total + numbers.sum(),
                 numbers[-1],
@@ -143,6 +168,7 @@ def ends_with_sum(columns: Iterable[pa.Array], name: str, marks: DecimalMarks) -
     return False
 
 
-def _parse_column(column: pa.Array, name: str, marks: DecimalMarks) -> NDArray[np.float64]:
+def parse_terms(column: pa.Array, name: str, marks: DecimalMarks) -> NDArray[np.float64]:
+    """Return the numbers in the text `column`, with 0 for null and infinity."""
     numbers: NDArray[np.float64] = parse_numbers(column, name, marks).to_numpy(zero_copy_only=False)
     return np.nan_to_num(numbers, posinf=0, neginf=0)

@@ -1,0 +1,139 @@
+"""Recognizes the subtotals of a CSV file by their values, whatever their labels are.
+
+The subtotals of a report are blank in the same columns, and each is the sum of the rows since the previous
+one, or of those up to the next one. A transaction can be such a sum by chance, but most rows with its blank
+columns then are not (journal/bug-subtotal-variants.md).
+"""
+
+import re
+from collections.abc import Mapping
+from contextlib import suppress
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from fallowmere.data.text_numbers import DecimalMarks, TextValueError
+from fallowmere.data.totals import is_group_label, parse_terms
+
+_BLANK_TEXTS = pa.array(["", " ", "-", "NULL", "null", "\\N", "NaN", "nan", "NA"])
+_RELATIVE_TOLERANCE = 1e-5
+# Sums are no coincidence if they have this many terms and digits together.
+_MIN_EVIDENCE = 10
+_MIN_DIGIT_COUNT = 3
+# A label, the name of a group and a count.
+_MAX_OTHER_CELL_COUNT = 3
+
+Vector = NDArray[np.float64]
+
+
+class _Series:
+    """The rows with the same blank columns, and the evidence in each numeric column that they are sums.
+
+    Every `totals` is [3, column]: the sum, the sum of magnitudes and the nonzero count of the rows so far.
+    """
+
+    def __init__(self, cells: list[str], row_number: int, column_count: int, precedes_terms: bool) -> None:
+        self.row_number, self.row_count = row_number, 0
+        self._has_label, self._precedes_terms = any(map(is_group_label, cells)), precedes_terms
+        self._totals, self._values = np.zeros((3, column_count)), np.zeros(column_count)
+        self._match_counts, self._term_counts, self._digit_counts = np.zeros((3, column_count))
+
+    @property
+    def is_refuted(self) -> bool:
+        """Whether so many rows were no sums that grand totals do not explain them."""
+        return bool(self.row_count > 2 * self._match_counts.max() + 2)
+
+    def add_row(self, values: Vector, totals: Vector) -> None:
+        """Add the row `values`, which `totals` does not include."""
+        self._close_group(self._values if self._precedes_terms else values, totals)
+        self._totals, self._values = totals + _list_summands(values), values
+        self.row_count += 1
+
+    def count_sum_columns(self, totals: Vector) -> int:
+        """Return the number of columns in which most rows are sums, given the `totals` of the whole file."""
+        if self._precedes_terms:
+            self._close_group(self._values, totals)
+        is_sum = 2 * self._match_counts >= self.row_count
+        is_certain = (self._term_counts + self._digit_counts >= _MIN_EVIDENCE) & (
+            self._digit_counts >= _MIN_DIGIT_COUNT
+        )
+        is_certain |= self._has_label & (self._term_counts > 0)
+        return int(is_sum.sum()) if (is_sum & is_certain).any() else 0
+
+    def _close_group(self, values: Vector, totals: Vector) -> None:
+        group = totals - self._totals
+        self._match_counts += (is_sum := _find_sums(values, group))
+        # A repeated value is the sum of one term.
+        for index in np.flatnonzero(is_sum & (group[2] > 1)):
+            self._term_counts[index] += group[2, index]
+            self._digit_counts[index] += len(re.sub(r"e.*|\D", "", f"{values[index]:g}").lstrip("0"))
+
+
+class SubtotalSearch:
+    """One pass over the rows of a file. `names` has the name of each numeric column, by its index."""
+
+    def __init__(self, names: Mapping[int, str], marks: DecimalMarks) -> None:
+        self._names, self._marks = names, marks
+        self._totals = np.zeros((3, len(names)))
+        self._blank_counts: NDArray[np.intp] | None = None
+        self._series: dict[tuple[bytes, bool], _Series] = {}
+
+    @np.errstate(over="ignore", invalid="ignore")
+    def add_rows(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
+        """Add the next rows of the file."""
+        is_blank = np.array([pc.is_in(column, _BLANK_TEXTS) for column in cells.columns])
+        values = np.array([self._parse_column(cells[index], name) for index, name in self._names.items()])
+        totals = np.concatenate([self._totals[..., None], _list_summands(values)], axis=2).cumsum(axis=2)
+        is_first_sum = _find_sums(values, totals[..., :-1]).any(axis=0)
+        starts = [(index, False) for index in np.flatnonzero(is_first_sum).tolist()]
+        if self._blank_counts is None:
+            self._blank_counts = np.zeros(len(is_blank), np.intp)
+            starts.append((0, True))
+        for index, precedes_terms in starts:
+            key = is_blank[:, index].tobytes(), precedes_terms
+            if is_blank[:, index].any() and key not in self._series:
+                row = [column[index].as_py() for column in cells.columns]
+                self._series[key] = _Series(row, int(row_numbers[index]), len(values), precedes_terms)
+        for (pattern, _), series in self._series.items():
+            if not series.is_refuted:
+                has_pattern = (is_blank == np.frombuffer(pattern, bool)[:, None]).all(axis=0)
+                for index in np.flatnonzero(has_pattern).tolist():
+                    series.add_row(values[:, index], totals[..., index])
+                    if series.is_refuted:
+                        break
+        self._totals = totals[..., -1].copy()
+        self._blank_counts += is_blank.sum(axis=1)
+
+    def find_row_number(self) -> int | None:
+        """Return the number of the first subtotal. Call it once, after the last rows."""
+        row_numbers = []
+        for (pattern, _), series in self._series.items():
+            assert self._blank_counts is not None
+            is_blank = np.frombuffer(pattern, bool)
+            sum_count = 0 if series.is_refuted else series.count_sum_columns(self._totals)
+            # Each column that all transactions fill, and these rows do not, outweighs one other cell.
+            required_count = (is_blank & (self._blank_counts <= 2 * series.row_count)).sum()
+            if sum_count and (~is_blank).sum() - sum_count <= _MAX_OTHER_CELL_COUNT + required_count:
+                row_numbers.append(series.row_number)
+        return min(row_numbers, default=None)
+
+    def _parse_column(self, column: pa.Array, name: str) -> Vector:
+        """Return the terms in `column`. Times have none, and its reader reports an invalid value."""
+        if not self._marks.is_time.get(name):
+            with suppress(TextValueError):
+                return parse_terms(column, name, self._marks)
+        return np.zeros(len(column))
+
+
+def _list_summands(values: Vector) -> Vector:
+    return np.array([values, np.abs(values), values != 0])
+
+
+def _find_sums(values: Vector, totals: Vector) -> NDArray[np.bool_]:
+    """Return which `values` are the sum in `totals`. Terms that mostly cancel can give any small value."""
+    magnitudes = np.abs(values)
+    is_sum: NDArray[np.bool_] = np.abs(values - totals[0]) <= _RELATIVE_TOLERANCE * magnitudes
+    is_sum &= 2 * magnitudes > totals[1]
+    return is_sum

@@ -1,0 +1,77 @@
+"""A subtotal is refused whatever its label is, and a table without one is read."""
+
+import numpy as np
+import pytest
+
+from fallowmere.data import csv_files
+from fallowmere.data.schema import Schema
+from fallowmere.data.tables import read_batches
+from fallowmere.errors import InputError
+
+SCHEMA = Schema(
+    numeric=("amount", "count"), categorical=("merchant", "channel"), label="y", source="s", segment="channel"
+)
+
+
+def count_rows(tmp_path, lines, separator=","):
+    text = "\n".join(["id,amount,count,merchant,channel", *lines])
+    text = text.replace(",", ";").replace(".", ",") if separator == ";" else text
+    (path := tmp_path / "table.csv").write_text(text)
+    return sum(len(batch.columns) for batch in read_batches(path, ["channel"], schema=SCHEMA))
+
+
+def create_report(template, group_sizes, precedes_terms=False):
+    rng, lines = np.random.default_rng(0), []
+    for group, size in enumerate(group_sizes):
+        amounts = rng.lognormal(3, 1, size).round(2)
+        rows = [f"t{index},{amount},2,Shell,c{group}" for index, amount in enumerate(amounts)]
+        rows.insert(0 if precedes_terms else size, template.format(f"{amounts.sum():.2f}", f"c{group}"))
+        lines += rows
+    return lines
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        ",{},,,Teilergebnis",
+        ",{},,,Somme {}",
+        ",{},,,Sous-total\u00a0: {}",
+        "小計,{},,,{}",
+        "Razem,{},,wszyscy,{}",
+        ",{},,,",
+        "NULL,{},NULL,NULL,{}",
+        "7,{},9,Total March,",
+    ],
+)
+@pytest.mark.parametrize("group_sizes", [(40, 30), (1, 2, 1, 3, 2)])
+@pytest.mark.parametrize(("separator", "block_size"), [(",", 100), (";", csv_files.BLOCK_BYTES)])
+def test_subtotal_is_refused(tmp_path, monkeypatch, template, group_sizes, separator, block_size):
+    monkeypatch.setattr(csv_files, "BLOCK_BYTES", block_size)
+    with pytest.raises(InputError, match=f"row {group_sizes[0] + 2}: this is a totals row"):
+        count_rows(tmp_path, [*create_report(template, group_sizes), "t,1.5,2,Shell,c9"], separator)
+    with pytest.raises(InputError, match="row 2: this is a totals row"):
+        count_rows(tmp_path, create_report(template, group_sizes, precedes_terms=True), separator)
+
+
+@pytest.mark.parametrize("merchant", ["Total Wine", "Total", "Relais Total", "Dim Sum", "Count Basie Center"])
+def test_purchase_with_the_only_null_is_read(tmp_path, merchant):
+    rows = [f"{index},{index}.25,2,Shell,chip" for index in range(20)]
+    assert count_rows(tmp_path, [*rows, f"77,19.5,3,{merchant},", *rows]) == 41
+
+
+def test_sum_by_chance_is_read_if_other_rows_have_its_nulls(tmp_path):
+    rows = ["1,10.25,2,Shell,chip"] * 20
+    assert count_rows(tmp_path, [*rows, "1,205,2,Shell,", *["1,7,2,Shell,"] * 2, *rows]) == 43
+
+
+def test_random_tables_with_nulls_are_read(tmp_path):
+    rng = np.random.default_rng(0)
+    for _ in range(300):
+        size = int(rng.choice([5, 30, 200]))
+        amounts = rng.choice(
+            [rng.choice([9.99, 19.98, 10, 20, 50, 100], size), rng.normal(size=size).round(1)]
+        )
+        columns = [range(size), amounts, rng.zipf(2, size) - 1, ["Shell"] * size, ["chip"] * size]
+        cells = np.array([list(map(str, column)) for column in columns]).T
+        cells[:, 1:][rng.random((size, 4)) < rng.choice([0.01, 0.1, 0.5])] = ""
+        assert count_rows(tmp_path, map(",".join, cells)) == size
