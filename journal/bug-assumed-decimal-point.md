@@ -13,6 +13,9 @@ does. Otherwise the error names the file, column and row.
 
 **Not changed.** In a comma-separated file and in Parquet text, `12.500` stays a fraction unless the numeric columns contradict that.
 An ordinary table of latitudes or dinars has exactly these bytes, so no rule can refuse the one and read the other.
+The only other evidence is the model's magnitude for the column, and `predict`, `check-data` and the client warn of that factor of 1,000.
+A refusal on it was considered and rejected: a short file of small payments would be refused, and the same file would be valid for
+`check-data` without `--model`. `test_thousands_points_between_commas_are_reported` shows the warning; the refusal is an expected failure.
 
 **Cost.** A file with tabs or pipes whose only fractions all have three decimals and lie between 1 and 1,000 is now refused.
 

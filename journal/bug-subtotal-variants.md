@@ -17,7 +17,7 @@ wrong sums. They now accept `Subtotal` beside one other text, and no longer refu
 **Rejected on paper.** Refusing the first row that equals a sum: small counts, repeated prices and signed values do that by chance.
 For the same reason, terms that mostly cancel do not count, and a row with many other filled cells is a transaction.
 
-**Limits.** A subtotal without any blank cell is read as a transaction. So is one with an unknown label, if it has too few terms.
+**Limits.** A subtotal with an unknown label is read as a transaction if it has no blank cell (an expected failure), or too few terms.
 
 **Cost.** Every read of a CSV file parses its numeric columns once more. Encoding 500,000 rows with 12 of them took
 2.2, 3.3 and 3.2 s of CPU time instead of 2.1, 1.3 and 1.5 s, on a loaded machine.

@@ -53,6 +53,15 @@ def test_subtotal_is_refused(tmp_path, monkeypatch, template, group_sizes, separ
         count_rows(tmp_path, create_report(template, group_sizes, precedes_terms=True), separator)
 
 
+@pytest.mark.parametrize(
+    "label",
+    ["Total", pytest.param("Razem", marks=pytest.mark.xfail(strict=True, reason="it is like a purchase"))],
+)
+def test_subtotal_without_a_blank_is_refused(tmp_path, label):
+    with pytest.raises(InputError, match="row 42: this is a totals row"):
+        count_rows(tmp_path, create_report(f"0,{{}},0,{label},{{}}", (40, 30)))
+
+
 @pytest.mark.parametrize("merchant", ["Total Wine", "Total", "Relais Total", "Dim Sum", "Count Basie Center"])
 def test_purchase_with_the_only_null_is_read(tmp_path, merchant):
     rows = [f"{index},{index}.25,2,Shell,chip" for index in range(20)]

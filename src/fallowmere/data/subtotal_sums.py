@@ -8,6 +8,7 @@ columns then are not (journal/bug-subtotal-variants.md).
 import re
 from collections.abc import Mapping
 from contextlib import suppress
+from copy import deepcopy
 
 import numpy as np
 import pyarrow as pa
@@ -36,7 +37,7 @@ class _Series:
 
     def __init__(self, cells: list[str], row_number: int, column_count: int, precedes_terms: bool) -> None:
         self.row_number, self.row_count = row_number, 0
-        self._has_label, self._precedes_terms = any(map(is_group_label, cells)), precedes_terms
+        self.has_label, self._precedes_terms = any(map(is_group_label, cells)), precedes_terms
         self._totals, self._values = np.zeros((3, column_count)), np.zeros(column_count)
         self._match_counts, self._term_counts, self._digit_counts = np.zeros((3, column_count))
 
@@ -56,11 +57,13 @@ class _Series:
         if self._precedes_terms:
             self._close_group(self._values, totals)
         is_sum = 2 * self._match_counts >= self.row_count
-        is_certain = (self._term_counts + self._digit_counts >= _MIN_EVIDENCE) & (
-            self._digit_counts >= _MIN_DIGIT_COUNT
-        )
-        is_certain |= self._has_label & (self._term_counts > 0)
+        is_certain = self.find_certain_columns() | (self.has_label & (self._term_counts > 0))
         return int(is_sum.sum()) if (is_sum & is_certain).any() else 0
+
+    def find_certain_columns(self) -> NDArray[np.bool_]:
+        """Return in which columns the sums so far have too many terms and digits for a coincidence."""
+        has_digits = self._digit_counts >= _MIN_DIGIT_COUNT
+        return has_digits & (self._term_counts + self._digit_counts >= _MIN_EVIDENCE)
 
     def _close_group(self, values: Vector, totals: Vector) -> None:
         group = totals - self._totals
@@ -79,6 +82,7 @@ class SubtotalSearch:
         self._totals = np.zeros((3, len(names)))
         self._blank_counts: NDArray[np.intp] | None = None
         self._series: dict[tuple[bytes, bool], _Series] = {}
+        self._labelled_row_numbers: list[int] = []
 
     @np.errstate(over="ignore", invalid="ignore")
     def add_rows(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
@@ -92,10 +96,13 @@ class SubtotalSearch:
             self._blank_counts = np.zeros(len(is_blank), np.intp)
             starts.append((0, True))
         for index, precedes_terms in starts:
-            key = is_blank[:, index].tobytes(), precedes_terms
-            if is_blank[:, index].any() and key not in self._series:
-                row = [column[index].as_py() for column in cells.columns]
-                self._series[key] = _Series(row, int(row_numbers[index]), len(values), precedes_terms)
+            row = [column[index].as_py() for column in cells.columns]
+            series = _Series(row, int(row_numbers[index]), len(values), precedes_terms)
+            if is_blank[:, index].any():
+                self._series.setdefault((is_blank[:, index].tobytes(), precedes_terms), deepcopy(series))
+            series.add_row(values[:, index], totals[..., index])
+            if series.has_label and series.find_certain_columns().any():
+                self._labelled_row_numbers.append(series.row_number)
         for (pattern, _), series in self._series.items():
             if not series.is_refuted:
                 has_pattern = (is_blank == np.frombuffer(pattern, bool)[:, None]).all(axis=0)
@@ -108,7 +115,7 @@ class SubtotalSearch:
 
     def find_row_number(self) -> int | None:
         """Return the number of the first subtotal. Call it once, after the last rows."""
-        row_numbers = []
+        row_numbers = self._labelled_row_numbers.copy()
         for (pattern, _), series in self._series.items():
             assert self._blank_counts is not None
             is_blank = np.frombuffer(pattern, bool)
