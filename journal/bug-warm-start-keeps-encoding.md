@@ -14,8 +14,14 @@ So a spelling in the vocabulary keeps its row, and any other is read, and enters
 
 **Cost.** Round 1 uploads as much as in a cold start. A bank reads one more sample of its cache. The ONNX metadata repeats the vocabulary.
 
-**Open.** Two spellings that the export has both trained keep their two rows, and an alias holds only at a bank whose table has the trained
-spelling. Sources, segments outside the vocabulary and the 1,024 buckets of both stay as in the export. An export of 8a9433c has no
+**Second fix.** Two segments or sources in one of the export's 1,024 buckets stayed one, and a new one could get the rank of a trained one
+modulo the model's slots. Round 1 now counts fine buckets in the export's spelling, and `separate_collisions` gives a free slot to all but
+one value of each slot. Every other value keeps its rank. A moved segment starts from the shared part of the head, so its first scores differ
+from the export's.
+
+**Open.** Two spellings that the export has both trained keep their two rows: merging them would change the scores of one, which
+`test_warm_start_begins_with_the_scores_of_the_export` forbids, and only the banks know which rows they are. Also, an alias holds only at a bank whose table has the trained
+spelling. Sources, and segments outside the vocabulary, keep the export's spelling. An export of 8a9433c has no
 vocabulary, so all spellings in round 1 count as trained. Sharing aliases in the census was not implemented: with a plain export,
 it would show the coordinator which tokens belong to the respelled values.
 

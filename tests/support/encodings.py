@@ -1,10 +1,13 @@
 """Trains and scores small tables whose columns have given values."""
 
+from itertools import count
+
 import numpy as np
 import onnxruntime
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fallowmere.data.rows import hash_category
 from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
@@ -14,6 +17,14 @@ from fallowmere.training.simulator import Simulator
 from tests.support.tables import SCHEMA, create_table, write_bank
 
 ROW_COUNT = 2000
+
+
+def find_collision(seed, bucket_count, template="name-{}"):
+    names = {}
+    for name in map(template.format, count()):
+        if (other := names.setdefault(hash_category(name, seed) % bucket_count, name)) != name:
+            break
+    return [other, name]
 
 
 def create_rows(row_count=ROW_COUNT, seed=0, **columns):

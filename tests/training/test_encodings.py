@@ -1,7 +1,6 @@
 """What round 1 fixes: null codes, ranks, narrow columns and spellings, from the tables to an export."""
 
 from dataclasses import replace
-from itertools import count
 from uuid import UUID
 
 import numpy as np
@@ -9,21 +8,12 @@ import pyarrow as pa
 import pytest
 
 from fallowmere.data.reader import iterate_rows
-from fallowmere.data.rows import FINE_BUCKET_COUNT, SOURCE_HASH_SEED, Spelling, hash_category
+from fallowmere.data.rows import FINE_BUCKET_COUNT, SOURCE_HASH_SEED, Spelling
 from fallowmere.models.fraud.model import create_fraud_model
 from fallowmere.training import first_round
 from tests.support.commands import run_command
-from tests.support.encodings import ROW_COUNT, create_rows, score_rows, train_banks
+from tests.support.encodings import ROW_COUNT, create_rows, find_collision, score_rows, train_banks
 from tests.support.tables import SCHEMA, write_bank
-
-
-def find_collision(seed, bucket_count):
-    names = {}
-    for name in map("name-{}".format, count()):
-        if (other := names.setdefault(hash_category(name, seed) % bucket_count, name)) != name:
-            break
-    return [other, name]
-
 
 AMOUNTS = np.random.default_rng(0).lognormal(3, 0.5, 99).tolist()
 

@@ -13,14 +13,14 @@ import pytest
 
 from fallowmere.data import scaling
 from fallowmere.data.held_out import find_held_out_rows
-from fallowmere.data.rows import Spelling
+from fallowmere.data.rows import SOURCE_HASH_SEED, Spelling
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
 from fallowmere.serving.predict import predict_table
 from fallowmere.training import first_round
 from fallowmere.training.blobs import read_model_blob
 from tests.support.commands import run_command
-from tests.support.encodings import create_rows, score_rows, train_banks
+from tests.support.encodings import create_rows, find_collision, score_rows, train_banks
 from tests.support.stored_runs import FIXTURE_DIRECTORY, extract_fixture
 from tests.support.tables import SCHEMA, replace_column
 
@@ -131,6 +131,25 @@ def export_released_model(directory, is_encrypted=False, **columns):
     model = simulator.get_model()
     exported = read_model_blob(simulator.server.export_model(simulator.state)) if is_encrypted else model
     return model, str(export_model(exported, None, directory / "export")[0])
+
+
+@pytest.mark.parametrize("template", ["name-{}", "CAFÉ {}"])
+def test_warm_start_separates_the_values_of_one_coarse_bucket(tmp_path, template):
+    segments, sources = (
+        find_collision(seed, 1024, template) for seed in (SCHEMA.segment_index, SOURCE_HASH_SEED)
+    )
+    columns = {"segment": [segments[0], *segments], "origin": sources}
+    exported, path = export_released_model(tmp_path / "first", **columns)
+    # With one bank that has them, the segments are not in the vocabulary, and only their heads differ.
+    simulator = train_banks(tmp_path, create_rows(**columns), create_rows(), warm_start=path)
+    before, after = (
+        simulator.clients["bank-0"].open_bank(model.scaling).train.read(100)
+        for model in (exported, simulator.get_model())
+    )
+    for old, new in ((before.segment, after.segment), (before.source, after.source)):
+        assert (len(set(old)), len(set(new))) == (1, 2)
+    first, second, _ = score_rows(tmp_path, simulator.get_model(), "bank-0", segment=[*segments, "unknown"])
+    assert first != pytest.approx(second, rel=1e-5)
 
 
 def test_warm_start_has_a_null_code_only_at_its_bank(tmp_path):

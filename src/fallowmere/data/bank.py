@@ -153,12 +153,11 @@ def _list_respelled_hashes(
     return distinct_hashes, aliases[is_changed][indices]
 
 
-def compute_index_histograms(index: BankIndex) -> NDArray[np.float32]:
+def compute_index_histograms(index: BankIndex, spelling: Spelling = Spelling.CURRENT) -> NDArray[np.float32]:
     """Return the bank's term of the sum that `fit_scaling` takes. All values are in [0, 1]."""
-    source_hashes = [extent.source_hashes[Spelling.CURRENT] for extent in index.train.extents]
-    return count_records(
-        index.train.read_records(HISTOGRAM_ROW_COUNT), index.schema, source_hashes, index.train.exact_columns
-    )
+    source_hashes = [extent.source_hashes[spelling] for extent in index.train.extents]
+    records = index.train.read_records(HISTOGRAM_ROW_COUNT)
+    return count_records(records, index.schema, source_hashes, index.train.exact_columns, spelling)
 
 
 def compute_histograms(bank_directory: Path, schema: Schema, cache_directory: Path) -> NDArray[np.float32]:

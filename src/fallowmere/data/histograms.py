@@ -15,6 +15,8 @@ from fallowmere.data.rows import (
     HASH_BUCKET_COUNT,
     ROUNDED_NULL_CODES,
     Records,
+    Spelling,
+    get_hashes,
     restore_round_amounts,
 )
 from fallowmere.data.schema import Schema
@@ -84,6 +86,7 @@ def count_records(
     schema: Schema,
     source_hashes: Sequence[int] = (),
     exact_columns: Sequence[bool] | bool = False,
+    spelling: Spelling = Spelling.CURRENT,
 ) -> NDArray[np.float32]:
     """Return the statistics of `records`. `source_hashes` adds sources too rare to be among them.
 
@@ -91,8 +94,8 @@ def count_records(
     """
     columns = [_count_column(column) for column in records["numeric"].T]
     parts = [part.ravel() for group in zip(*columns, strict=True) for part in group]
-    segments = records["categorical"][:, schema.segment_index]
-    sources = np.concatenate([records["source"], np.array(source_hashes, np.uint32)])
+    segments = get_hashes(records, "categorical", spelling)[:, schema.segment_index]
+    sources = np.concatenate([get_hashes(records, "source", spelling), np.array(source_hashes, np.uint32)])
     for bucket_count in (HASH_BUCKET_COUNT, FINE_BUCKET_COUNT):
         for hashes, is_presence in ((segments, False), (sources, True)):
             buckets, counts = np.unique(hashes % bucket_count, return_counts=True)

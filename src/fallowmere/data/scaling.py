@@ -13,7 +13,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.group_ranks import list_buckets, rank_hashes, reserve_spare_slot
+from fallowmere.data.group_ranks import (
+    GROUP_SLOT_COUNT,
+    SOURCE_SLOT_COUNT,
+    list_buckets,
+    rank_hashes,
+    reserve_spare_slot,
+    separate_collisions,
+)
 from fallowmere.data.histograms import (
     BIN_COUNT,
     BIN_WIDTH,
@@ -171,11 +178,11 @@ class Scaling:
 
     def rank_segments(self, hashes: NDArray[np.uint32]) -> NDArray[np.int64]:
         """Return `Rows.segment` for `hashes`."""
-        return rank_hashes(hashes, self.segment_buckets, self.segment_ranks)
+        return rank_hashes(hashes, self.segment_buckets, self.segment_ranks, self.is_upgraded)
 
     def rank_sources(self, hashes: NDArray[np.uint32]) -> NDArray[np.int64]:
         """Return `Rows.source` for `hashes`."""
-        return rank_hashes(hashes, self.source_buckets, self.source_ranks)
+        return rank_hashes(hashes, self.source_buckets, self.source_ranks, self.is_upgraded)
 
     def adopt_null_codes(
         self, has_codes: NDArray[np.bool_], exact_columns: Sequence[bool] | bool = False
@@ -316,10 +323,16 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
 def upgrade_scaling(scaling: Scaling, histograms: NDArray[np.floating]) -> Scaling:
     """Return the scaling of a warm start from `scaling`, which has no `encoding_version`.
 
-    The null codes are fitted again. The export's transforms, ranks and held-out split remain.
+    The null codes are fitted again, and segments or sources that share parameters get their own. The export's
+    transforms, other ranks and held-out split remain.
     """
-    version = np.array([_UPGRADED_VERSION], np.float32)
-    return replace(_fit_null_codes(scaling, histograms), encoding_version=version)
+    *_, fine_segments, fine_sources, _ = split_counts(histograms.astype(np.float64))
+    return replace(
+        _fit_null_codes(scaling, histograms),
+        segment_buckets=separate_collisions(fine_segments, scaling.segment_ranks, GROUP_SLOT_COUNT),
+        source_buckets=separate_collisions(fine_sources, scaling.source_ranks, SOURCE_SLOT_COUNT),
+        encoding_version=np.array([_UPGRADED_VERSION], np.float32),
+    )
 
 
 def _split_summaries(summaries: Vector) -> list[Vector]:

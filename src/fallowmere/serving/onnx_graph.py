@@ -187,12 +187,15 @@ def _add_activation(graph: _GraphBuilder, value: str) -> str:
     return graph.add_node("Mul", graph.add_node("Mul", value, gate), 0.5)
 
 
+def _add_coarse_ranks(graph: _GraphBuilder, segment_hashes: str, scaling: Scaling) -> str:
+    bucket = graph.add_node("Mod", segment_hashes, HASH_BUCKET_COUNT)
+    return graph.add_node("Gather", scaling.segment_ranks, bucket)
+
+
 def _add_ranks(graph: _GraphBuilder, segment_hashes: str, scaling: Scaling) -> str:
     """Return the result of `Scaling.rank_segments`."""
     if (buckets := scaling.segment_buckets) is None:
-        return graph.add_node(
-            "Gather", scaling.segment_ranks, graph.add_node("Mod", segment_hashes, HASH_BUCKET_COUNT)
-        )
+        return _add_coarse_ranks(graph, segment_hashes, scaling)
     bucket = graph.add_node("Mod", segment_hashes, FINE_BUCKET_COUNT)
     rank = graph.add_node(
         "LabelEncoder",
@@ -202,9 +205,12 @@ def _add_ranks(graph: _GraphBuilder, segment_hashes: str, scaling: Scaling) -> s
         values_int64s=list(range(len(buckets))),
         default_int64=-1,
     )
-    spare = list_spare_ranks(buckets)
-    offset = graph.add_node("Mul", graph.add_node("Mod", bucket, len(spare)), spare.step)
-    spare_rank = graph.add_node("Add", offset, spare.start)
+    if scaling.is_upgraded:
+        spare_rank = _add_coarse_ranks(graph, segment_hashes, scaling)
+    else:
+        spare = list_spare_ranks(buckets)
+        offset = graph.add_node("Mul", graph.add_node("Mod", bucket, len(spare)), spare.step)
+        spare_rank = graph.add_node("Add", offset, spare.start)
     return graph.add_node("Where", graph.add_node("Less", rank, 0), spare_rank, rank)
 
 

@@ -83,7 +83,8 @@ def compute_first_upload(index: BankIndex, scaling: Arrays, key: CategoryKey | N
     if key is not None or not is_key_optional(scaling):
         upload |= create_census(category_hashes, _get_vocabulary(scaling), key, _get_token_capacity(scaling))
     if _needs_histograms(scaling):
-        upload |= split_histograms(compute_index_histograms(index))
+        spelling = Scaling.from_arrays(scaling).spelling if _is_warm_start(scaling) else Spelling.CURRENT
+        upload |= split_histograms(compute_index_histograms(index, spelling))
     return upload
 
 
