@@ -11,6 +11,7 @@ only round 0 needs the file.
 **Fix.** The digest covers only the tensors. It is compared only by a coordinator that first meets a run after its end, where the alternative is
 to deliver the earlier model. A difference never ends the process.
 
-**Cost.** If an unfinished run's coordinators are emptied in turn, and only the content of that file has changed, that run goes on.
+**Cost.** If an unfinished run's coordinators were emptied in turn, and only the content of that file had changed, that run went on.
+bug-unfinished-run-ignores-new-warm-start.md closes that case.
 
 **Test.** `test_other_copy_of_the_warm_start_never_stops_a_coordinator_from_training` in `tests/lifecycle/test_next_run.py`.

@@ -1,8 +1,21 @@
 """Coordinators whose warm start file is not the one that round 0 read."""
 
+from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
+from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
+
+from tests.support.consortium import Consortium
+
+
+def is_checked(consortium, name, conflict_count=0):
+    """Return whether `name` has accepted the run, or logged over `conflict_count` conflicts."""
+    with suppress(FileNotFoundError):
+        if (consortium.get_state_directory(name) / "warm-start.verified").read_bytes():
+            return True
+    return len(consortium.list_events(name, "stored_run_differs")) > conflict_count
 
 
 async def test_overwritten_warm_start_deposes_only_a_coordinator_that_joins_after_the_end(
@@ -54,3 +67,64 @@ async def test_other_copy_of_the_warm_start_never_stops_a_coordinator_from_train
         assert not consortium.list_events(coordinator, "stored_run_differs")
         assert await consortium.wait_for_exit(*consortium.banks) == [0, 0, 0]
         assert consortium.list_commits()[-1].round == round_count
+
+
+async def test_unfinished_run_stops_once_every_coordinator_is_emptied_for_another_warm_start(
+    tmp_path, data_directory
+):
+    with Consortium(tmp_path, data_directory, coordinator_count=3) as consortium:
+        first, *others = names = [replica.name for replica in consortium.coordinators]
+
+        async def restart_coordinator(name, is_emptied=True):
+            await consortium.wait_until(consortium.are_replicas_serving)
+            await consortium.stop_members(name)
+            if is_emptied:
+                consortium.delete_state(name)
+            conflict_count = len(consortium.list_events(name, "stored_run_differs"))
+            consortium.start_members(name)
+            await consortium.wait_until(lambda: is_checked(consortium, name, conflict_count))
+            assert len(consortium.list_events(name, "stored_run_differs")) > conflict_count
+
+        await consortium.provision_run(2)
+        await consortium.finish_run(*consortium.banks)
+        path = await consortium.export_warm_start()
+        await consortium.provision_run(10**6, warm_start=path)
+        await consortium.stop_members(*consortium.servers)
+        consortium.delete_state(*consortium.servers, *consortium.banks)
+        consortium.start_members(*consortium.servers)
+        await consortium.wait_until(lambda: all(is_checked(consortium, name) for name in names))
+        save_file({}, path)
+
+        # One replaced disk does not stop the run.
+        await restart_coordinator(first)
+        consortium.start_members(*consortium.banks)
+        await consortium.wait_until(lambda: len(consortium.list_commits()) > 2)
+        await consortium.stop_members(*consortium.banks)
+        for name in others:
+            await restart_coordinator(name)
+        await restart_coordinator(first, is_emptied=False)
+        assert not any(consortium.list_events(name, "term_started") for name in names)
+        exit_code, status = await consortium.fetch_status()
+        assert (exit_code, status["state"]) == (1, "no_leader")
+        assert "has other content" in status["explanation"]
+
+
+async def test_majority_that_stored_round_zero_accepts_the_run_with_another_warm_start(
+    tmp_path, data_directory, monkeypatch
+):
+    with Consortium(tmp_path, data_directory, coordinator_count=3) as consortium:
+        await consortium.provision_run(2)
+        await consortium.finish_run(*consortium.banks)
+        path = await consortium.export_warm_start()
+        await consortium.provision_run(2, warm_start="warm.safetensors")
+        await consortium.stop_members(*consortium.servers)
+        consortium.delete_state(*consortium.servers, *consortium.banks)
+        names = [replica.name for replica in consortium.coordinators]
+        with safe_open(path, "numpy") as file:
+            metadata = file.metadata()
+        for index, name in enumerate(names):
+            monkeypatch.chdir(consortium.get_bundle(name))
+            save_file(load_file(path) | {"unused": np.array([index])}, "warm.safetensors", metadata)
+            consortium.start_members(name)
+        await consortium.wait_until(lambda: all(is_checked(consortium, name) for name in names))
+        assert sum(not consortium.list_events(name, "stored_run_differs") for name in names) >= 2

@@ -23,6 +23,7 @@ from fallowmere.training.descriptions import (
     describe_settings,
 )
 
+# Has the id of the run whose warm start was accepted. Empty until then, if peers supplied the run.
 VERIFIED_RUN_FILE_NAME = "warm-start.verified"
 POLL_SECONDS = 0.2
 
@@ -46,9 +47,15 @@ class StoredRunCheck:
         log_path = node.state_directory / COMMIT_FILE_NAME
         self._had_records = log_path.exists() and log_path.stat().st_size > 0
         self._is_checked = False
+        self._verified_path = node.state_directory / VERIFIED_RUN_FILE_NAME
+        if node.run.training.warm_start and not self._had_records:
+            write_atomically(self._verified_path, b"")
 
     async def check_when_serving(self) -> None:
         """Run `check_head` as soon as the replica has a committed round."""
+        await self._replica.wait_for_catch_up()
+        if self._replica.head is None:
+            self._verified_path.unlink(missing_ok=True)
         while not self._is_checked:
             with suppress(RefusalError):
                 await self.check_head(self._replica.head)
@@ -85,17 +92,22 @@ class StoredRunCheck:
         return JobDigests(training, schema).describe_differences(head.job)
 
     def _compare_warm_start(self, first_record: CommitRecord, head: CommitRecord) -> str:
-        """Compare the file only if this state directory first meets the run after its end.
+        """Compare the file only if this state directory has fetched the run, or first meets it after its end.
 
-        Only round 0 needs the file, and a later export may overwrite it, so it must never stop training.
+        An emptied replica with another file may be meant for the next run. The majority that stored round 0
+        always leads, whatever its files have: only that round needs one, and a later export may overwrite it.
         """
         path, expected = self._node.run.training.warm_start, first_record.settings.get(WARM_START_DIGEST_KEY)
-        verified_path, run_id = self._node.state_directory / VERIFIED_RUN_FILE_NAME, head.run_id.encode()
-        if not (path and expected) or (verified_path.exists() and verified_path.read_bytes() == run_id):
+        run_id = head.run_id.encode()
+        verified_id = self._verified_path.read_bytes() if self._verified_path.exists() else None
+        if not (path and expected) or verified_id == run_id:
             return ""
         is_finished = head.model is not None and self.policy.is_final_round(head.round, head.metrics)
         with suppress(OSError, SafetensorError):
-            if is_finished and compute_warm_start_digest(path) != expected:
-                return f"the file {path!r} of training.warm_start has other content than when that run began"
-            write_atomically(verified_path, run_id)
+            if (is_finished or verified_id is not None) and compute_warm_start_digest(path) != expected:
+                return (
+                    f"the file {path!r} of training.warm_start has other content than when that run began "
+                    "(that run no longer needs it, so you may also move it away and restart this coordinator)"
+                )
+            write_atomically(self._verified_path, run_id)
         return ""

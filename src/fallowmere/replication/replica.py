@@ -73,6 +73,10 @@ class Replica:
             finally:
                 self._assembly = None
 
+    async def wait_for_catch_up(self) -> None:
+        """Return once this replica has caught up, before it acknowledges any write."""
+        await self._signal.wait_until(self._has_caught_up)
+
     async def wait_for_leadership(self) -> Leadership:
         """Return this replica's leadership as soon as it has one."""
         while True:
