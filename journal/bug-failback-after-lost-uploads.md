@@ -22,5 +22,10 @@ frame, and its test injected one. A third tester (a model) showed that the scrip
 The bank now counts the bytes since the last frame.
 `test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads` shows it.
 
-**Still open.** The second tester's script still gives 3 rounds instead of 6. Its relay drops the read that crosses the limit, so the
-bank may get no byte of the assignment, and cannot tell that from a restart. That case of the test is expected to fail.
+**Cuts before the first byte.** The second tester's script still failed. Its relay drops the read that crosses the limit, so the
+bank may get no byte of the assignment, and cannot tell that from a restart. The aggregator can: it charges the grant. Each `Heartbeat`
+now has the bytes that its process has charged for the bank's unanswered assignments. If they have grown since a connection that failed,
+the bank counts a lost upload of that size before it joins again. This also covers a silent cut, and a heartbeat that is read together
+with a cut frame. A restart, or the cut of an idle connection, adds nothing. Earlier clients ignore the field.
+The same test shows it, with `test_new_connection_learns_of_an_assignment_that_its_bank_has_not_answered` in
+`tests/aggregator/test_bank_connections.py`.

@@ -8,8 +8,8 @@ A bank that had prefetched round 15 then took rounds 6, 7, 8 and so on. `audit` 
 **Cause.** The progress was stored only with a payload, because the next catch-up would supply every later round. Restored
 coordinators cannot. Rounds that came as a prefetch, an outcome or a declined assignment were forgotten at each restart.
 
-**Fix.** The client stores its progress at each new signed round, before it logs or uses that round. The bare number in a
-`CatchUp` is not stored: it has no signature and may belong to another run, so it could block the bank for good.
+**Fix.** The client stores its progress at each new signed round, before it logs or uses that round. `CatchUp` now has
+the proof of its round too. Without one, that round is not stored: a false number, or that of another run, would block the bank for good.
 
 **Wrong guess.** The first script started a bank into a stalled run. That bank got an assignment at once, and stored the round with its payload.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import resource
+import signal
 import socket
 
 import msgspec
@@ -9,7 +10,7 @@ from aiohttp import WSMsgType
 
 from fallowmere.client.channel import UPLINK_TIMEOUT_SECONDS
 from fallowmere.config import load_node
-from fallowmere.protocol.bank_messages import ModelRequest
+from fallowmere.protocol.bank_messages import Heartbeat, ModelRequest
 from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.transport.client import create_session
@@ -19,7 +20,7 @@ from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import SESSION_PATH, WAIT_PARAMETER
 from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 from tests.support.bundles import HOST
-from tests.support.deployment import run_command
+from tests.support.deployment import WAIT_TIMEOUT_SECONDS, run_command
 from tests.support.proxied_deployment import BANKS, FAULTS
 from tests.support.tables import SCHEMA, write_bank
 
@@ -35,6 +36,24 @@ async def test_bank_detects_that_only_its_uplink_is_cut(deployment, stack):
     vars(proxy).update(FAULTS["cut_upstream"])
     await deployment.wait_until(lambda: list_failures(deployment)[failure_count:])
     assert list_failures(deployment)[failure_count] == "uplink_timeout"
+
+
+async def test_new_connection_learns_of_an_assignment_that_its_bank_has_not_answered(deployment, stack):
+    await deployment.start_run(stack, [], ["coordinator-0", "leaf", *BANKS])
+    node = load_node(deployment.get_bundle("bank-a"))
+    url = f"{node.run.get_server('leaf').url}{SESSION_PATH}?job={node.run.get_policy().job}"
+    session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
+
+    async def fetch_lost_grant_bytes():
+        async with session.ws_connect(url) as link:
+            return msgspec.msgpack.decode(await link.receive_bytes(), type=Heartbeat).lost_grant_bytes
+
+    deployment.processes["bank-a"].send_signal(signal.SIGSTOP)
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while not (byte_count := await fetch_lost_grant_bytes()):  # noqa: ASYNC110
+            await asyncio.sleep(0.2)
+    await deployment.stop_process("bank-a", signal.SIGKILL)
+    assert await fetch_lost_grant_bytes() >= byte_count
 
 
 async def test_bank_keeps_an_uplink_on_which_one_frame_outlasts_the_uplink_timeout(deployment, stack):

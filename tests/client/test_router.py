@@ -23,6 +23,8 @@ from tests.support.bundles import HOST, create_run, get_member_credentials
 
 NAMES = rank_aggregators("bank-a", {"east": None, "west": None}, {})
 HEARTBEAT_SECONDS = 0.05
+# The start of a binary WebSocket frame of 120,000 bytes.
+FRAME_HEADER = b"\x82\x7f" + (120_000).to_bytes(8)
 
 
 class ScriptedAggregator:
@@ -32,6 +34,7 @@ class ScriptedAggregator:
         self.is_running = asyncio.Event()
         self.is_running.set()
         self.connection_count = 0
+        self.lost_grant_bytes = 0
 
     async def handle_connection(self, request):
         await self.is_running.wait()
@@ -41,7 +44,7 @@ class ScriptedAggregator:
         await socket.prepare(request)
         with suppress(ConnectionError):
             while await self.is_running.wait():
-                await send_frame(socket, Heartbeat(HEARTBEAT_SECONDS, self.is_serving))
+                await send_frame(socket, Heartbeat(HEARTBEAT_SECONDS, self.is_serving, self.lost_grant_bytes))
                 await asyncio.sleep(HEARTBEAT_SECONDS)
         return socket
 
@@ -120,22 +123,31 @@ async def test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads(clus
 
 
 @pytest.mark.parametrize(
-    "byte_count",
-    [
-        12_000,
-        pytest.param(0, marks=pytest.mark.xfail(raises=AssertionError, reason="this looks like a restart")),
-    ],
+    ("byte_count", "charges"), [(12_000, [0, 0]), (0, [1000, 1000]), (0, [5_000_000]), (12_000, [5_000_000])]
 )
-async def test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads(cluster, byte_count):
+async def test_bank_does_not_return_to_an_aggregator_that_cuts_its_downloads(cluster, byte_count, charges):
     router, first, second = cluster
-    for _ in range(2):
+    for charge in charges:
         await wait_for_aggregator(router, first)
-        # The start of a binary WebSocket frame of 120,000 bytes.
-        first.transport.write(b"\x82\x7f" + (120_000).to_bytes(8) + bytes(byte_count))
+        first.transport.write(FRAME_HEADER + bytes(byte_count))
         first.transport.close()
+        first.lost_grant_bytes += charge
         channel = await wait_for_aggregator(router, second)
         notice = asyncio.gather(channel.receive_notice(), return_exceptions=True)
     assert not (await asyncio.wait([notice], timeout=4))[0]
+
+
+@pytest.mark.parametrize(("byte_count", "charges"), [(0, [0, 0, 0]), (12_000, [1000])])
+async def test_bank_returns_after_idle_connections_or_one_download_were_cut(cluster, byte_count, charges):
+    router, first, second = cluster
+    for charge in charges:
+        first.transport.write(FRAME_HEADER + bytes(byte_count))
+        first.transport.close()
+        first.lost_grant_bytes += charge
+        channel = await wait_for_aggregator(router, second)
+        notice = asyncio.gather(channel.receive_notice(), return_exceptions=True)
+        await wait_for_aggregator(router, first)
+        await notice
 
 
 async def test_bank_leaves_an_aggregator_that_does_not_serve(cluster):

@@ -142,7 +142,7 @@ async def test_whole_view_on_a_new_connection_replaces_the_rows_of_a_lost_round(
     assert worker._views.get_view().arrays["table"].tolist() == [0, 1]
 
 
-@pytest.mark.parametrize("notice_name", ["prefetch", "assignment", "outcome", "catch_up"])
+@pytest.mark.parametrize("notice_name", ["prefetch", "assignment", "outcome", "catch_up", "head"])
 async def test_signed_round_is_stored_although_no_payload_follows(tmp_path, notice_name):
     provision(create_run(), tmp_path)
     node = load_node(get_bundle_directory(tmp_path, "bank-a"), state_directory=tmp_path)
@@ -155,6 +155,7 @@ async def test_signed_round_is_stored_although_no_payload_follows(tmp_path, noti
         "prefetch": [CatchUp(4, (), None), Prefetch(proof)],
         "assignment": [CatchUp(4, (), None), Assignment(proof, 1, 0)],
         "outcome": [CatchUp(3, (), None), Outcome(proof)],
+        "head": [CatchUp(4, (), None, head_proof=proof)],
         # Round 9 has no signature.
         "catch_up": [CatchUp(9, (), proof)],
     }[notice_name]

@@ -92,6 +92,8 @@ class _Connection:
         self._heartbeat_due = asyncio.Event()
         self._replaced = asyncio.Event()
         self._is_assignment_sent = True
+        # A bank has left its previous connection, even if that still seems open here.
+        self._lost_grant_bytes = self._state.core.get_lost_grant_bytes(self._peer.name)
 
     async def serve_bank(self) -> web.StreamResponse:
         core, job = self._state.core, self._request.query.get("job", "")
@@ -259,7 +261,9 @@ class _Connection:
             interval = min(max(interval, shared_interval), MAX_HEARTBEAT_SECONDS)
         max_silence = ISOLATION_SECONDS + (2 * interval if self._session else 0.0)
         has_leader = state.core.head is not None and time.monotonic() < state.directive_time + max_silence
-        return messages.Heartbeat(interval, is_serving=has_leader and not state.core.is_suspended)
+        return messages.Heartbeat(
+            interval, has_leader and not state.core.is_suspended, self._lost_grant_bytes
+        )
 
     async def _perform_actions(self) -> None:
         get_proof = self._server.proofs.get_proof
@@ -268,8 +272,9 @@ class _Connection:
                 case actions.SendCatchUp(state, pending_round):
                     proof = None if pending_round is None else await get_proof(pending_round)
                     last_round = state.head_round + 1 if state.contribution else state.last_merged_round
+                    head_proof = await get_proof(state.head_round)
                     await self._send_frame(
-                        messages.CatchUp(state.head_round, state.charges, proof, last_round)
+                        messages.CatchUp(state.head_round, state.charges, proof, last_round, head_proof)
                     )
                 case actions.SendOutcome(round_number):
                     await self._send_frame(messages.Outcome(await get_proof(round_number)))

@@ -83,6 +83,11 @@ class Channel:
         """Whether the aggregator says that it serves banks, and is not late."""
         return not self.error and self._heartbeat.is_serving and self._get_remaining_seconds() > 0
 
+    @property
+    def lost_grant_bytes(self) -> int:
+        """That of the latest `Heartbeat`."""
+        return self._heartbeat.lost_grant_bytes
+
     async def read_messages(self) -> None:
         """Receive until the channel has an `error`, then close the socket."""
         try:

@@ -80,6 +80,9 @@ class Endpoint:
         self._backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
         self._sent_bytes = 0
         self._lost_upload_count = 0
+        self._lost_grant_bytes = 0
+        self._may_have_lost_assignment = False
+        self._is_loss_counted = False
         self._failing_since: float | None = None
         self._logged_code = ""
 
@@ -115,6 +118,13 @@ class Endpoint:
         self.channel = Channel(self.name, websocket, self._silences)
         self._reader = group.create_task(self._read_channel(self.channel))
         return self.channel
+
+    def record_lost_grants(self, lost_grant_bytes: int) -> None:
+        """Count the previous channel as a lost upload if a healthy one reports more `lost_grant_bytes`."""
+        if self._may_have_lost_assignment and lost_grant_bytes > self._lost_grant_bytes:
+            self._record_lost_upload(lost_grant_bytes - self._lost_grant_bytes)
+        self._lost_grant_bytes, self._may_have_lost_assignment = lost_grant_bytes, True
+        self._is_loss_counted = False
 
     async def close(self) -> None:
         """Close every connection, once the reader has ended."""
@@ -153,14 +163,19 @@ class Endpoint:
     def _record_uploads(self, channel: Channel) -> None:
         if channel.has_receipt:
             self._lost_upload_count = 0
-        has_failed = isinstance(channel.error, UplinkTimeoutError)
+        if isinstance(channel.error, UplinkTimeoutError):
+            self.uplink_failed_at = time.monotonic()
+        is_replaced = isinstance(channel.error, ChannelReplacedError)
+        self._may_have_lost_assignment &= not is_replaced
         # An assignment that is cut off costs its grant too.
-        is_cut_off = channel.has_partial_notice and not isinstance(channel.error, ChannelReplacedError)
-        if channel.unanswered_bytes or is_cut_off:
-            self._lost_upload_count += 1
-            has_failed |= self._lost_upload_count >= MAX_LOST_UPLOAD_COUNT
-            has_failed |= channel.unanswered_bytes > MAX_LOST_BUDGET_SHARE * self._node.run.budget.get_limit()
-        if has_failed:
+        if channel.unanswered_bytes or (channel.has_partial_notice and not is_replaced):
+            self._record_lost_upload(channel.unanswered_bytes)
+
+    def _record_lost_upload(self, byte_count: int) -> None:
+        self._lost_upload_count += not self._is_loss_counted
+        self._is_loss_counted = True
+        is_large = byte_count > MAX_LOST_BUDGET_SHARE * self._node.run.budget.get_limit()
+        if is_large or self._lost_upload_count >= MAX_LOST_UPLOAD_COUNT:
             self.uplink_failed_at = time.monotonic()
 
     def _record_failure(self, error: Exception) -> None:

@@ -99,7 +99,10 @@ class Router:
         if current and current.is_healthy:
             with suppress(*CHANNEL_ERRORS):
                 async with asyncio.timeout(FAILBACK_GRACE_SECONDS):
-                    return await self._open_healthy_channel(endpoints[0])
+                    channel = await self._open_healthy_channel(endpoints[0])
+                # Its first heartbeat may have lowered its rank.
+                if self._rank_endpoints()[0] is endpoints[0]:
+                    return channel
             return current
         is_current = {
             endpoint: bool(current and endpoint.name == current.aggregator) for endpoint in endpoints
@@ -142,6 +145,7 @@ class Router:
     async def _open_healthy_channel(self, endpoint: Endpoint) -> Channel:
         channel = await endpoint.open_channel(self._group)
         await channel.wait_until_healthy()
+        endpoint.record_lost_grants(channel.lost_grant_bytes)
         return channel
 
     def _rank_endpoints(self) -> list[Endpoint]:

@@ -45,8 +45,7 @@ class Worker:
     """Takes part in rounds until the run is finished, and outlasts every failure of the network.
 
     Attributes:
-        progress: Stored with each new payload and each new signed round, which restored coordinators may
-            lack. The round of a `CatchUp` has no signature and may be another run's, so it is not stored.
+        progress: Stored with each new payload and signed round, which restored coordinators may lack.
     """
 
     node: NodeConfig
@@ -134,11 +133,15 @@ class Worker:
 
     def _catch_up(self, channel: Channel, catch_up: messages.CatchUp) -> None:
         statement = None if catch_up.pending_proof is None else self._verify_proof(catch_up.pending_proof)
+        if catch_up.head_proof and self._verify_proof(catch_up.head_proof).round != catch_up.round:
+            raise ProtocolViolationError(f"the head_proof of CatchUp is not that of round {catch_up.round}")
         if catch_up.round < self.progress.highest_round:
             self._report_lost_rounds(catch_up.round)
         elif statement:
             self._accept_outcome(channel, statement)
         self.progress = participant.accept_catch_up(self.progress, catch_up.round)
+        if catch_up.head_proof:
+            self._advance_progress(self.progress)
         self.meter.catch_up(catch_up.charges)
         self._last_contribution_round = catch_up.last_contribution_round
         self._is_caught_up = True

@@ -39,6 +39,7 @@ class Accounts:
         )
         self._assignments: dict[str, _Assignment] = {}
         self._unstated_bytes: defaultdict[str, int] = defaultdict(int)
+        self._lost_grant_bytes: defaultdict[str, int] = defaultdict(int)
         self._closed_grants: list[Grant] = []
         self._statements: deque[Statement] = deque()
         self._statement_number = 0
@@ -77,6 +78,12 @@ class Accounts:
         assignment = self._assignments.pop(grant.bank)
         max_bytes = 0 if is_answered else assignment.get_max_bytes()
         self._add_unstated_bytes(grant.bank, max(assignment.covered_bytes, max_bytes))
+        self._lost_grant_bytes[grant.bank] += max_bytes
+
+    def get_lost_grant_bytes(self, bank: str) -> int:
+        """Return the charges for all assignments that `bank` has not answered, including an open one."""
+        assignment = self._assignments.get(bank)
+        return self._lost_grant_bytes[bank] + (assignment.get_max_bytes() if assignment else 0)
 
     def close_grant(self, grant: Grant) -> None:
         """Release `grant`, which admits no more bytes, in the first statement after it is settled."""

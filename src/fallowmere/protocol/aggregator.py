@@ -235,6 +235,10 @@ class AggregatorCore:
             self._close_unused_grant(grant.bank)
         self._accounts.settle_grant(grant, is_answered)
 
+    def get_lost_grant_bytes(self, bank: str) -> int:
+        """Return `Accounts.get_lost_grant_bytes`."""
+        return self._accounts.get_lost_grant_bytes(bank)
+
     def meter_bytes(self, bank: str, byte_count: int, now: float) -> bool:
         """Charge `byte_count` received bytes to `bank`; return whether it is still within the budget."""
         self._accounts.meter_bytes(bank, byte_count, now)

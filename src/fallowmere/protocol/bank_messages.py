@@ -96,10 +96,16 @@ Request = Join | ModelRequest | Offer | Chunk | Decline | PrefetchAck
 
 
 class Heartbeat(_Message, frozen=True):
-    """Some frame follows every `interval_seconds`. Unless `is_serving`, the bank should try elsewhere."""
+    """Some frame follows every `interval_seconds`. Unless `is_serving`, the bank should try elsewhere.
+
+    Attributes:
+        lost_grant_bytes: What this aggregator process charges for the assignments that were not answered on
+            the bank's earlier connections. The bank may have received no byte of them.
+    """
 
     interval_seconds: Annotated[float, Meta(gt=0, le=60)]
     is_serving: bool
+    lost_grant_bytes: Count = 0
 
 
 class CatchUp(_Message, frozen=True):
@@ -111,12 +117,14 @@ class CatchUp(_Message, frozen=True):
         pending_proof: The proof of the round of the bank's pending payload, if that round is committed.
             For a bank that has seen a round after `round`, the proof of `round`, which names the run.
         last_contribution_round: The latest round that merged or holds a contribution of the bank, or 0.
+        head_proof: The proof of `round`. Earlier releases send none.
     """
 
     round: int
     charges: tuple[tuple[float, int], ...]
     pending_proof: bytes | None
     last_contribution_round: int = 0
+    head_proof: bytes | None = None
 
 
 class Outcome(_Message, frozen=True):
