@@ -2,6 +2,7 @@
 
 import logging
 import socket
+import sys
 import time
 from collections.abc import Iterator
 from logging.handlers import RotatingFileHandler
@@ -19,6 +20,21 @@ BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _logger = logging.getLogger("fallowmere.events")
 
 
+class _EventFileHandler(RotatingFileHandler):
+    """Drops the events that cannot be written, with one warning instead of a traceback for each."""
+
+    _reported_errno: int | None = None
+
+    def handleError(self, record: logging.LogRecord) -> None:  # noqa: N802
+        if not isinstance(error := sys.exception(), OSError):
+            super().handleError(record)
+        elif error.errno != self._reported_errno:
+            self._reported_errno = error.errno
+            logging.getLogger("fallowmere").warning(
+                "events are dropped while %s cannot be written: %s", self.baseFilename, error.strerror
+            )
+
+
 def open_event_log(directory: Path) -> None:
     """Append this process's events to a rotating file in `directory`."""
     path = directory / EVENT_FILE_NAME
@@ -26,7 +42,7 @@ def open_event_log(directory: Path) -> None:
         # Terminates a line that a crash cut short.
         file.write("\n")
     _logger.addHandler(
-        RotatingFileHandler(path, maxBytes=MAX_FILE_BYTES, backupCount=BACKUP_COUNT, encoding="utf-8")
+        _EventFileHandler(path, maxBytes=MAX_FILE_BYTES, backupCount=BACKUP_COUNT, encoding="utf-8")
     )
     _logger.setLevel(logging.INFO)
     # Monotonic times are comparable among the processes that have the same `clock_id`.

@@ -1,6 +1,7 @@
 """Assembles and runs a bank's client."""
 
 import asyncio
+import errno
 import os
 from contextlib import ExitStack, closing
 from functools import partial
@@ -22,7 +23,7 @@ from fallowmere.concurrency import open_task_group
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, NodeConfig
 from fallowmere.data.indexer import BankIndexer
 from fallowmere.data.layout import TEST
-from fallowmere.errors import InputError
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event, open_event_log
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.files import lock_directory, write_atomically
@@ -36,9 +37,24 @@ from fallowmere.training.client import ClientTrainer
 PREDICTIONS_FILE_NAME = "predictions.parquet"
 SCORING_NICENESS = 15
 
+_FULL_DISK_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
 
 async def run_client(node: NodeConfig) -> None:
     """Take part in the run, and return once this bank has the final model and its predictions."""
+    try:
+        await _run_client(node)
+    except OSError as error:
+        if error.errno not in _FULL_DISK_ERRNOS:
+            raise
+        paths = " or ".join(str(path) for path in (node.state_directory, node.predictions_path) if path)
+        raise FallowmereError(
+            f"cannot write to {paths}: {os.strerror(error.errno)}. "
+            "Free space on that disk and start the client again; it resumes from its stored progress"
+        ) from error
+
+
+async def _run_client(node: NodeConfig) -> None:
     if node.data_directory is None:
         raise InputError(f"bank {node.name!r} has no data: pass --data, or set data_directory in node.toml")
     run, directory, policy = node.run, node.state_directory, node.run.get_policy()
