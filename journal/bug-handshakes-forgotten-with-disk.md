@@ -25,6 +25,21 @@ first start would wait for over ten minutes. A single upload that needs the rese
 The meter of `preflight` and exports is lost with the disk too. Those bytes, and the one connection after each rollback,
 have only the ledger's reserve for control requests.
 
-**Test.** `tests/client/test_unknown_usage.py`, where the small budget is expected to fail, and the last two tests of
+**Why only waiting can close the rest.** A process on an empty disk cannot tell a first start from the hundredth loss, and no record
+at a server helps, because asking for it costs the handshake in question. If it sends `h` bytes after `w` seconds, repeated losses send
+`h × window / w` in a window. To keep that within a reserve `R`, every first start must wait `w ≥ h × window / R`. With 2.2 kB and an hour:
+
+| process | reserve | least wait at every first start |
+| --- | --- | --- |
+| Client, 200 kB an hour | A fourteenth | 9 minutes |
+| Client, 200 kB an hour | All of it, so no upload is ever granted | 40 s |
+| `preflight` of two aggregators, 40 MB an hour | Its share of 106 kB | 150 s |
+| `preflight` of two aggregators, 200 kB an hour | Its share of 6.5 kB | 41 minutes |
+
+A rolled-back disk looks like a current one, so covering it needs the same wait at every start. A strict bound thus contradicts the
+promise that a client tries at least every 30 s, and the waits were not built. The ledger's reserve for control requests has room for
+about 9 handshakes at 200 kB, and 190 at 40 MB.
+
+**Test.** `tests/client/test_unknown_usage.py`, where the small budget and `preflight` after a lost disk are expected to fail, and the last two tests of
 `tests/protocol/test_charges.py`. The first of those replaces one that required the ledger to know bytes of which no process
 had a record; it checks that those bytes and the uploads together fit the budget.

@@ -1,13 +1,22 @@
 """The meter of a bank whose other processes, past or present, may have spent the budget."""
 
+import shutil
 import socket
 import time
+from contextlib import suppress
 
 import pytest
 
 from fallowmere.client import meter as meter_module
 from fallowmere.client.endpoint import MAX_RETRY_SECONDS
-from fallowmere.client.meter import Meter, get_start_reserve, open_client_meter
+from fallowmere.client.meter import (
+    EXPORT_METER_DIRECTORY_NAME,
+    Meter,
+    get_export_share,
+    get_start_reserve,
+    open_client_meter,
+    open_export_meter,
+)
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
 from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, get_connection_reserve
@@ -94,6 +103,22 @@ def test_connections_fit_the_reserve_however_often_the_disk_is_lost(
         for path in tmp_path.iterdir():
             path.unlink()
     assert len(times) * HANDSHAKE_BYTES <= get_reserve(limit_bytes)
+
+
+@pytest.mark.parametrize(
+    "is_disk_lost",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="this looks like a first run"))],
+)
+def test_repeated_preflights_fit_their_share(tmp_path, clock, is_disk_lost):
+    policy, byte_count = create_policy(40_000_000), 0
+    for _ in range(60):
+        with suppress(FallowmereError), open_export_meter(tmp_path, policy) as meter:
+            meter.count_bytes(HANDSHAKE_BYTES)
+            byte_count += HANDSHAKE_BYTES
+        if is_disk_lost:
+            shutil.rmtree(tmp_path / EXPORT_METER_DIRECTORY_NAME)
+        clock[0] += 10
+    assert 0 < byte_count <= get_export_share(policy.budget_bytes)
 
 
 def test_rolled_back_meter_pays_for_one_connection_at_once(tmp_path, clock):
