@@ -31,6 +31,28 @@ def test_null_code_is_null_only_at_its_bank(tmp_path, code):
         assert null != pytest.approx(large, rel=1e-5)
 
 
+@pytest.mark.parametrize(
+    ("code", "writer_count", "own_values", "is_null"),
+    [
+        (-999_999, 1, [-999_999], True),
+        (-999_999, 1, [None], True),
+        (-999_999, 2, [*[-999_999] * 30, None], True),
+        (-999, 2, [-999, -990, -500], False),
+        (9999, 2, [9999], True),
+        (9999, 2, [*[9999] * 30, None], True),
+        (9999, 2, [9999, 9990], False),
+        (9999, 1, [9999], False),
+        (99_999_999, 1, [99_999_999], True),
+    ],
+)
+def test_other_banks_decide_on_a_rare_or_mixed_null_code(tmp_path, code, writer_count, own_values, is_null):
+    others = [create_rows(amount=[*AMOUNTS, *[code] * 10])] * writer_count
+    model = train_banks(tmp_path, create_rows(amount=[*AMOUNTS * 9, *own_values]), *others).get_model()
+    coded, null, other = score_rows(tmp_path, model, "bank-0", amount=[code, None, code + 100])
+    assert coded == pytest.approx(null if is_null else other, rel=1e-5)
+    assert null != pytest.approx(other, rel=1e-5)
+
+
 @pytest.mark.parametrize("code", [9999, 99_999_999, 99_999_999_999])
 def test_amount_after_a_null_code_is_not_null(tmp_path, code):
     tables = (create_rows(amount=[*AMOUNTS, *[missing] * 10]) for missing in (code, None, None))

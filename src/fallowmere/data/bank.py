@@ -14,7 +14,7 @@ from fallowmere.data.histograms import count_records
 from fallowmere.data.index import BankIndex, open_index
 from fallowmere.data.layout import TRAIN, VALIDATION
 from fallowmere.data.rows import Records, Rows, Spelling, get_hashes
-from fallowmere.data.scaling import Scaling, list_bank_codes
+from fallowmere.data.scaling import Scaling, confirm_common_codes, list_bank_codes
 from fallowmere.data.schema import Schema
 
 HISTOGRAM_ROW_COUNT = 50_000
@@ -133,7 +133,15 @@ def adapt_scaling(scaling: Scaling, index: BankIndex) -> Scaling:
     if scaling.is_upgraded and scaling.vocabulary is not None:
         hashes = _list_respelled_hashes(index.train, scaling.spelling)
         scaling = replace(scaling, vocabulary=scaling.vocabulary.add_aliases(*hashes))
-    return scaling.adopt_null_codes(_list_codes(index.train), index.train.exact_columns)
+    has_codes = _list_codes(index.train)
+    if scaling.common_codes is not None:
+        has_codes = has_codes | _confirm_codes(index.train, tuple(scaling.common_codes.tolist()))
+    return scaling.adopt_null_codes(has_codes, index.train.exact_columns)
+
+
+@lru_cache(maxsize=4096)
+def _confirm_codes(cache: TableCache, common_codes: tuple[float, ...]) -> NDArray[np.bool_]:
+    return confirm_common_codes(cache.read_records(HISTOGRAM_ROW_COUNT)["numeric"], common_codes)
 
 
 @lru_cache(maxsize=4096)

@@ -65,7 +65,14 @@ VERSION_ONE_SPELLINGS = "version_one_spellings"
 SPLIT_VERSION = 3
 _UPGRADED_VERSION = 1
 
-_OPTIONAL_ARRAYS = (PROFILES, "null_codes", EXACT_CODES, ENCODING_VERSION, VERSION_ONE_SPELLINGS)
+_OPTIONAL_ARRAYS = (
+    PROFILES,
+    "null_codes",
+    "common_codes",
+    EXACT_CODES,
+    ENCODING_VERSION,
+    VERSION_ONE_SPELLINGS,
+)
 _BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
 # The intermediate results for this many values fit in the processor's cache.
@@ -76,6 +83,8 @@ _MIN_AGREED_SHARE = 0.3
 _MAX_SPARSE_VALUE = 6.0
 # A bank's code for null is adopted only if it is this far from the mean, so no ordinary value becomes null.
 _MIN_NULL_CODE_DEVIATIONS = 4
+# A code from 0 to this value is also a plausible amount, so it is common only if most banks write it.
+_MAX_PLAUSIBLE_CODE = 10**7
 _NULL_CODE_COUNT, _UNUSED_CODE = 2, np.finfo(np.float32).min
 # Below this length of the mean point on a circle, the values wrap around it.
 _MIN_RESULTANT = 0.3
@@ -111,6 +120,7 @@ class Scaling:
     Attributes:
         null_codes: Flattened [code count, column_count]: the values that are read as null. An unused entry
             is the lowest float32. With `encoding_version`, a shared scaling has only those of all banks.
+        common_codes: Like `null_codes`: those that a bank adopts on the evidence of `confirm_common_codes`.
         exact_codes: 1 for each column whose code, such as 99,999,999, was trained on unrounded, so that
             100,000,000 is an amount. In other columns both are null. None if no column has a 1.
         segment_buckets: See `rank_hashes`, as for `source_buckets`.
@@ -133,6 +143,7 @@ class Scaling:
     encoding_version: NDArray[np.float32] | None = None
     exact_codes: NDArray[np.float32] | None = None
     version_one_spellings: NDArray[np.float32] | None = None
+    common_codes: NDArray[np.float32] | None = None
 
     @property
     def spelling(self) -> Spelling:
@@ -343,10 +354,13 @@ def _split_summaries(summaries: Vector) -> list[Vector]:
 def _fit_null_codes(scaling: Scaling, histograms: NDArray[np.floating]) -> Scaling:
     _, summaries, *_, exact_votes = split_counts(histograms.astype(np.float64))
     bank_counts, _, code_votes = _split_summaries(summaries)
+    is_plausible = (NULL_CODES >= 0) & (NULL_CODES <= _MAX_PLAUSIBLE_CODE)
+    common_votes = code_votes * (code_votes > is_plausible * bank_counts / 2 + 0.25)
     return replace(
         scaling,
         # A code that some bank does not write may be a real value there.
         null_codes=_choose_null_codes(scaling, (code_votes * (code_votes > bank_counts - 0.5)).T),
+        common_codes=_choose_null_codes(scaling, common_votes.T) if common_votes.any() else None,
         exact_codes=_encode_flags(exact_votes > bank_counts.ravel().clip(1) - 0.5),
     )
 
@@ -355,6 +369,23 @@ def list_bank_codes(numbers: NDArray[np.float32]) -> NDArray[np.bool_]:
     """Return whether each of NULL_CODES stands for null in each column of one bank's `numbers`."""
     has_codes = [find_null_codes(column, count_values(column)) for column in numbers.T]
     return np.array(has_codes, np.bool_).reshape(-1, len(NULL_CODES)).T
+
+
+def confirm_common_codes(numbers: NDArray[np.float32], common_codes: Sequence[float]) -> NDArray[np.bool_]:
+    """Like `list_bank_codes`, but for `Scaling.common_codes`, which may be rare and occur beside nulls.
+
+    A code must be isolated from the bank's other values. Unless it is negative, it must also occur.
+    """
+    has_codes = np.zeros((len(NULL_CODES), numbers.shape[1]), np.bool_)
+    codes = np.array(common_codes, np.float32).reshape(_NULL_CODE_COUNT, -1)
+    for code_index, index in np.argwhere(codes != _UNUSED_CODE):
+        code, column = codes[code_index, index], numbers[:, index]
+        if code < 0 or code in column:
+            # Both codes are repeated, because the outer one would hide the inner one.
+            repeated = [item for item in codes[:, index] if item == code or item in column]
+            values, _, is_sentinel = count_values(np.append(column, np.repeat(repeated, len(column))))
+            has_codes[:, index] |= (code == NULL_CODES) & (code in values[is_sentinel])
+    return has_codes
 
 
 def create_identity_scaling(schema: Schema) -> Scaling:
