@@ -16,3 +16,11 @@ converted for it.
 **Tests.** `tests/lifecycle/test_upgrade_from_8a9433c.py` and `test_upgrade_from_9d71605.py`, on deployments that those commits stored before
 round 1, in mid-run and after the end, and with a small budget. A first test of that case lowered the budget of an existing fixture to 50 kB, and
 timed out with 22 kB still charged to a bank. It was replaced by a run that 8a9433c stored under its budget.
+
+**Why the default budget is not kept.** An explicit limit is always kept. Without one, 8a9433c scaled 40 MB by the number of
+parameters, to 693,938 bytes for `small` with the generated schema. That was a proxy for the size of an upload, which has changed:
+in one upgraded run it grew from 7,464 bytes to 25,598 or 53,530, so the old limit would allow as few as 13 uploads an hour instead of 93.
+A budget is also no part of a run's identity. Banks and aggregators read it from their bundles, and a bundle of 8a9433c is the same
+whether or not 9d71605 has since run it under the documented 40 MB. Scaling it again would cut those runs' budget to a 58th.
+What was wrong is that the changelog listed this change under new runs only, and that `provision` claimed to keep all defaults. Both
+now state it. A run of 8a9433c with `limit_bytes = 693938` resumed on real processes, and passed the audit.

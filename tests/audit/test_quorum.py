@@ -26,3 +26,17 @@ def test_18_of_600_banks_were_the_default_quorum_of_version_1(version, expected)
     history = SettingsHistory([], RoundLimits(Budget(1, 1), 1, RetentionSettings()))
     check_quorum([initial, record], LeaderEvidence(), run, history, findings)
     assert findings.create_report().verdict is expected
+
+
+@pytest.mark.parametrize(("banks", "expected"), [("abc", Verdict.HELD), ("abcd", Verdict.INCONCLUSIVE)])
+def test_round_without_a_logged_bank_count_needs_the_banks_of_its_time(banks, expected):
+    initial = create_initial_record(POLICY, LAYOUT)
+    contributions = tuple(Contribution(bank, "digest", 0) for bank in "ab")
+    record = replace(initial, format_version=2, round=1, quorum=2, contributions=contributions)
+    findings = Findings(Promise.QUORUM, "merged rounds")
+    run = SimpleNamespace(banks=tuple(banks), rounds=RoundSettings())
+    history = SettingsHistory([], RoundLimits(Budget(1, 1), 1, RetentionSettings()))
+    check_quorum([initial, record], LeaderEvidence(), run, history, findings)
+    report = findings.create_report()
+    assert report.verdict is expected
+    assert ("if banks were added later" in repr(report)) == (expected is Verdict.INCONCLUSIVE)

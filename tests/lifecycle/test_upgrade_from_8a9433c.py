@@ -19,5 +19,6 @@ async def test_undone_edit_in_the_first_provision_keeps_the_earlier_defaults(tmp
         arguments, path = deployment.write_config(), tmp_path / "run.toml"
         path.write_text(path.read_text().replace("[training]", "[training]\nseed = 1"))
         assert "for a new run" in (await run_command(*arguments))[1]
+        assert "now 40 MB" in (await run_command(*deployment.write_config()))[1]
         await deployment.provision_members()
         assert load_node(deployment.get_bundle("bank-a")).run.training == expected

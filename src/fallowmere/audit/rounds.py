@@ -50,11 +50,10 @@ def check_quorum(
                 f"round {record.round} merged {bank_count} banks; its quorum was {record.quorum}"
             )
         elif bank_count < quorum:
-            findings.add_gap(
-                f"committed under a lower quorum than the {quorum} of run.toml",
-                f"round {record.round}",
-                is_essential=True,
-            )
+            description = f"committed under a lower quorum than the {quorum} of run.toml"
+            if settings.quorum is None and not history.has_bank_count(record.round):
+                description += " (if banks were added later, audit a copy whose `banks` omits them)"
+            findings.add_gap(description, f"round {record.round}", is_essential=True)
     for abort in leaders.aborts:
         findings.checked["aborted attempts"] += 1
         if abort.round < len(records) and records[abort.round].attempt <= abort.attempt:

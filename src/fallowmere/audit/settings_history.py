@@ -58,6 +58,10 @@ class SettingsHistory:
         """Return the fewest banks from which the default quorum of `round_number` may have been derived."""
         return min(limits.bank_count or configured_count for limits in self._list_limits(round_number))
 
+    def has_bank_count(self, round_number: int) -> bool:
+        """Return whether every process that may have committed `round_number` logged its number of banks."""
+        return all(limits.bank_count for limits in self._list_limits(round_number))
+
     def get_budget(self, round_number: int) -> Budget | None:
         """Return the budget while `round_number` was open, or None if it may have changed in that time."""
         budgets = {limits.budget for limits in self._list_open_limits(round_number)}

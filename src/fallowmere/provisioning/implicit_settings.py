@@ -67,7 +67,13 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
         )
     else:
         note = ""
-    return CompletedRun(same_run, note)
+    if (
+        _is_version_one(previous, job_path)
+        and run.budget.limit_bytes is None
+        and run.training.model != "full"
+    ):
+        note += " The default of budget.limit_bytes is now 40 MB for every model, also in this run."
+    return CompletedRun(same_run, note.lstrip())
 
 
 def _update_history(output_directory: Path) -> list[ProvisionedRun]:
