@@ -1,14 +1,21 @@
-# A tie between two category keys binds the run to either
+# A tie between two category keys bound the run to either
 
-A lead of the independent tester of the model (a model), reproduced on the census but not on real processes. It is open.
+**Found by.** A lead of the independent tester of the model (a model).
 
-**Symptom.** If equally many banks of round 1 have each of two keys, the run takes the key with the smaller fingerprint. The other banks
-exit with an error that names both fingerprints, even if they are the consortium's majority.
+**Symptom.** If equally many banks of round 1 had each of two keys, the run took the key with the smaller fingerprint for good. The other banks
+exited with an error, even if they were the consortium's majority.
 
-**Cause.** Servers never hold the key, and banks may choose it themselves, so only round 1 shows which key is in use.
+**Cause.** Servers never hold the key, and banks may choose it themselves, so only round 1 shows which key is in use. `argmax` broke the tie.
 
-**Why it is not fixed.** Two fixes were considered, and neither was built. Repeating round 1 until the tie ends would replace that error with a run of
-two banks that never trains. A bounded repetition would mostly hear the same banks again, and spend their budgets.
-`preflight` prints the fingerprint, so banks can compare it before the run.
+**Fix.** A tied census adopts no key, and the next round repeats it. The view names the fingerprints. Each client that was merged in the tie
+exits with 2 and prints them, so other banks, or the same ones after a restart, decide.
 
-**Test.** `test_tie_between_two_keys_binds_the_run_to_neither` in `tests/privacy/test_census.py` is marked `xfail`.
+**Rejected, not built.** Repeating the census with the same banks would use up their budgets and the run's rounds, and end with an untrained model.
+Preferring the key of `provision` is wrong where half of the banks forgot to install their own.
+
+**Cost.** One round for each tie, and a restart of its clients, also of those with the right key.
+
+**Limit.** A wrong key that has the most banks of a census still wins.
+
+**Test.** `test_run_adopts_neither_of_two_tied_keys_and_trains_once_they_are_corrected` in `tests/privacy/test_deployed_key.py`, and
+`test_tie_between_two_keys_binds_the_run_to_neither` in `tests/privacy/test_census.py`.

@@ -29,3 +29,6 @@ the bank counts a lost upload of that size before it joins again. This also cove
 with a cut frame. A restart, or the cut of an idle connection, adds nothing. Earlier clients ignore the field.
 The same test shows it, with `test_new_connection_learns_of_an_assignment_that_its_bank_has_not_answered` in
 `tests/aggregator/test_bank_connections.py`.
+
+On that script, the bank now loses one assignment instead of three. With and without the fix I measured 3 rounds, against 4 with the faulty aggregator stopped:
+the first loss takes a whole window.

@@ -103,7 +103,6 @@ def test_bank_with_another_key_or_none_is_told_so():
         vocabulary.encode_hashes(np.ones((1, 1), np.uint32))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-category-key-tie.md")
 def test_tie_between_two_keys_binds_the_run_to_neither():
     assert run_census([[1, 2]] * 2, keys=[OTHER_KEY, KEY]).key_fingerprint is None
 

@@ -6,6 +6,7 @@ from fallowmere.data.schema import load_schema
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
 from tests.support.deployment import Deployment, run_command
+from tests.support.tables import SCHEMA, write_bank
 
 
 async def test_only_holders_of_the_banks_own_key_train_and_score(tmp_path):
@@ -52,3 +53,31 @@ async def test_only_holders_of_the_banks_own_key_train_and_score(tmp_path):
         exit_code, output = await export_and_predict(holders[0], "--data", data_directory / holders[0])
         assert exit_code == 0, output
         assert len(pq.read_table(tmp_path / "scores.parquet")) == 300
+
+
+async def test_run_adopts_neither_of_two_tied_keys_and_trains_once_they_are_corrected(tmp_path):
+    write_bank(tmp_path / "data")
+    keys = {"bank-a": "5a" * 32, "bank-b": "a5" * 32}
+    with Deployment(tmp_path, coordinator_count=1) as deployment:
+        await deployment.provision(banks=tuple(keys), schema=SCHEMA, rounds=RoundSettings(count=4, quorum=2))
+        deployment.start_servers()
+        for bank in keys:
+            deployment.copy_bundle(bank)
+
+        async def run_clients(keys):
+            for bank, key in keys.items():
+                (deployment.get_bundle(bank) / "category.key").write_text(key)
+                deployment.start_process("client", bank, "--data", tmp_path / "data")
+            processes = [deployment.processes.pop(bank) for bank in keys]
+            await deployment.wait_until(lambda: all(process.poll() is not None for process in processes))
+            return {process.returncode for process in processes}
+
+        assert await run_clients(keys) == {INPUT_ERROR_EXIT_CODE}
+        for bank in keys:
+            assert "the run has adopted none" in (deployment.get_bundle(bank) / "output.log").read_text()
+        assert await run_clients(dict.fromkeys(keys, "c3" * 32)) == {0}
+        assert ["horizon" in record.metrics for record in deployment.list_commits()[2:]] == [
+            False,
+            True,
+            True,
+        ]

@@ -29,7 +29,8 @@ from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.window import get_request_bound
 from fallowmere.protocol.work_share import WorkShareEstimator
 from fallowmere.training.client import ClientTrainer
-from fallowmere.training.views import ViewCache, has_all_parts
+from fallowmere.training.first_round import list_tied_fingerprints
+from fallowmere.training.views import View, ViewCache, has_all_parts
 from fallowmere.transport.signatures import RoundStatement, RoundVerifier
 
 # A bank without a notice for this long frees its expanded tables and its idle heap.
@@ -65,6 +66,8 @@ class Worker:
         self._is_caught_up = False
         self._has_confirmed_run = False
         self._last_contribution_round = 0
+        # The latest round that merged a payload of this process.
+        self._merged_round = 0
         self._stored_round = self.progress.highest_round
 
     async def run_rounds(self, router: Router) -> Buffer:
@@ -161,6 +164,8 @@ class Worker:
     def _accept_outcome(self, channel: Channel, statement: RoundStatement) -> None:
         digest = self.progress.pending.digest if self.progress.pending else ""
         is_merged = statement.includes(self.node.name, digest)
+        if is_merged and self._is_caught_up:
+            self._merged_round = statement.round
         try:
             self._advance_progress(participant.accept_outcome(self.progress, statement.round, is_merged))
         finally:
@@ -228,6 +233,7 @@ class Worker:
         work_share = self._work_shares.get_work_share(assignment.max_seconds)
         await evaluate_failpoint(ClientPhase.COMPUTE, round_number)
         started_at, view = time.monotonic(), self._views.get_view()
+        self._check_key_tie(view)
         # Round 1 only fits the scaling.
         has_lost_state = self.progress.private_state is None and self._last_contribution_round > 1
         payload, private_state = await asyncio.to_thread(
@@ -250,6 +256,16 @@ class Worker:
             retain_payload(self.node.state_directory, pending)
         self.progress_file.write_progress(self.progress)
         return pending
+
+    def _check_key_tie(self, view: View) -> None:
+        """Leave a tied census to other banks or corrected keys: the same banks would tie in every round."""
+        if view.header.round == self._merged_round and (fingerprints := list_tied_fingerprints(view.scaling)):
+            raise InputError(
+                f"the banks of round {view.header.round} have different category keys, with fingerprints "
+                f"{', '.join(f'{fingerprint:08x}' for fingerprint in fingerprints)}. It was a tie, so the "
+                "run has adopted none. Give all banks the same key (`fallowmere preflight` prints its "
+                "fingerprint), and start the client again"
+            )
 
     async def _wait_for_budget(self, channel: Channel, pending: Pending) -> bool:
         """Return True once `pending` fits the budget, or False if its round or attempt ends before that."""

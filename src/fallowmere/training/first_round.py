@@ -39,6 +39,8 @@ from fallowmere.training.upload_layouts import create_segment
 # The marker. It holds 1 if the banks also upload histograms, and then the census's token capacity.
 # A third value means that the banks may lack a category key.
 _FIRST_ROUND = "first_round"
+# Beside the marker, the key fingerprints of a census that is repeated because none had the most banks.
+_TIED_FINGERPRINTS = "tied_fingerprints"
 
 
 def start_first_round(scaling: Arrays, job: str, token_capacity: int, requires_key: bool = True) -> Arrays:
@@ -65,6 +67,11 @@ def is_first_round(scaling: Arrays) -> bool:
 def is_key_optional(scaling: Arrays) -> bool:
     """Return whether round 1 is that of a run which began with format version 1, and so without a key."""
     return len(scaling[_FIRST_ROUND]) > 2
+
+
+def list_tied_fingerprints(scaling: Arrays) -> list[int]:
+    """Return the fingerprints of the keys in the previous census if that was a tie, and otherwise none."""
+    return [int(fingerprint) for fingerprint in scaling.get(_TIED_FINGERPRINTS, ())]
 
 
 def create_first_round_segments(schema: Schema, scaling: Arrays) -> tuple[Segment, ...]:
@@ -99,12 +106,15 @@ def merge_first_round(scaling: Arrays, sums: Segments, bank_count: int) -> Array
     if is_key_optional(scaling) and round(float(tables[FINGERPRINT_SEGMENT].values.sum())) < bank_count:
         tables = create_empty_census()
     vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count)
+    if vocabulary.key_fingerprint is None and len(fingerprints := tables[FINGERPRINT_SEGMENT].indices):
+        return scaling | {_TIED_FINGERPRINTS: fingerprints.astype(np.uint32)}
     numeric = scaling
     if not _is_warm_start(scaling):
         numeric = fit_scaling(join_histograms(sums)).to_arrays()
     elif _needs_histograms(scaling):
         numeric = upgrade_scaling(Scaling.from_arrays(scaling), join_histograms(sums)).to_arrays()
-    return {name: array for name, array in numeric.items() if name != _FIRST_ROUND} | vocabulary.to_arrays()
+    markers = _FIRST_ROUND, _TIED_FINGERPRINTS
+    return {name: array for name, array in numeric.items() if name not in markers} | vocabulary.to_arrays()
 
 
 def _read_census_hashes(index: BankIndex, scaling: Arrays, key: CategoryKey | None) -> Words:
