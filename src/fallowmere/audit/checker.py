@@ -76,7 +76,7 @@ class _Audit:
         self._resolve_training_settings(chain.records)
         self._check_replica_count(chain, logs)
         self._check_configured_limits(settings)
-        durability.check_commits(chain, leaders, findings[Promise.DURABILITY])
+        durability.check_commits(chain, leaders, settings, findings[Promise.DURABILITY])
         durability.check_blobs(chain, self._replicas, settings, findings[Promise.DURABILITY])
         rounds.check_contribution_lists(chain.records, settings, findings[Promise.AT_MOST_ONCE])
         rounds.check_quorum(chain.records, leaders, self._run, settings, findings[Promise.QUORUM])

@@ -31,6 +31,7 @@ class SettingsLoaded(_Event, tag="settings_loaded"):
     staleness_limit: int
     retention: RetentionSettings
     bank_count: int
+    coordinators: frozenset[str] | None = None
 
 
 class RevocationsLearned(_Event, tag="revocations_learned"):

@@ -17,6 +17,7 @@ from fallowmere.coordinator.handlers import (
     handle_revocation,
 )
 from fallowmere.coordinator.proofs import add_proof_route
+from fallowmere.coordinator.replica_set import bind_replica_set
 from fallowmere.coordinator.status import list_coordinator_metrics
 from fallowmere.events import log_event, open_event_log
 from fallowmere.files import lock_directory
@@ -45,6 +46,8 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
     describe_arithmetic()
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(node.state_directory))
+        names = sorted(coordinator.name for coordinator in node.run.coordinators)
+        bind_replica_set(node.state_directory, names, force_recovery)
         open_event_log(node.state_directory)
         log_event(
             "settings_loaded",
@@ -53,6 +56,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
             staleness_limit=policy.staleness_limit,
             retention=node.run.retention,
             bank_count=len(node.run.banks),
+            coordinators=names,
         )
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = create_replica(node, compact_chain, force_recovery)

@@ -13,7 +13,7 @@ from fallowmere.files import write_atomically
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.settings import apply_version_one_cohort
-from fallowmere.replication.commit_log import COMMIT_FILE_NAME
+from fallowmere.replication.commit_log import has_records
 from fallowmere.replication.replica import Replica
 from fallowmere.training.blobs import JobDigests, describe_model_differences
 from fallowmere.training.descriptions import (
@@ -44,8 +44,7 @@ class StoredRunCheck:
         self.policy = node.run.get_policy()
         self._node = node
         self._replica = replica
-        log_path = node.state_directory / COMMIT_FILE_NAME
-        self._had_records = log_path.exists() and log_path.stat().st_size > 0
+        self._had_records = has_records(node.state_directory)
         self._is_checked = False
         self._verified_path = node.state_directory / VERIFIED_RUN_FILE_NAME
         if node.run.training.warm_start and not self._had_records:

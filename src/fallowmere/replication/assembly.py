@@ -60,6 +60,7 @@ class Assembly:
         state, tail, is_leading = storage.state, storage.index.tail, self._is_leading()
         return ReplicaReport(
             name=self._environment.name,
+            replica_names=self.peers.replica_names,
             phase=self.supervisor.phase,
             is_trusted=self.supervisor.is_trusted,
             is_forced=self.history.is_forced,

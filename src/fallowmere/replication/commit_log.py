@@ -32,6 +32,12 @@ def read_commits(state_directory: Path, offset: int = 0) -> tuple[list[CommitRec
     return [decode_record(line) for line in lines], offset + sum(map(len, lines))
 
 
+def has_records(state_directory: Path) -> bool:
+    """Return whether the commit log in `state_directory` has any content."""
+    path = state_directory / COMMIT_FILE_NAME
+    return path.exists() and path.stat().st_size > 0
+
+
 class CommitLog:
     """A hash chain from round 0 on. Opening it discards whatever follows the first damaged line.
 

@@ -38,10 +38,14 @@ class Peers:
     Attributes:
         reports: The latest report of each replica that is reachable.
         required_count: How many of them form a majority with this replica.
+        replica_names: All replicas, including this one, sorted.
+        mismatched_names: The peers that count as unreachable because they have other `replica_names`.
     """
 
     def __init__(self, environment: Environment, signal: Signal) -> None:
         self.names = list(environment.peers)
+        self.replica_names = tuple(sorted([environment.name, *self.names]))
+        self.mismatched_names: set[str] = set()
         self.required_count = get_majority(len(self.names) + 1) - 1
         self.reports: dict[str, ReplicaReport] = {}
         self._apis = environment.peers
@@ -156,6 +160,11 @@ class Peers:
         report = await self.call_peer(name, lambda peer: peer.get_report())
         if report.name != name:
             raise PeerError(f"the replica at the address of {name} is {report.name}")
+        if report.replica_names not in (None, self.replica_names):
+            # The majorities of two different sets need not intersect.
+            self.mismatched_names.add(name)
+            raise PeerError(f"{name} is configured for the replicas {report.replica_names}")
+        self.mismatched_names.discard(name)
         return report
 
     def _receive_report(self, report: ReplicaReport) -> None:

@@ -187,7 +187,10 @@ class Supervisor:
             decision = Wait(STALLED_DISK_REASON) if self._storage.is_stalled else self._decide_start()
             if not isinstance(decision, Wait):
                 return decision
-            self._set_wait_reason(decision.reason)
+            reason = decision.reason
+            if names := sorted(self._peers.mismatched_names):
+                reason += f"; {', '.join(names)} last answered with another list of coordinators"
+            self._set_wait_reason(reason)
             # New round-trip times can change the decision too, and are not announced.
             await wait_for_event(self._signal.next_change, RETRY_SECONDS)
 

@@ -1,0 +1,20 @@
+# A changed list of coordinators lost committed rounds
+
+**Found by.** An independent tester of the operator's tools (a model).
+
+**Symptom.** Five coordinators became three while two of those lagged. The run fell from round 15 to round 3, without
+an override or a damaged disk. Going from one to three gave a false durability violation in the audit.
+
+**Cause.** Every majority was computed from today's `run.toml`. Nothing recorded the set that had acknowledged the
+stored rounds, and no document forbade the change.
+
+**Fix.** A state directory records the names in `replicas.json`. With rounds and another list, the coordinator exits,
+unless it has `--force-recovery`. Replicas also report their lists, and ignore a peer with another one: otherwise an
+emptied replica could join five and then lead with a majority of three. The audit judges a round by the list that its
+leader logged.
+
+Rejected: a refusal in `provision`, which cannot know whether the run has started. Limit: a directory of an earlier
+release has no list, and adopts that of its first start with this one. Cost: replacing a coordinator under another
+name now needs the override.
+
+**Test.** `tests/coordinator/test_replica_set.py` and `tests/provisioning/test_coordinator_changes.py`.
