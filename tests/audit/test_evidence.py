@@ -390,6 +390,15 @@ def test_lagging_replicas_alone_are_inconclusive(run, missing_count):
     assert_audit(run, 3, "no state directory: coordinator-1")
 
 
+def test_majority_of_an_earlier_set_of_coordinators_is_inconclusive(run):
+    for replica in REPLICAS:
+        events = load_events(run / replica)
+        for event in events:
+            event.update(dict.fromkeys(event.keys() & {"coordinators", "replicas"}, ("coordinator-1",)))
+        store_events(run / replica / "events.jsonl", events)
+    assert_audit(run, 3, "the leader had other coordinators than run.toml")
+
+
 def test_uncollected_blob_directories_are_inconclusive(run):
     for replica in REPLICAS:
         shutil.rmtree(run / replica / "blobs")

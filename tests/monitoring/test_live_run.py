@@ -7,6 +7,7 @@ import pytest
 
 from fallowmere.monitoring.live_run import CACHE_FILE_NAME, LiveRun
 from fallowmere.monitoring.servers import ServerHealth, ServerReport
+from fallowmere.protocol.settings import RoundSettings
 from fallowmere.transport.identity import Role
 from tests.monitoring.observations import create_leader, create_records
 from tests.support.bundles import create_run
@@ -52,3 +53,19 @@ async def test_damaged_or_unwritable_cache_is_ignored(tmp_path):
     for state_directory in (tmp_path, tmp_path / CACHE_FILE_NAME / "state"):
         observation = await LiveRun(ScriptedMonitor(state_directory, create_records(3))).fetch_observation()
         assert observation.history.committed_rounds == 3
+
+
+@pytest.mark.parametrize(("head_round", "is_finished"), [(24, True), (23, True), (5, False)])
+async def test_run_is_not_finished_after_a_restore_that_has_no_leader_yet(tmp_path, head_round, is_finished):
+    monitor = ScriptedMonitor(tmp_path, create_records(24))
+    run = monitor.operator.run = create_run(rounds=RoundSettings(count=24))
+    await LiveRun(monitor).fetch_observation()
+
+    async def fetch_reports():
+        return [
+            ServerReport(ServerHealth(server.name, Role.COORDINATOR, False, head_round, ""))
+            for server in run.coordinators
+        ]
+
+    monitor.fetch_reports = fetch_reports
+    assert (await LiveRun(monitor).fetch_observation()).has_finished == is_finished

@@ -105,6 +105,20 @@ def test_wait_for_budget_has_its_end_and_counts_toward_the_time_left():
     assert not overview.absent_banks
 
 
+@pytest.mark.parametrize(("idle_seconds", "expected"), [(899, "training"), (600, "stalled")])
+def test_ended_wait_for_budget_is_no_stall(idle_seconds, expected):
+    states = dict.fromkeys(BANKS, Participation.WORKING)
+    assert assess_run(create_leader(states, round_seconds=900, idle_seconds=idle_seconds)).state == expected
+
+
+def test_banks_that_decline_their_work_are_not_missing():
+    leader = create_leader(dict.fromkeys(BANKS[1:], Participation.UNAVAILABLE), round_seconds=60)
+    overview = assess_run(leader, declined_banks=set(BANKS[1:]))
+    assert overview.progress.endswith("banks decline their work")
+    assert overview.describe_absence() == "19 of 20 banks without work"
+    assert {bank.state for bank in overview.banks} == {"declined", "ready"}
+
+
 def test_time_left_is_a_bound_if_the_run_stops_by_itself():
     assert get_figures(assess_run(create_leader())) == {
         "Rounds": "40",

@@ -311,6 +311,7 @@ def test_status_tells_when_a_wait_for_budget_ends():
     assert script.get_assigned_banks() == ""
     script.advance(0.4)
     assert (script.get_assigned_banks(), script.get_status().resume_seconds) == ("ab", None)
+    assert script.get_status().idle_seconds == pytest.approx(script.get_status().round_seconds, abs=0.4)
 
 
 @pytest.mark.parametrize("revoked_name", ["a", "left"])

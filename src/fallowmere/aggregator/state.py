@@ -153,6 +153,7 @@ class AggregatorState:
             metered_bytes=self._metered_bytes,
             suspension=self.core.suspension,
             banks_ahead=self.core.list_banks_ahead(),
+            declined_banks=self.core.list_declined_banks(),
         )
 
     def _create_accumulator(self, head: CommitRecord) -> Accumulator:

@@ -18,6 +18,7 @@ class AggregatorStatus(Struct, frozen=True, kw_only=True):
         metered_bytes: All bytes that banks have sent to this process.
         suspension: Why it sends its banks to other aggregators, if it does.
         banks_ahead: The highest round of each waiting bank that has seen a later one than `head_round`.
+        declined_banks: The waiting banks that have no usable update for the open attempt.
     """
 
     head_round: int
@@ -26,6 +27,7 @@ class AggregatorStatus(Struct, frozen=True, kw_only=True):
     metered_bytes: int
     suspension: str | None
     banks_ahead: dict[str, int] = {}
+    declined_banks: list[str] = []
 
 
 def list_aggregator_metrics(status: AggregatorStatus) -> Iterator[Metric]:

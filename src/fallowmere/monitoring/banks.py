@@ -23,6 +23,7 @@ class BankState(StrEnum):
 
     REFUSED = "refused"
     AHEAD = "ahead"
+    DECLINED = "declined"
     MISSING = "missing"
     OUT_OF_BUDGET = "out_of_budget"
     LATE = "late"
@@ -69,6 +70,7 @@ class BankRow(msgspec.Struct, frozen=True, kw_only=True):
         return self.state in (
             BankState.REFUSED,
             BankState.AHEAD,
+            BankState.DECLINED,
             BankState.MISSING,
             BankState.NEVER_CONTRIBUTED,
         )
@@ -131,4 +133,6 @@ def _get_bank_state(
     is_overdue = min(absence_seconds, observation.uptime_seconds) > max_absence_seconds
     if run_state is not RunState.STALLED and not is_overdue and has_connected:
         return state
+    if name in observation.declined_banks:
+        return BankState.DECLINED
     return BankState.AHEAD if name in observation.banks_ahead else BankState.MISSING

@@ -15,6 +15,7 @@ from fallowmere.monitoring.history import History
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.servers import REQUEST_ERRORS, Monitor, ServerHealth, ServerReport
 from fallowmere.protocol.records import compute_record_digest
+from fallowmere.replication.reports import get_majority
 from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
@@ -86,6 +87,7 @@ class LiveRun:
                 for bank, round_number in report.banks_ahead.items()
                 if leader and round_number >= leader.round
             },
+            declined_banks={bank for report in reports for bank in report.declined_banks},
             refusal_ages=refusal_ages,
             answer_times=cache.answer_times,
             refusals=cache.refusals,
@@ -103,13 +105,18 @@ class LiveRun:
         return observation
 
     def _discard_contradicted_history(self, reports: list[ServerReport]) -> None:
-        """Forget the history if coordinators answer, and each has no round or those of another run."""
-        are_foreign = [
-            report.health.round < 1 or report.origin not in (None, self._cache.history.origin)
+        """Forget the history if no answering coordinator has its run, or if a majority has lost rounds."""
+        history = self._cache.history
+        heads = [
+            (report.health.round, report.origin)
             for report in reports
             if report.health.role is Role.COORDINATOR and report.health.round is not None
         ]
-        if are_foreign and all(are_foreign):
+        are_foreign = [head_round < 1 or origin not in (None, history.origin) for head_round, origin in heads]
+        # A replica may have staged the latest round without logging it.
+        behind_count = sum(head_round < history.committed_rounds - 1 for head_round, _ in heads)
+        has_lost_rounds = behind_count >= get_majority(len(self._monitor.operator.run.coordinators))
+        if has_lost_rounds or (are_foreign and all(are_foreign)):
             self._cache.history = History()
 
     def _find_run_conflict(self, reports: list[ServerReport]) -> str | None:

@@ -39,6 +39,7 @@ class Observation:
         uptime_seconds: The age of the oldest coordinator process that answered.
         waiting_bank_counts: The banks that wait for work at each aggregator.
         banks_ahead: The highest round of each connected bank that has seen one which the leader lacks.
+        declined_banks: The connected banks that have no usable update for the open attempt.
         refusal_ages: The seconds since a server last refused each member's certificate, release or settings.
         answer_times: When each server last answered this operator.
         refusals: The latest known counts of each aggregator.
@@ -57,6 +58,7 @@ class Observation:
     uptime_seconds: float = math.inf
     waiting_bank_counts: dict[str, int] = field(default_factory=dict)
     banks_ahead: dict[str, int] = field(default_factory=dict)
+    declined_banks: set[str] = field(default_factory=set)
     refusal_ages: dict[str, float] = field(default_factory=dict)
     answer_times: dict[str, float] = field(default_factory=dict)
     refusals: dict[str, RefusalsByPeer] = field(default_factory=dict)

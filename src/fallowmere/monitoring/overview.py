@@ -52,7 +52,7 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     def describe_absence(self) -> str:
         """Return the words that introduce `absent_banks`."""
         predicate = "never contributed" if self.state is RunState.FINISHED else "missing"
-        if any(bank.state is BankState.AHEAD for bank in self.banks):
+        if any(bank.state in (BankState.AHEAD, BankState.DECLINED) for bank in self.banks):
             predicate = "without work"
         return f"{len(self.absent_banks):,} of {format_count(len(self.banks), 'bank')} {predicate}"
 

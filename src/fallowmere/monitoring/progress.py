@@ -107,6 +107,15 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
             f"They are at round {observation.committed_rounds:,}, and refuse the aggregators that saw later "
             f"rounds. Restart those: {', '.join(names)}.",
         )
+    elif shortage and observation.declined_banks:
+        shortage = (
+            "banks decline their work",
+            f"Round {leader.round:,} needs {format_count(leader.quorum, 'bank')}, and got no usable "
+            f"update from {format_count(len(observation.declined_banks), 'connected bank')}. Their event "
+            "logs have the cause; `update_not_finite` at many banks means that training has diverged.",
+        )
+    elif not shortage:
+        open_seconds -= leader.idle_seconds
     cause, explanation = shortage or _describe_work(leader)
     if leader.attempt:
         explanation += f" This round has had {format_count(leader.attempt, 'aborted attempt')}."

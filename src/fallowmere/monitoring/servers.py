@@ -67,7 +67,7 @@ class ServerReport:
         origin: The digest of a coordinator's record of round 0.
         uptime_seconds: The age of a coordinator's process.
         waiting_bank_count: The banks that wait for work at an aggregator.
-        banks_ahead: As in `AggregatorStatus`.
+        banks_ahead, declined_banks: As in `AggregatorStatus`.
         admission_refusals: As in `ServerStatus`.
         run_conflict: Why the run that a coordinator stores is not the one that it is configured for.
     """
@@ -80,6 +80,7 @@ class ServerReport:
     uptime_seconds: float = 0.0
     waiting_bank_count: int = 0
     banks_ahead: dict[str, int] = field(default_factory=dict)
+    declined_banks: list[str] = field(default_factory=list)
     admission_refusals: dict[str, float] = field(default_factory=dict)
 
 
@@ -171,6 +172,7 @@ class Monitor:
             refusals=status.refusals_by_peer,
             waiting_bank_count=details.polling_bank_count,
             banks_ahead=details.banks_ahead,
+            declined_banks=details.declined_banks,
             admission_refusals=status.admission_refusals,
         )
 

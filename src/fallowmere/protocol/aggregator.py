@@ -202,6 +202,10 @@ class AggregatorCore:
         """Return the highest round of each candidate that has seen a later one than the head."""
         return self._candidates.list_banks_ahead()
 
+    def list_declined_banks(self) -> list[str]:
+        """Return the candidates that have no usable update for the open attempt."""
+        return self._candidates.list_declined_banks()
+
     def remove_candidate(self, bank: str) -> None:
         """Stop offering `bank` to the leader, and close its unused grant."""
         self._candidates.remove_bank(bank)

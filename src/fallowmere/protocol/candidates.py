@@ -71,6 +71,10 @@ class CandidateTable:
             bank: round_number for bank, round_number in rounds.items() if round_number > self._head_round
         }
 
+    def list_declined_banks(self) -> list[str]:
+        """Return the connected banks that have no usable update for the open attempt."""
+        return sorted(self._declined_banks & self._banks.keys())
+
     def get_changes(self, base_version: int, now: float) -> CandidateChanges:
         """Return what a leader lacks that knows the table up to `base_version`."""
         for bank in sorted(self._dirty_banks):

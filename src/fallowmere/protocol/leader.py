@@ -379,12 +379,14 @@ class Leader:
             self._policy.quorum - len(tally.held) - len(tally.working) - counts[Participation.ELIGIBLE]
         )
         waits_for_budget = self.phase is Phase.COLLECTING and 0 < missing_count <= len(delays)
+        idle_seconds = self._open.started_at - self._open.opened_at
         return LeaderStatus(
             epoch=self.epoch,
             round=self.round,
             attempt=self.attempt,
             phase=self.phase,
             round_seconds=now - self._open.opened_at,
+            idle_seconds=idle_seconds if math.isfinite(idle_seconds) else 0.0,
             typical_round_seconds=self._round_durations.median_seconds,
             resume_seconds=delays[missing_count - 1] if waits_for_budget else None,
             quorum=self._policy.quorum,

@@ -46,6 +46,7 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
 
     Attributes:
         round_seconds: The time since the previous commit.
+        idle_seconds: The part of that time before the round's first grant, or 0 if it has none yet.
         typical_round_seconds: The median duration of this leader's recent rounds, or 0.
         resume_seconds: If the round waits for budget, the time until enough banks have it again.
         working_count: Includes the overdue banks.
@@ -72,3 +73,4 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
     usage_by_bank: dict[str, int]
     banks: dict[str, BankStatus]
     sum_failure: str | None = None
+    idle_seconds: float = 0.0
