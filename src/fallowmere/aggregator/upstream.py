@@ -2,10 +2,8 @@
 
 import asyncio
 import time
-from asyncio.staggered import staggered_race
 from collections import Counter
 from collections.abc import Mapping
-from functools import partial
 
 import aiohttp
 from aiohttp import web
@@ -93,12 +91,25 @@ class Upstream:
         # The leader's run.toml may list a parent that this one does not.
         if parent_url := self._run.aggregator_urls.get(self.parent or ""):
             sources.insert(0, (self._aggregator_session, parent_url))
-        fetches = [partial(self._fetch_from_source, session, url, digest) for session, url in sources]
-        blob, _, errors = await staggered_race(fetches, max(MIN_HEDGE_SECONDS, 2 * self._fetch_seconds))
-        if not isinstance(blob, bytearray):
-            causes = "; ".join(f"{url}: {error!r}" for (_, url), error in zip(sources, errors, strict=True))
-            raise RefusalError(Reason.UNAVAILABLE, f"cannot fetch blob {digest}: {causes}")
-        return blob
+        hedge_seconds = max(MIN_HEDGE_SECONDS, 2 * self._fetch_seconds)
+        urls: dict[asyncio.Task[bytearray], str] = {}
+        pending: set[asyncio.Task[bytearray]] = set()
+        try:
+            while sources or pending:
+                if sources:
+                    session, url = sources.pop(0)
+                    urls[task := asyncio.create_task(self._fetch_from_source(session, url, digest))] = url
+                    pending.add(task)
+                done, pending = await asyncio.wait(
+                    pending, timeout=hedge_seconds if sources else None, return_when=asyncio.FIRST_COMPLETED
+                )
+                if blobs := [task.result() for task in done if not task.exception()]:
+                    return blobs[0]
+        finally:
+            for task in pending:
+                task.cancel()
+        causes = "; ".join(f"{url}: {task.exception()!r}" for task, url in urls.items())
+        raise RefusalError(Reason.UNAVAILABLE, f"cannot fetch blob {digest}: {causes}")
 
     async def _fetch_from_source(self, session: aiohttp.ClientSession, url: str, digest: str) -> bytearray:
         started_at = time.monotonic()
