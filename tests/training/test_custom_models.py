@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.bilevel.problem import ENCODER
 from fallowmere.data.reader import iterate_rows
 from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model, load_export
@@ -72,3 +73,20 @@ def test_edited_model_of_the_same_size_is_refused(data_directory, tmp_path, monk
     monkeypatch.setattr(table_model.Encoder, "forward", lambda *arguments: forward(*arguments).relu())
     with pytest.raises(InputError, match="computes other scores"):
         use_stored_run()
+
+
+def test_model_that_rejects_random_parameters_trains(data_directory, tmp_path, monkeypatch):
+    settings = TrainingSettings(model=MODEL_NAME)
+    model_type = type(Simulator(settings, data_directory, tmp_path / "cache").learner.model)
+    score = model_type.score
+
+    def score_within_domain(model, parameters, rows):
+        if parameters[ENCODER].std() > 0.6:
+            raise ValueError("a parameter is outside its domain")
+        return score(model, parameters, rows)
+
+    monkeypatch.setattr(model_type, "score", score_within_domain)
+    simulator = Simulator(settings, data_directory, tmp_path / "cache")
+    simulator.run_round(simulator.bank_ids)
+    assert simulator.run_round(simulator.bank_ids)["skipped"] == 0
+    export_model(simulator.get_model(), None, tmp_path / "export")

@@ -4,13 +4,14 @@ The job digest has only the model's name. A run therefore stores the model's sco
 fixed parameters (journal/bug-edited-custom-model.md). The constants here are part of that stored format.
 """
 
+from contextlib import suppress
 from functools import cached_property
 from typing import TypeAlias
 
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from fallowmere.bilevel.problem import SCORED_BLOCKS
+from fallowmere.bilevel.problem import SCORED_BLOCKS, Arrays, Vector
 from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
@@ -44,10 +45,16 @@ class ModelProbe:
         blocks = {name: rng.standard_normal(self._model.block_sizes[name]) for name in SCORED_BLOCKS}
         with np.errstate(all="ignore"):
             scores = [
-                self._model.score({name: (scale * blocks[name]).astype(np.float32) for name in blocks}, rows)
+                self._score_rows({name: (scale * blocks[name]).astype(np.float32) for name in blocks}, rows)
                 for scale in _PARAMETER_SCALES
             ]
         return tuple(round(score, 6) for score in np.nan_to_num(np.concatenate(scores)).tolist())
+
+    def _score_rows(self, parameters: Arrays, rows: Rows) -> Vector:
+        """Return zeros, as for NaN, if the model rejects `parameters`, such as a negative variance."""
+        with suppress(ValueError, RuntimeError, ArithmeticError, AssertionError, IndexError):
+            return self._model.score(parameters, rows)
+        return np.zeros(_ROW_COUNT, np.float32)
 
     def check_scores(self, stored: ProbeScores) -> None:
         """Raise `InputError` if the code that gave `stored` computed another function."""
