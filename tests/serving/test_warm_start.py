@@ -1,3 +1,5 @@
+from contextlib import nullcontext
+
 import msgspec
 import numpy as np
 import pytest
@@ -50,4 +52,26 @@ def test_warm_start_of_another_model_size_is_refused(simulator, data_directory, 
     export_path, _ = export_model(simulator.get_model(), None, tmp_path)
     settings = TrainingSettings(model="full", warm_start=str(export_path))
     with pytest.raises(InputError, match=r"has model = 'small', but training\.model is 'full'"):
+        Simulator(settings, data_directory, tmp_path / "cache")
+
+
+@pytest.mark.parametrize(
+    ("exported_algorithm", "algorithm", "is_refused"),
+    [
+        ("fedadam", "default", True),
+        ("fedavg", "default", True),
+        ("default", "fedavg", True),
+        ("default", "fednest", True),
+        ("fedbioacc", "default", False),
+        ("fedadam", "fedavg", False),
+    ],
+)
+def test_change_of_algorithm_is_refused_where_it_damages_the_model(
+    data_directory, tmp_path, exported_algorithm, algorithm, is_refused
+):
+    first = Simulator(TrainingSettings(algorithm=exported_algorithm), data_directory, tmp_path / "cache")
+    first.run_round(first.bank_ids[:2])
+    export_path, _ = export_model(first.get_model(), None, tmp_path)
+    settings = TrainingSettings(algorithm=algorithm, warm_start=str(export_path))
+    with pytest.raises(InputError, match="Keep the algorithm") if is_refused else nullcontext():
         Simulator(settings, data_directory, tmp_path / "cache")

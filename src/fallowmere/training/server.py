@@ -78,7 +78,7 @@ class ServerTrainer:
         learner = (
             self._learner
             if path is None
-            else self._learner.resize(read_warm_start_dimensions(path, self._settings.model))
+            else self._learner.resize(read_warm_start_dimensions(path, self._settings))
         )
         with learner.limit_threads():
             parameters = learner.model.initialize(create_rng(self._settings.seed, "initialize"))

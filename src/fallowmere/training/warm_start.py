@@ -15,6 +15,7 @@ from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import ModelSize
 from fallowmere.privacy.base_tables import detach_tables
 from fallowmere.training.blobs import is_finite
+from fallowmere.training.settings import TrainingSettings
 
 PARAMETERS_PREFIX = "parameters."
 SCALING_PREFIX = "scaling."
@@ -22,26 +23,45 @@ SCHEMA_KEY = "schema"
 SETTINGS_KEY = "settings"
 DIMENSIONS_KEY = "dimensions"
 
+_NOISE_FITTING_ALGORITHMS = ("fedavg", "fedadam", "fedadam-finetune")
 
-def read_warm_start_dimensions(path: str, model_name: str) -> Dimensions | None:
-    """Return the dimensions of the export at `path`, which must be able to start the model `model_name`."""
+
+def read_warm_start_dimensions(path: str, settings: TrainingSettings) -> Dimensions | None:
+    """Return the dimensions of the export at `path`, which must be able to start a run with `settings`."""
+    model_name = settings.model
     try:
         with safe_open(path, framework="numpy") as file:
             metadata = file.metadata() or {}
         text = metadata.get(DIMENSIONS_KEY, "null")
         dimensions: Dimensions | None = msgspec.json.decode(text, type=Dimensions | None)
-        exported_name = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict).get(
-            "model", model_name
-        )
+        exported = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict)
     except (OSError, SafetensorError, msgspec.DecodeError) as error:
         raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
+    exported_name = exported.get("model", model_name)
     # A custom model may have moved to another module. `load_warm_start` compares its sizes.
     if exported_name != model_name and {exported_name, model_name} & set(get_args(ModelSize)):
         raise InputError(
             f"warm_start {path} has model = {exported_name!r}, but training.model is {model_name!r}; "
             "a warm start cannot change the model"
         )
+    if model_name in get_args(ModelSize):
+        is_version_one = metadata.get("format_version") == "1"
+        _check_algorithm(path, exported.get("algorithm"), settings.algorithm, is_version_one)
     return dimensions
+
+
+def _check_algorithm(path: str, exported_algorithm: str | None, algorithm: str, is_version_one: bool) -> None:
+    """Refuse the changes of algorithm that damage a built-in model (journal/bug-warm-start-algorithm.md)."""
+    if algorithm == "default" and exported_algorithm in _NOISE_FITTING_ALGORITHMS:
+        cause = "that export has fitted the label noise, and the default algorithm does not unlearn it"
+    elif exported_algorithm == "default" != algorithm and not is_version_one:
+        cause = "a baseline's steps destroy the parameters of the default algorithm"
+    else:
+        return
+    raise InputError(
+        f"warm_start {path} has algorithm = {exported_algorithm!r}, but training.algorithm is {algorithm!r}; "
+        f"{cause}. Keep the algorithm, or remove warm_start"
+    )
 
 
 def keeps_plain_table(parameters: Arrays, scaling: Arrays) -> bool:
