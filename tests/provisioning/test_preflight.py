@@ -183,5 +183,5 @@ async def test_closed_silent_or_plaintext_port(directory, closed_port):
 async def test_undelivered_revocation_is_an_error(directory, closed_port):
     run = create_run(coordinators=(CoordinatorConfig(name="coordinator-0", host=HOST, port=closed_port),))
     operator = msgspec.structs.replace(load_operator(directory), run=run)
-    with pytest.raises(FallowmereError, match="Running servers still accept"):
+    with pytest.raises(FallowmereError, match="Running servers may still accept"):
         await lifecycle.publish_revocations(operator, [1], timeout_seconds=0)

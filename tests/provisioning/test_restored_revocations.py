@@ -12,6 +12,7 @@ from fallowmere.provisioning.lifecycle import renew_certificates, replace_key
 from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.transport.identity import load_certificate
 from fallowmere.transport.revocations import encode_revocation_list
+from tests.support.deployment import run_command
 
 
 @pytest.mark.parametrize("has_new_key", [False, True])
@@ -104,6 +105,15 @@ async def test_revocation_of_the_operator_can_be_repeated(cluster):
     await cluster.revoke_member("operator")
     leader = cluster.list_coordinators_by_term()[0]
     assert await cluster.get_refusal("operator", leader) is Reason.CERTIFICATE_REVOKED
+
+
+async def test_replica_without_a_majority_obeys_no_revocation(cluster):
+    *others, follower = cluster.list_coordinators_by_term()
+    await cluster.kill_members(*others)
+    arguments = "provision", "revoke", cluster.output_directory, cluster.banks[0], "--timeout", 8
+    exit_code, output = await run_command(*arguments)
+    assert exit_code == 1, output
+    assert not cluster.list_events(follower, "revocations_learned")
 
 
 async def test_running_observer_refuses_a_revoked_server(cluster):

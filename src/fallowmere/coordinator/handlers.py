@@ -82,16 +82,26 @@ async def handle_commit_request(replica: Replica, request: web.Request) -> web.R
     return web.json_response(body=encode_record(await replica.get_record(int(request.match_info["round"]))))
 
 
-async def handle_revocation(election: Election, request: web.Request) -> web.Response:
+async def handle_revocation(election: Election, replica: Replica, request: web.Request) -> web.Response:
     """Answer once the revocation is durable."""
     peer = get_peer(request, Role.OPERATOR, Role.COORDINATOR, Role.AGGREGATOR)
     node = election.node
-    # The request waits, so that it takes effect before this replica can lead.
-    if not await node.revocations.wait_until_current(REVOCATION_WAIT_SECONDS):
+    body = await read_body(request, MAX_SERVER_MESSAGE_BYTES)
+    if node.revocations.is_current:
+        # A replica that is cut off may have missed the revocation of `peer`.
+        is_current = await replica.wait_for_majority(REVOCATION_WAIT_SECONDS)
+    else:
+        # The request waits, so that it takes effect before this replica can lead.
+        is_current = await node.revocations.wait_until_current(REVOCATION_WAIT_SECONDS)
+    if peer.serial in node.revocations:
+        raise RefusalError(
+            Reason.CERTIFICATE_REVOKED, f"certificate {peer.serial:x} of {peer.name} is revoked"
+        )
+    if not is_current:
         raise RefusalError(
             Reason.UNAVAILABLE, f"{node.name} does not know yet whether {peer.name} is revoked"
         )
-    serials = _decode_serials(await read_body(request, MAX_SERVER_MESSAGE_BYTES), peer.role, node.credentials)
+    serials = _decode_serials(body, peer.role, node.credentials)
     # A follower stops talking to a revoked leader, which would never tell it.
     node.revocations.add(serials)
     if election.runner is None:

@@ -71,7 +71,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         app.router.add_get(LINK_PATH, partial(handle_link, election))
         app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, replica))
         app.router.add_get(COMMIT_ROUTE, partial(handle_commit_request, replica))
-        app.router.add_post(REVOCATIONS_PATH, partial(handle_revocation, election))
+        app.router.add_post(REVOCATIONS_PATH, partial(handle_revocation, election, replica))
         await stack.enter_async_context(
             serve(
                 app,

@@ -135,8 +135,8 @@ async def publish_revocations(operator: NodeConfig, serials: Sequence[int], time
     causes = "".join(f"\n  {name}: {cause}" for name, cause in failures.items())
     raise FallowmereError(
         f"the revocation is in the registry, but no leader confirmed it within {timeout_seconds:g} s. "
-        "Running servers still accept the certificates, except those that the request has reached: for "
-        f"them, a revoked coordinator already counts as down. Run this command again.{causes}"
+        "Running servers may still accept the certificates, and a revoked coordinator may "
+        f"already count as down. Run this command again.{causes}"
     )
 
 

@@ -77,6 +77,18 @@ class Replica:
         """Return once this replica has caught up, before it acknowledges any write."""
         await self._signal.wait_until(self._has_caught_up)
 
+    async def wait_for_majority(self, timeout_seconds: float) -> bool:
+        """Return whether this replica has, in time, every write that was acknowledged before this call."""
+        assembly = self._get_assembly()
+        reports = await assembly.peers.fetch_reports(list(assembly.peers.reports))
+
+        def has_their_writes() -> bool:
+            position = assembly.get_report().position
+            covered_count = sum(report.is_trusted and report.position <= position for report in reports)
+            return covered_count >= assembly.peers.required_count
+
+        return await self._signal.wait_until(has_their_writes, timeout_seconds)
+
     async def wait_for_leadership(self) -> Leadership:
         """Return this replica's leadership as soon as it has one."""
         while True:
