@@ -13,4 +13,9 @@ Found by the independent tester of upgrades (a model).
 **Second fix.** A head that was fitted anew to a stored round used the new split, so its scores differed from those of 9d71605 (up to 0.019).
 Each model now keeps its own split; see bug-id-column-changes.md and `test_index_holds_out_the_rows_that_the_released_run_held_out`.
 
+**Third fix.** The independent tester of the Python API (a model) exported a stored run of 8a9433c with the present code. `--data` accepted it,
+because it checked the export's format version, and preferred the worse model (0.88 against 0.37; on fresh rows, 0.32 against 0.44). It now
+refuses every model whose run began with that release: `test_new_export_is_not_evaluated_on_rows_that_its_run_has_trained_on`.
+A warm start from such a model is still accepted, since nothing records which validation table its export had.
+
 **Test.** `test_evaluation_omits_equal_rows_that_the_released_model_has_fitted` in `tests/serving/test_released_export.py`.

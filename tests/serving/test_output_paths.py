@@ -15,6 +15,7 @@ from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.export import export_model, load_export
 from tests.support.bundles import create_run
 from tests.support.commands import run_command
+from tests.support.encodings import export_with_vocabulary
 from tests.support.tables import SCHEMA, create_table, write_bank
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "export_v1"
@@ -103,6 +104,7 @@ def test_export_refuses_a_table_directory():
 
 @pytest.mark.parametrize("output", ["validation.parquet", "scores.parquet", "model/model.safetensors"])
 def test_evaluate_refuses_its_inputs(output):
+    export_with_vocabulary(FIXTURE_DIRECTORY, Path("model"))
     Path("bank/validation.parquet").rename("validation.parquet")
     Path("bank/validation.parquet").symlink_to("../validation.parquet")
     run_command("predict", "model", "validation.parquet", "--output", "scores.parquet")

@@ -13,6 +13,7 @@ from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.training.quality import evaluate_predictions
 from tests.support.commands import invoke_command, run_command
+from tests.support.encodings import export_with_vocabulary
 from tests.support.tables import SCHEMA, create_table, write_bank
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "export_v1"
@@ -62,6 +63,7 @@ def test_binary_key_that_csv_cannot_hold_is_refused():
 @pytest.mark.parametrize("title", [b"", b"Reviewed transactions\n"])
 @pytest.mark.parametrize("separator", ",;\t|")
 def test_held_out_rows_keep_all_their_columns(separator, title):
+    export_with_vocabulary(FIXTURE_DIRECTORY, Path("model"))
     Path("bank").mkdir()
     with Path("bank/validation.csv").open("wb") as file:
         file.write(title)

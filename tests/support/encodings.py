@@ -1,5 +1,6 @@
 """Trains and scores small tables whose columns have given values."""
 
+from dataclasses import replace
 from itertools import count
 
 import numpy as np
@@ -8,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fallowmere.data.rows import hash_category
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
@@ -45,6 +47,15 @@ def train_banks(tmp_path, *tables, round_count=3, **settings):
     for _ in range(round_count):
         simulator.run_round(simulator.bank_ids)
     return simulator
+
+
+def export_with_vocabulary(export_path, output_directory):
+    """Copy an export of format version 1 with an empty vocabulary, like a model of a later release."""
+    model = load_export(export_path)
+    scaling = replace(
+        model.scaling, vocabulary=Vocabulary(np.zeros(0, np.uint32)), version_one_spellings=None
+    )
+    export_model(replace(model, scaling=scaling), None, output_directory)
 
 
 def score_rows(tmp_path, model, bank_name, **columns):

@@ -94,6 +94,15 @@ def test_resumed_run_keeps_the_spellings_of_its_categories():
     assert load_export(Path("export")).scaling.has_version_one_spellings
 
 
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_new_export_is_not_evaluated_on_rows_that_its_run_has_trained_on(is_resumed):
+    if is_resumed:
+        resume_run("--rounds", "4")
+    run_command("export", "run", "--output", "export")
+    assert "--table" in run_command("evaluate", "export", "--data", "data/bank-a", exit_code=1)
+    run_command("evaluate", "export", "--table", "data/bank-a/validation.parquet")
+
+
 def test_bank_exports_the_scores_that_it_stored():
     expected = read_scores("run/predictions/bank-a.parquet")
     np.testing.assert_allclose(compute_exported_scores("--bank", "bank-a"), expected, rtol=1e-3)

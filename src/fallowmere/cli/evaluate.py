@@ -13,8 +13,9 @@ from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.comparison import Comparison, Difference, compare_scores
 from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
-from fallowmere.serving.export import list_export_files, load_export, read_export_version
+from fallowmere.serving.export import list_export_files, load_export
 from fallowmere.serving.paired_bootstrap import Scores
+from fallowmere.training.blobs import SharedModel
 
 
 @click.command("evaluate")
@@ -78,7 +79,7 @@ def command(
     models = {path: load_export(path) for path in model_paths}
     schemas = [model.header.schema for model in models.values()]
     if bank_directory:
-        _check_held_out_split(model_paths)
+        _check_held_out_split(models)
         rows = select_held_out_rows(bank_directory, list(models.values()))
     else:
         assert table_path is not None
@@ -133,10 +134,10 @@ def _format_difference(difference: Difference) -> str:
     return f"{difference.value:+.3f}{interval}"
 
 
-def _check_held_out_split(model_paths: Sequence[Path]) -> None:
-    for path in model_paths:
-        if read_export_version(path) == "1":
+def _check_held_out_split(models: dict[Path, SharedModel]) -> None:
+    for path, model in models.items():
+        if model.scaling.vocabulary is None:  # Round 1 of every later format version creates one.
             raise InputError(
-                f"{path} has export format version 1, whose training used rows that are held out now; "
+                f"{path} began with format version 1, whose training used rows that are held out now; "
                 "compare it on a labelled table with --table"
             )

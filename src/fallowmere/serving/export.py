@@ -104,11 +104,6 @@ def is_calibrated(path: Path) -> bool:
     return bool(_read_metadata(path).get("bank"))
 
 
-def read_export_version(path: Path) -> str:
-    """Return the format version of the export at `path`, which `load_export` has accepted."""
-    return _read_metadata(path)["format_version"]
-
-
 def _read_metadata(path: Path) -> dict[str, str]:
     with safe_open(_find_file(path), "numpy") as file:
         return dict(file.metadata())
