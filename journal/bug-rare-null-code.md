@@ -11,6 +11,9 @@ up to 0.97 instead of 0.015, without a warning. 9d71605 read them as null.
 9999 may be a real amount, so a code up to 10 million is common only if most banks write it, and a positive code must occur in 50,000 sampled rows.
 A scaling of e486f15 lacks the array and keeps its scores.
 
+At first a few ages of -2 still hid the code -999, as the same tester found, since a sentinel must be the only negative value or lie eight
+ranges away. For a common code, four times the magnitude of every other value of its sign is now enough.
+
 **Cost.** If the run has such a code, a bank reads one more sample of its cache, and learns that another bank writes the code, as in 9d71605.
 
 **Test.** `test_other_banks_decide_on_a_rare_or_mixed_null_code` in `tests/training/test_encodings.py`.

@@ -38,6 +38,7 @@ def test_null_code_is_null_only_at_its_bank(tmp_path, code):
         (-999_999, 1, [None], True),
         (-999_999, 2, [*[-999_999] * 30, None], True),
         (-999, 2, [-999, -990, -500], False),
+        (-999, 2, [-999, -2, *range(100, 3000, 50)], True),
         (9999, 2, [9999], True),
         (9999, 2, [*[9999] * 30, None], True),
         (9999, 2, [9999, 9990], False),

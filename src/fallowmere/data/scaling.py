@@ -85,6 +85,8 @@ _MAX_SPARSE_VALUE = 6.0
 _MIN_NULL_CODE_DEVIATIONS = 4
 # A code from 0 to this value is also a plausible amount, so it is common only if most banks write it.
 _MAX_PLAUSIBLE_CODE = 10**7
+# A common code is isolated if it is this many times as large as every other value of its sign.
+_MIN_CODE_RATIO = 4
 _NULL_CODE_COUNT, _UNUSED_CODE = 2, np.finfo(np.float32).min
 # Below this length of the mean point on a circle, the values wrap around it.
 _MIN_RESULTANT = 0.3
@@ -384,7 +386,9 @@ def confirm_common_codes(numbers: NDArray[np.float32], common_codes: Sequence[fl
             # Both codes are repeated, because the outer one would hide the inner one.
             repeated = [item for item in codes[:, index] if item == code or item in column]
             values, _, is_sentinel = count_values(np.append(column, np.repeat(repeated, len(column))))
-            has_codes[:, index] |= (code == NULL_CODES) & (code in values[is_sentinel])
+            nearest = (np.sign(code) * np.setdiff1d(values, repeated)).max(initial=0)
+            is_isolated = code in values[is_sentinel] or abs(code) > _MIN_CODE_RATIO * nearest
+            has_codes[:, index] |= (code == NULL_CODES) & is_isolated
     return has_codes
 
 
