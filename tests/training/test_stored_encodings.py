@@ -62,6 +62,14 @@ def test_export_of_format_version_one_keeps_its_scores(tmp_path, file_name):
         np.testing.assert_allclose(session.run(["score"], inputs)[0], expected, rtol=1e-4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stored-export-loses-categories.md")
+def test_run_that_an_earlier_release_resumed_keeps_a_padded_category(tmp_path):
+    model, merchants = load_export(EXPORT_DIRECTORY), ["100000000011  "]
+    resumed = replace(model, scaling=replace(model.scaling, version_one_spellings=None))
+    expected = score_rows(tmp_path, model, None, merchant=merchants)
+    assert score_rows(tmp_path, resumed, None, merchant=merchants) == pytest.approx(expected, rel=1e-5)
+
+
 def test_round_of_format_version_one_is_exported_with_its_spellings(tmp_path):
     extract_fixture("run_v1", tmp_path)
     run_command("export", tmp_path / "run", "--output", tmp_path / "model")
@@ -86,8 +94,19 @@ def test_warm_start_from_format_version_one_also_reads_the_trimmed_category(tmp_
     assert padded == trimmed != unknown
 
 
-@pytest.mark.parametrize("spelling", [Spelling.UNIFIED, Spelling.CURRENT])
-def test_only_new_models_convert_a_timestamp_to_utc(tmp_path, monkeypatch, spelling):
+@pytest.mark.parametrize(
+    ("spelling", "is_warm_start"),
+    [
+        (Spelling.UNIFIED, False),
+        (Spelling.CURRENT, False),
+        pytest.param(
+            Spelling.UNIFIED,
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps the spelling"),
+        ),
+    ],
+)
+def test_only_new_models_convert_a_timestamp_to_utc(tmp_path, monkeypatch, spelling, is_warm_start):
     get_hashes = first_round.get_hashes
     monkeypatch.setattr(scaling, "SPLIT_VERSION", spelling.value)
     monkeypatch.setattr(
@@ -95,12 +114,17 @@ def test_only_new_models_convert_a_timestamp_to_utc(tmp_path, monkeypatch, spell
     )
     times = pa.array([1_709_289_900_000, None], pa.timestamp("ms", "Europe/Berlin"))
     model = train_banks(tmp_path, *(create_rows(seed=seed, merchant=times) for seed in (0, 1))).get_model()
+    monkeypatch.undo()
+    if is_warm_start:
+        path = str(export_model(model, None, tmp_path / "export")[0])
+        tables = [create_rows(merchant=times)] * 2
+        model = train_banks(tmp_path / "next", *tables, warm_start=path).get_model()
     known, respelled, unknown = (
         score_rows(tmp_path, model, "bank-0", merchant=values)[0]
         for values in (times[:1], ["2024-03-01 11:45:00+01:00"], ["unknown"])
     )
     assert known != unknown
-    assert respelled == (known if spelling == Spelling.CURRENT else unknown)
+    assert respelled == (known if spelling == Spelling.CURRENT or is_warm_start else unknown)
 
 
 @pytest.mark.parametrize("name", ["merchant", "created_at"])
