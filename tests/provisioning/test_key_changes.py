@@ -113,6 +113,14 @@ def test_last_copies_of_an_earlier_releases_category_key_are_replaced_only_on_re
     assert list(map(read_category_key, backup_paths)) == ([key] if has_copy else [])
 
 
+def test_readmitted_bank_gets_the_category_key_of_the_present_run(output):
+    revoke_members(output, ["bank-b"])
+    provision(create_run(training=TrainingSettings(seed=1)), output)
+    assert "category.key" in run_command("provision", "rekey", output, "bank-b")
+    keys = {load_member(output, name).load_category_key() for name in ("bank-a", "bank-b")}
+    assert len(keys) == 1
+
+
 def test_warm_start_keeps_the_category_key_unless_it_is_replaced_on_request(output):
     former_key = load_member(output, "bank-a").load_category_key()
     revoke_members(output, ["bank-b"])

@@ -126,6 +126,8 @@ def replace_key(directory: Path, name: str, request: Path | None, lifetime: time
     """Issue a certificate for a new key to NAME. If the old key leaked, run `revoke` first."""
     lifecycle.replace_key(directory, name, request, lifetime)
     click.echo(f"Issued a certificate to {name}. Copy its bundle's *.pem files; no restart is needed.")
+    if note := lifecycle.restore_category_key(directory, name):
+        click.echo(note, err=True)
 
 
 @command.command("revoke")

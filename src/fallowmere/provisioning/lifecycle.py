@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
@@ -14,6 +15,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 
 from fallowmere.config import (
+    CATEGORY_KEY_FILE_NAME,
     OPERATOR_NAME,
     NodeConfig,
     RunConfig,
@@ -33,6 +35,7 @@ from fallowmere.provisioning.authority import (
     open_authority,
 )
 from fallowmere.provisioning.bundles import update_registry, write_bundles
+from fallowmere.provisioning.category_keys import supply_category_key
 from fallowmere.provisioning.certificates import (
     CLOCK_SKEW_ALLOWANCE,
     MAX_SERIAL,
@@ -112,6 +115,20 @@ def replace_key(
             key_path.unlink(missing_ok=True)
         else:
             write_key(key_path, private_key)
+
+
+def restore_category_key(output_directory: Path, name: str) -> str:
+    """Give the bank `name` a category key that was generated while it was revoked; return what it must do."""
+    banks = load_operator(output_directory).run.banks
+    paths = {bank: get_bundle_directory(output_directory, bank) / CATEGORY_KEY_FILE_NAME for bank in banks}
+    if name not in paths or paths[name].exists():
+        return ""
+    if source_path := next((path for path in paths.values() if path.exists()), None):
+        with ThreadPoolExecutor(1) as executor:
+            directory = output_directory / AUTHORITY_DIRECTORY_NAME
+            supply_category_key(directory, [source_path, paths[name]], executor)
+        return f"Also copy {CATEGORY_KEY_FILE_NAME}, and restart the client if that has changed."
+    return f"If the category key has changed while {name} was revoked, it must get the key from another bank."
 
 
 def revoke_members(output_directory: Path, names: Sequence[str]) -> list[int]:
