@@ -17,6 +17,10 @@ wrong sums. They now accept `Subtotal` beside one other text, and no longer refu
 **Rejected on paper.** Refusing the first row that equals a sum: small counts, repeated prices and signed values do that by chance.
 For the same reason, terms that mostly cancel do not count, and a row with many other filled cells is a transaction.
 
+**Regression.** The independent tester of values (a model) had 6 of 20 clean tables refused: the second 2147483647 of a column is, within
+the tolerance, the sum of all rows above it, and the category `average` counted as a label. A sum with one dominant term is now no evidence,
+`average` and `count` label no sum, and even a labelled sum needs three digits.
+
 **Limits.** A subtotal with an unknown label is read as a transaction if it has no blank cell (an expected failure), or too few terms.
 
 **Cost.** Every read of a CSV file parses its numeric columns once more. Encoding 500,000 rows with 12 of them took

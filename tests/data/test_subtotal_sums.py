@@ -73,6 +73,17 @@ def test_sum_by_chance_is_read_if_other_rows_have_its_nulls(tmp_path):
     assert count_rows(tmp_path, [*rows, "1,205,2,Shell,", *["1,7,2,Shell,"] * 2, *rows]) == 43
 
 
+@pytest.mark.parametrize("cells", ["Total,chip", "Shell,average", "Shell,"])
+def test_repeated_null_code_is_no_sum(tmp_path, cells):
+    rows = [*["1,10.25,2,Shell,chip"] * 20, "1,2147483647,2,Shell,chip", f"t,2147483647,2,{cells}"]
+    assert count_rows(tmp_path, [*rows, rows[0]]) == 23
+
+
+def test_small_sum_beside_a_merchant_named_total_is_read(tmp_path):
+    row = "t,10.25,1,Shell,chip"
+    assert count_rows(tmp_path, [row, row, "t,7.5,2,Total,", row]) == 4
+
+
 def test_random_tables_with_nulls_are_read(tmp_path):
     rng = np.random.default_rng(0)
     for _ in range(300):

@@ -16,13 +16,14 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fallowmere.data.text_numbers import DecimalMarks, TextValueError
-from fallowmere.data.totals import is_group_label, parse_terms
+from fallowmere.data.totals import is_sum_label, parse_terms
 
 _BLANK_TEXTS = pa.array(["", " ", "-", "NULL", "null", "\\N", "NaN", "nan", "NA"])
 _RELATIVE_TOLERANCE = 1e-5
 # Sums are no coincidence if they have this many terms and digits together.
 _MIN_EVIDENCE = 10
 _MIN_DIGIT_COUNT = 3
+_MAX_TERM_SHARE = 0.99
 # A label, the name of a group and a count.
 _MAX_OTHER_CELL_COUNT = 3
 
@@ -32,13 +33,13 @@ Vector = NDArray[np.float64]
 class _Series:
     """The rows with the same blank columns, and the evidence in each numeric column that they are sums.
 
-    Every `totals` is [3, column]: the sum, the sum of magnitudes and the nonzero count of the rows so far.
+    Every `totals` is [4, column]: the sums of the `_list_summands` of the rows so far.
     """
 
     def __init__(self, cells: list[str], row_number: int, column_count: int, precedes_terms: bool) -> None:
         self.row_number, self.row_count = row_number, 0
-        self.has_label, self._precedes_terms = any(map(is_group_label, cells)), precedes_terms
-        self._totals, self._values = np.zeros((3, column_count)), np.zeros(column_count)
+        self.has_label, self._precedes_terms = any(map(is_sum_label, cells)), precedes_terms
+        self._totals, self._values = np.zeros((4, column_count)), np.zeros(column_count)
         self._match_counts, self._term_counts, self._digit_counts = np.zeros((3, column_count))
 
     @property
@@ -57,7 +58,7 @@ class _Series:
         if self._precedes_terms:
             self._close_group(self._values, totals)
         is_sum = 2 * self._match_counts >= self.row_count
-        is_certain = self.find_certain_columns() | (self.has_label & (self._term_counts > 0))
+        is_certain = self.find_certain_columns() | (self.has_label & (self._digit_counts >= _MIN_DIGIT_COUNT))
         return int(is_sum.sum()) if (is_sum & is_certain).any() else 0
 
     def find_certain_columns(self) -> NDArray[np.bool_]:
@@ -68,8 +69,8 @@ class _Series:
     def _close_group(self, values: Vector, totals: Vector) -> None:
         group = totals - self._totals
         self._match_counts += (is_sum := _find_sums(values, group))
-        # A repeated value is the sum of one term.
-        for index in np.flatnonzero(is_sum & (group[2] > 1)):
+        # A repeated value is the sum of one term, and a repeated null code that of one dominant term.
+        for index in np.flatnonzero(is_sum & (np.sqrt(np.abs(group[3])) < _MAX_TERM_SHARE * group[1])):
             self._term_counts[index] += group[2, index]
             self._digit_counts[index] += len(re.sub(r"e.*|\D", "", f"{values[index]:g}").lstrip("0"))
 
@@ -79,7 +80,7 @@ class SubtotalSearch:
 
     def __init__(self, names: Mapping[int, str], marks: DecimalMarks) -> None:
         self._names, self._marks = names, marks
-        self._totals = np.zeros((3, len(names)))
+        self._totals = np.zeros((4, len(names)))
         self._blank_counts: NDArray[np.intp] | None = None
         self._series: dict[tuple[bytes, bool], _Series] = {}
         self._labelled_row_numbers: list[int] = []
@@ -113,6 +114,7 @@ class SubtotalSearch:
         self._totals = totals[..., -1].copy()
         self._blank_counts += is_blank.sum(axis=1)
 
+    @np.errstate(over="ignore", invalid="ignore")
     def find_row_number(self) -> int | None:
         """Return the number of the first subtotal. Call it once, after the last rows."""
         row_numbers = self._labelled_row_numbers.copy()
@@ -135,7 +137,7 @@ class SubtotalSearch:
 
 
 def _list_summands(values: Vector) -> Vector:
-    return np.array([values, np.abs(values), values != 0])
+    return np.array([values, np.abs(values), values != 0, values**2])
 
 
 def _find_sums(values: Vector, totals: Vector) -> NDArray[np.bool_]:

@@ -113,9 +113,9 @@ def _can_be_purchase(label: str, missing_count: int, filled_count: int) -> bool:
     return missing_count == 1 and filled_count > 2
 
 
-def is_group_label(text: str) -> bool:
+def is_sum_label(text: str) -> bool:
     """Return whether `text` is like `Total`, `online Total` or `Total for online`."""
-    return re.match(_GROUP_LABEL, text) is not None
+    return bool(re.match(_GROUP_LABEL, text)) and not re.search(r"(?i)\b(average|count)\b", text)
 
 
 def _match_cells(column: pa.Array, pattern: str) -> NDArray[np.bool_]:
