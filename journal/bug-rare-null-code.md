@@ -14,6 +14,9 @@ A scaling of e486f15 lacks the array and keeps its scores.
 At first a few ages of -2 still hid the code -999, as the same tester found, since a sentinel must be the only negative value or lie eight
 ranges away. For a common code, four times the magnitude of every other value of its sign is now enough.
 
+The fix also let two absent common codes displace a bank's own one, as the independent tester of values (a model) found. A column's two
+slots now go to the bank's own codes first, and then to those that occur: `test_codes_of_other_banks_do_not_displace_the_own_one`.
+
 **Cost.** If the run has such a code, a bank reads one more sample of its cache, and learns that another bank writes the code, as in 9d71605.
 
 **Test.** `test_other_banks_decide_on_a_rare_or_mixed_null_code` in `tests/training/test_encodings.py`.

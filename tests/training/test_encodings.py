@@ -54,6 +54,16 @@ def test_other_banks_decide_on_a_rare_or_mixed_null_code(tmp_path, code, writer_
     assert null != pytest.approx(other, rel=1e-5)
 
 
+def test_codes_of_other_banks_do_not_displace_the_own_one(tmp_path):
+    codes = [-999, -9999, -999_999]
+    model = train_banks(
+        tmp_path, *(create_rows(amount=[*AMOUNTS, *[code] * 10]) for code in codes)
+    ).get_model()
+    for index, code in enumerate(codes):
+        coded, null = score_rows(tmp_path, model, f"bank-{index}", amount=[code, None])
+        assert coded == pytest.approx(null, rel=1e-5)
+
+
 @pytest.mark.parametrize("code", [9999, 99_999_999, 99_999_999_999])
 def test_amount_after_a_null_code_is_not_null(tmp_path, code):
     tables = (create_rows(amount=[*AMOUNTS, *[missing] * 10]) for missing in (code, None, None))

@@ -133,14 +133,15 @@ def adapt_scaling(scaling: Scaling, index: BankIndex) -> Scaling:
     if scaling.is_upgraded and scaling.vocabulary is not None:
         hashes = _list_respelled_hashes(index.train, scaling.spelling)
         scaling = replace(scaling, vocabulary=scaling.vocabulary.add_aliases(*hashes))
-    has_codes = _list_codes(index.train)
+    has_codes: NDArray[np.bool_ | np.integer] = _list_codes(index.train)
     if scaling.common_codes is not None:
-        has_codes = has_codes | _confirm_codes(index.train, tuple(scaling.common_codes.tolist()))
+        # The bank's own codes take precedence.
+        has_codes = 3 * has_codes + _confirm_codes(index.train, tuple(scaling.common_codes.tolist()))
     return scaling.adopt_null_codes(has_codes, index.train.exact_columns)
 
 
 @lru_cache(maxsize=4096)
-def _confirm_codes(cache: TableCache, common_codes: tuple[float, ...]) -> NDArray[np.bool_]:
+def _confirm_codes(cache: TableCache, common_codes: tuple[float, ...]) -> NDArray[np.int64]:
     return confirm_common_codes(cache.read_records(HISTOGRAM_ROW_COUNT)["numeric"], common_codes)
 
 

@@ -198,15 +198,18 @@ class Scaling:
         return rank_hashes(hashes, self.source_buckets, self.source_ranks, self.is_upgraded)
 
     def adopt_null_codes(
-        self, has_codes: NDArray[np.bool_], exact_columns: Sequence[bool] | bool = False
+        self, has_codes: NDArray[np.bool_ | np.integer], exact_columns: Sequence[bool] | bool = False
     ) -> "Scaling":
-        """Return the scaling of one bank, given its `list_bank_codes` and its cache's `exact_columns`."""
+        """Return the scaling of one bank, given its `list_bank_codes` and its cache's `exact_columns`.
+
+        If a column has too many codes, those with the largest `has_codes` are adopted.
+        """
         if self.encoding_version is None or not (has_codes.any() or self.has_null_codes):
             return self
         return replace(
             self,
             null_codes=_choose_null_codes(self, has_codes.astype(np.float64)),
-            exact_codes=_encode_flags(find_exact_codes(has_codes, exact_columns)),
+            exact_codes=_encode_flags(find_exact_codes(has_codes > 0, exact_columns)),
         )
 
     def list_own_arrays(self, shared: "Scaling") -> dict[str, NDArray[Any]]:
@@ -373,12 +376,13 @@ def list_bank_codes(numbers: NDArray[np.float32]) -> NDArray[np.bool_]:
     return np.array(has_codes, np.bool_).reshape(-1, len(NULL_CODES)).T
 
 
-def confirm_common_codes(numbers: NDArray[np.float32], common_codes: Sequence[float]) -> NDArray[np.bool_]:
+def confirm_common_codes(numbers: NDArray[np.float32], common_codes: Sequence[float]) -> NDArray[np.int64]:
     """Like `list_bank_codes`, but for `Scaling.common_codes`, which may be rare and occur beside nulls.
 
     A code must be isolated from the bank's other values. Unless it is negative, it must also occur.
+    The result is 2 for a code that occurs, and 1 for one that does not.
     """
-    has_codes = np.zeros((len(NULL_CODES), numbers.shape[1]), np.bool_)
+    has_codes = np.zeros((len(NULL_CODES), numbers.shape[1]), np.int64)
     codes = np.array(common_codes, np.float32).reshape(_NULL_CODE_COUNT, -1)
     for code_index, index in np.argwhere(codes != _UNUSED_CODE):
         code, column = codes[code_index, index], numbers[:, index]
@@ -388,7 +392,7 @@ def confirm_common_codes(numbers: NDArray[np.float32], common_codes: Sequence[fl
             values, _, is_sentinel = count_values(np.append(column, np.repeat(repeated, len(column))))
             nearest = (np.sign(code) * np.setdiff1d(values, repeated)).max(initial=0)
             is_isolated = code in values[is_sentinel] or abs(code) > _MIN_CODE_RATIO * nearest
-            has_codes[:, index] |= (code == NULL_CODES) & is_isolated
+            has_codes[code == NULL_CODES, index] = is_isolated * (1 + (code in column))
     return has_codes
 
 
