@@ -11,3 +11,9 @@
 **Cost.** If the model rejects all three sets, an edit that keeps its sizes goes unnoticed.
 
 **Test.** `test_model_that_rejects_random_parameters_trains` in `tests/training/test_custom_models.py`.
+
+**Open.** The tester's model now finishes 10 rounds, but not 30: training moves a width from 3 to below 0, and the model raises.
+9d71605 finished 100 rounds on the same tables. The likely cause is the default's prior, which pulls every parameter toward
+zero; why it does so faster now was not determined, and no fix was tried. `test_parameters_that_must_be_positive_survive_the_prior`
+is expected to fail.
+It starts the widths at 1, which was not tried on 9d71605: from 3, the same architecture passed in that test, for a reason that was not found.

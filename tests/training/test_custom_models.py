@@ -3,10 +3,13 @@
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+import torch
+from torch import nn
 
 from fallowmere.bilevel.problem import ENCODER
 from fallowmere.data.reader import iterate_rows
 from fallowmere.errors import InputError
+from fallowmere.models.pytorch import TorchModel
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.server import ServerTrainer
@@ -90,3 +93,26 @@ def test_model_that_rejects_random_parameters_trains(data_directory, tmp_path, m
     simulator.run_round(simulator.bank_ids)
     assert simulator.run_round(simulator.bank_ids)["skipped"] == 0
     export_model(simulator.get_model(), None, tmp_path / "export")
+
+
+class GaussianBins(nn.Module):
+    def __init__(self, column_count):
+        super().__init__()
+        self.centers = nn.Parameter(torch.linspace(-2, 2, 8).repeat(column_count, 1))
+        self.widths = nn.Parameter(torch.full((column_count, 8), 1.0))
+        self.layers = nn.Sequential(nn.Flatten(), nn.Linear(8 * column_count, 32), nn.GELU())
+
+    def forward(self, transactions):
+        distribution = torch.distributions.Normal(self.centers, self.widths, validate_args=True)
+        return self.layers(distribution.cdf(transactions.numeric[..., None]))
+
+
+@pytest.mark.xfail(raises=ValueError, reason="journal/bug-probe-stops-constrained-model.md")
+def test_parameters_that_must_be_positive_survive_the_prior(data_directory, tmp_path, monkeypatch):
+    def create_model(schema):
+        return TorchModel(lambda: GaussianBins(schema.numeric_width), lambda: nn.Linear(32, 1))
+
+    monkeypatch.setattr(table_model, "create_model", create_model)
+    simulator = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache")
+    for _ in range(70):
+        simulator.run_round(simulator.bank_ids)
