@@ -18,3 +18,7 @@ release has no list, and adopts that of its first start with this one. Cost: rep
 name now needs the override.
 
 **Test.** `tests/coordinator/test_replica_set.py` and `tests/provisioning/test_coordinator_changes.py`.
+
+**Second check.** Another independent tester (a model) lost the same rounds by upgrading and shrinking the set in one stop. `provision`
+now refuses another list for a run that an earlier release provisioned last. It cannot see an edit of a bundle by hand, nor whether the
+coordinators were started between two of its calls. Test: `test_upgrade_keeps_the_coordinators_that_no_state_directory_has_recorded`.

@@ -1,6 +1,7 @@
 """`provision` fills in the same options as `simulate`, and keeps them while the run lasts."""
 
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.cluster.run_directory import create_manifest
 from fallowmere.cluster.settings import SimulationSettings
@@ -83,3 +84,15 @@ def test_damaged_history_is_named_and_the_latest_run_survives_its_deletion(tmp_p
     path.unlink()
     provision_run(tmp_path, 100, seed=1)
     assert provision_run(tmp_path, 100, algorithm="fedadam-finetune") == first
+
+
+def test_upgrade_keeps_the_coordinators_that_no_state_directory_has_recorded(tmp_path):
+    provision_run(tmp_path, 60)
+    (tmp_path / "consortium" / "authority" / "runs.json").unlink()
+    run, path = create_run(), tmp_path / "changed.toml"
+    path.write_bytes(encode_toml(replace(run, coordinators=(replace(run.coordinators[0], name="other"),))))
+    arguments = "provision", path, "--output", tmp_path / "consortium"
+    for _ in range(2):
+        assert "could lose committed rounds" in run_command(*arguments, exit_code=1)
+    provision_run(tmp_path, 60)
+    run_command(*arguments)

@@ -48,6 +48,12 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
         )
         note = f"These bundles are for a new run, which needs empty state directories: {differences}."
         return CompletedRun(new_run, note)
+    if (names := matches[0].coordinators) and names != _get_coordinator_names(run):
+        raise InputError(
+            f"an earlier release provisioned this run for the coordinators {', '.join(sorted(names))}, and "
+            "another list could lose committed rounds. Provision and start it with those first, and then "
+            'follow "Change the set of coordinators" in docs/recovery.md. For a new run, change training.seed'
+        )
     # An option that was set and is now deleted returns to the implicit value that it had before.
     previous = min(matches, key=lambda entry: len(entry.explicit_options.difference(run.training.options)))
     same_run = replace(run, training=previous.training)
@@ -81,14 +87,21 @@ def _update_history(output_directory: Path) -> list[ProvisionedRun]:
     directory = output_directory / AUTHORITY_DIRECTORY_NAME
     path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
     if path.exists() and directory.exists():
-        previous, history = ProvisionedRun.from_run(load_run(path)), read_run_history(directory)
-        if not history or replace(history[0], explicit_options=frozenset()) != previous:
+        run, history = load_run(path), read_run_history(directory)
+        previous = ProvisionedRun.from_run(run)
+        if not history:
+            record_run(directory, replace(previous, coordinators=_get_coordinator_names(run)))
+        elif replace(history[0], explicit_options=frozenset(), coordinators=frozenset()) != previous:
             record_run(directory, previous)
         # The release that wrote format version 1 had no category key.
         if not (directory / FINGERPRINT_FILE_NAME).exists():
             job = compute_job_digest(previous.training, previous.schema)
             write_atomically(directory / VERSION_ONE_JOB_FILE_NAME, job.encode())
     return read_run_history(directory)
+
+
+def _get_coordinator_names(run: RunConfig) -> frozenset[str]:
+    return frozenset(coordinator.name for coordinator in run.coordinators)
 
 
 def _is_version_one(entry: ProvisionedRun, job_path: Path) -> bool:

@@ -16,12 +16,18 @@ HISTORY_FILE_NAME = "runs.json"
 
 
 class ProvisionedRun(msgspec.Struct, frozen=True):
-    """What the bundles of one run had. The operator's file set the keys `explicit_options` of its options."""
+    """What the bundles of one run had.
+
+    Attributes:
+        explicit_options: The keys of its options that the operator's file set.
+        coordinators: Their names, if an earlier release provisioned it, whose state directories lack them.
+    """
 
     training: TrainingSettings
     schema: Schema
     round_count: int | None
     explicit_options: frozenset[str]
+    coordinators: frozenset[str] = frozenset()
 
     @classmethod
     def from_run(cls, run: RunConfig, explicit_options: Iterable[str] = ()) -> Self:
