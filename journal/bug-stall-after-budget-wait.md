@@ -11,3 +11,6 @@ until that round committed.
 grant. A wait that begins after the first grant still counts.
 
 **Test.** `test_ended_wait_for_budget_is_no_stall` in `tests/monitoring/test_overview.py`.
+
+**Second check.** Another independent tester (a model) showed that remaining case. The leader now also notes when the round last lacked
+banks while a candidate had no budget. Test: `test_status_tells_when_the_open_grants_of_a_crashed_aggregator_expire`.

@@ -150,6 +150,7 @@ def test_status_tells_when_the_open_grants_of_a_crashed_aggregator_expire():
     assert script.get_assigned_banks() == ""
     script.advance(1.5)
     assert script.get_assigned_banks() == "ab"
+    assert script.get_status().idle_seconds == pytest.approx(script.get_status().round_seconds, abs=3)
 
 
 def test_bank_that_declines_for_its_budget_gets_the_outcome_of_its_payload():

@@ -123,6 +123,7 @@ class _OpenRound:
     Attributes:
         timer: Runs while the open attempt has grants.
         started_at: When the timer of this leader's first attempt started.
+        budget_wait_at: When the round last lacked banks while a candidate had no budget.
         is_stalled: The held and the working banks are fewer than the quorum.
         overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
         closing_at: When the leader stopped waiting for uploads.
@@ -138,6 +139,7 @@ class _OpenRound:
     latencies: LatencyTracker
     timer: CollectionTimer | None = None
     started_at: float = math.inf
+    budget_wait_at: float = -math.inf
     is_stalled: bool = False
     overdue_sequence: int = 0
     closing_at: float | None = None
@@ -379,7 +381,7 @@ class Leader:
             self._policy.quorum - len(tally.held) - len(tally.working) - counts[Participation.ELIGIBLE]
         )
         waits_for_budget = self.phase is Phase.COLLECTING and 0 < missing_count <= len(delays)
-        idle_seconds = self._open.started_at - self._open.opened_at
+        idle_seconds = max(self._open.started_at, self._open.budget_wait_at) - self._open.opened_at
         return LeaderStatus(
             epoch=self.epoch,
             round=self.round,
@@ -570,6 +572,12 @@ class Leader:
         is_available = self._create_availability_test(tally, busy_banks, self._open.upload_bytes, now)
         if not _has_available_banks(tally, is_available, max(quorum - busy_count, 1)):
             # No bank spends its budget on a round that cannot reach the quorum yet. This paces the rounds.
+            if not all(
+                self._ledger.can_reserve(bank, self._open.upload_bytes, now + self._ledger_offset)
+                for bank in tally.iterate_candidates()
+                if bank not in busy_banks
+            ):
+                self._open.budget_wait_at = now
             return []
         if is_too_late:
             # Each further bank must first download the view, which delays the uploads that the round needs.

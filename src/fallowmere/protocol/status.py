@@ -46,7 +46,7 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
 
     Attributes:
         round_seconds: The time since the previous commit.
-        idle_seconds: The part of that time before the round's first grant, or 0 if it has none yet.
+        idle_seconds: That time up to the first grant or the end of a wait for budget; 0 without a grant.
         typical_round_seconds: The median duration of this leader's recent rounds, or 0.
         resume_seconds: If the round waits for budget, the time until enough banks have it again.
         working_count: Includes the overdue banks.
