@@ -1,21 +1,51 @@
-# The likelihood confuses frauds and label errors (open)
+# The likelihood confuses frauds and label errors (partly open)
 
 **Found by.** An independent tester of the source model (a model).
 
-**Symptom.** Four banks of 80,000 rows, three seeds unless noted. If analysts label the large frauds, chargebacks the
-small ones, and legitimate rows name neither, small frauds get 0.16-0.31 of their number (9d71605: 0.11-0.17); in some
-runs the large ones are lost instead. A source that depends on two columns leaves two channels at 0.35-0.5 (the
-tester, on 5582d70).
+**Symptom.** Four banks of 80,000 rows. If analysts label the large frauds, chargebacks the small ones, and legitimate
+rows name neither, small frauds got 0.1-0.3 of their number. A source that depends on two columns left a channel at
+0.1-0.5. If a source is exact at three banks and wrong at night at the fourth, that bank's night rows got 3-6 times
+their frauds (9d71605: 5-7). If the best source errs at night at all banks, they got 3.0-3.9 times (9d71605: 1.0-2.0).
 
-If a source is exact at three banks and wrong at night at the fourth, that bank's night rows get 4-6 times their
-frauds (9d71605: 6-7). If the best source has 20% of patterned errors, those rows get 3.7-3.9 times their frauds (the
-tester, on 5582d70; e486f15 has it too). 9d71605 gave 1.0-1.4, so this last case is a regression.
+**Cause.** The noisy labels determine only the sum of a source's frauds and false positives, and the trusted rows had no
+gradient on the false-positive logits. The regression had two causes. The penalty on a preferred source's
+false-positive logits outweighed the trusted rows; without it, 3.0-3.8 became 1.7-1.9. cd0e201 also gave those rows less
+weight; with full weight as well, it became 1.4.
 
-**Cause.** The noisy labels alone do not identify the latent classes. The likely reason for the regression is that
-cd0e201 gave the trusted rows less weight, so that they are no longer memorized.
+**Fix.**
 
-**Fix.** None yet. Counting a preferred source's labels as confirmed made the third case worse. Estimating the
-source's dependence on any column from the fraud labels alone was considered and not built: a source of only false
-labels looks the same.
+- The false-positive logits follow the trusted residuals, shrunk by their sampling noise. The penalty is at most 0.15 of
+  its former maximum. The trusted rows' weight uses the same number of fraud labels as the priors.
+- A source's assignment has up to three columns. From fraud labels alone, a column counts if nearly every source is
+  almost absent from a value that has trusted frauds. A source of only false labels does not pass that test.
 
-**Test.** `tests/models/test_latent_classes.py`, expected to fail. The case of two columns has no test.
+Night rows now get 0.7-1.7 times their frauds, and both sizes and the channels 0.9-1.1. Average precision (AP) is
+0.96-0.98 of the true model's on seeds 0 and 1, from 0.44-0.93.
+
+**Failed attempts.** AP is over that of the true model. Runs with mostly false labels vary widely with rounding.
+
+| Attempt | Result |
+| --- | --- |
+| Count a preferred source's labels as confirmed | The source that is bad at one bank got worse |
+| A sixth of the linear correction's prior | Night rows 1.7-2.3, and 3.4-3.5 with one bad bank |
+| The trusted term from each minibatch | It enters the curvature; night rows up to 6.5 |
+| 2.5 times the term | Some runs oscillate; night rows up to 10.7 |
+| The term with the whole penalty | Groups' calibrations differ by 1.8-3.6 |
+| No shrinkage and no penalty | A large bank with exact labels fell to 0.87 |
+| A penalty of at most 0.1 with the former slope | One such bank predicted 0.55 of its frauds |
+| 16 iterations of the private fit | No consistent gain |
+| Weigh sources by rows in the test for segments | With false labels in one channel, 0.19-0.90 instead of 0.57-0.74 |
+
+**Open.**
+
+- With 96% false fraud labels and errors in every source, night rows still get 2-4 times as much as other rows. With a
+  source that is bad at one bank and 85% false labels, about one run in ten still swaps the classes.
+- If legitimate rows name no source, a gradual dependence on the amount gives one size half of its frauds. One source for
+  each channel plus one for all channels gives a channel as little as 0.1.
+- False labels that are confined to one channel, while legitimate rows name no source, give AP 0.5-0.8. The
+  false-positive logits do not read the segment. A source of only false labels, with 90% of all, gives 0.7-0.97.
+
+**Cost.** One or two more passes over the columns at a bank whose sources depend on one.
+
+**Test.** `tests/models/test_latent_classes.py` and `test_source_assignment.py`. The first open case is expected to fail
+there; the other two have no test.

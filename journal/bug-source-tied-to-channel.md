@@ -18,7 +18,7 @@ channel, one channel got half its frauds. The estimate is now used only if it al
 rejected it when 30% of the frauds came from another channel's source. The next tester (a model) showed that, and proposed to test
 an equal mixture of the estimate and no dependence instead.
 
-**Cost and limits.** Each round reads up to 8,000 more rows. Only one column is used; see
+**Cost and limits.** Each round reads up to 8,000 more rows. For further columns, see
 [the open cases](bug-latent-classes-confused.md).
 
 **Test.** `tests/models/test_source_assignment.py`.

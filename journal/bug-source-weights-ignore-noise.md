@@ -31,7 +31,7 @@ prevented that. AP over that of the true model, in round 25 and at the end, on t
 
 The penalty removed the swap on those data sets, but not in general. `test_errors_that_two_sources_share_are_not_learned_as_frauds`
 first passed by luck: over five seeds and two sets of BLAS kernels, four of ten runs reach only 0.83-0.95 of the true model's AP, against
-0.95-0.98 in five runs without the penalty. It is marked as expected to fail, and the defect is open.
+0.95-0.98 in five runs without the penalty. It passes since [the trusted rows train those logits](bug-latent-classes-confused.md).
 
 The later decline has another cause: the few heavy labels repeat in every round, and the tables of an
 irrelevant column with 10,000 values fit them. A bank now reports fewer examples if most of its labels have lost their weight, which

@@ -143,11 +143,7 @@ def test_scores_of_the_converged_model_sum_to_the_number_of_frauds(converged_sim
 
 
 @pytest.mark.parametrize("bank", ["rare", "frequent", "untrusted"])
-def test_calibrated_scores_sum_to_the_number_of_frauds(simulator, directory, bank, request):
-    if (request.node.callspec.params["simulator"], bank) == ("local", "untrusted"):
-        assert_calibrated(simulator, directory, bank, tolerance=0.45)
-        reason = "before convergence, this bank predicts 1.3 times its frauds with some BLAS kernels"
-        request.applymarker(pytest.mark.xfail(raises=AssertionError, reason=reason))
+def test_calibrated_scores_sum_to_the_number_of_frauds(simulator, directory, bank):
     assert_calibrated(simulator, directory, bank)
 
 

@@ -21,6 +21,12 @@ SOURCE_RULES = {
     "by_channel_with_exceptions": lambda columns: np.where(
         columns["label"] & (np.arange(len(columns["label"])) % 10 < 3), "clean", columns["channel"]
     ),
+    "by_channel_for_most_frauds": lambda columns: np.where(
+        columns["label"],
+        np.where(np.arange(len(columns["label"])) % 20, columns["channel"], np.roll(columns["channel"], 1)),
+        "undisputed",
+    ),
+    "by_two_columns": lambda columns: 2 * (columns["channel"] == "clean") + (columns["n1"] > 0),
     "by_amount": lambda columns: np.where(columns["n1"] > 0.6, "review", "chargeback"),
 }
 
@@ -52,8 +58,20 @@ def test_random_sources_have_no_assignment(tmp_path, has_legitimate_sources):
         return np.where(columns["label"] | has_legitimate_sources, sources, 3)
 
     simulator = run_simulator(write_assigned_consortium(tmp_path / "data", 0, draw_sources), 1)
-    train = simulator.clients["bank-0"].open_bank(simulator.get_model().scaling).train
-    assert estimate_source_assignment(train, MAX_SOURCE_COUNT) is None
+    bank = simulator.clients["bank-0"].open_bank(simulator.get_model().scaling)
+    assert estimate_source_assignment(bank, MAX_SOURCE_COUNT) is None
+
+
+def test_source_of_only_false_labels_gives_no_assignment(tmp_path):
+    directory = write_consortium(tmp_path / "data", 0, [-6], (30_000, 4000, 1))
+    path = directory / "bank-0" / "train.parquet"
+    table = pq.read_table(path)
+    is_fraud, is_alert = table["label"].to_numpy(), table["n0"].to_numpy() < -1
+    columns = {"label": is_fraud | is_alert, "source": np.select([is_fraud, is_alert], [1, 2])}
+    pq.write_table(pa.table(table.to_pydict() | columns), path)
+    simulator = run_simulator(directory, 1)
+    bank = simulator.clients["bank-0"].open_bank(simulator.get_model().scaling)
+    assert estimate_source_assignment(bank, MAX_SOURCE_COUNT) is None
 
 
 def test_model_without_a_revision_gets_the_head_of_earlier_releases(tmp_path, monkeypatch):

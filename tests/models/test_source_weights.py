@@ -54,16 +54,13 @@ def test_weight_falls_with_the_share_of_false_labels(tmp_path, form, seed, head)
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_errors_that_two_sources_share_are_not_learned_as_frauds(tmp_path, seed, request):
+def test_errors_that_two_sources_share_are_not_learned_as_frauds(tmp_path, seed):
     directory = write_consortium(
         tmp_path / "data", seed, [-6] * 3, (150_000, 2000, 30_000), 2, compute_shared_rates
     )
     quality = run_simulator(directory, 30, head="global", seed=seed).evaluate(["bank-0"])
     table = pq.read_table(directory / "bank-0" / "test.parquet")
     best = compute_bank_quality(table["label"].to_numpy(), table["n0"].to_numpy())
-    assert quality.mean_average_precision > 0.8 * best.average_precision
-    reason = "the shared errors still raise the scores in some runs"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, reason=reason))
     assert quality.mean_average_precision > 0.95 * best.average_precision
 
 

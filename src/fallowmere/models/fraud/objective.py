@@ -37,6 +37,7 @@ from fallowmere.models.fraud.inner import RATE_INDEX, InnerProblem
 from fallowmere.models.fraud.likelihood import Likelihood
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.sampling import (
+    add_source_model,
     convert_source_logits,
     draw_training_rows,
     draw_validation_rows,
@@ -56,6 +57,7 @@ RATE_STEP = 0.03  # The size of a vote on the entry RATE_INDEX. Larger votes mak
 MAX_AUXILIARY_STEP = 1.0
 AUXILIARY_DAMPING = 0.3  # The share of its mean eigenvalue that is added to H_yy g.
 INDIRECT_SHARE = 0.25  # The share of the hypergradient's Hessian term that the encoder follows.
+NOISE_SHARE = 0.8  # The factor on the trusted gradient of NOISE. With 2, some runs oscillate.
 
 
 class _Batch(NamedTuple):
@@ -70,6 +72,13 @@ class _Batch(NamedTuple):
     tangents: Vector
 
 
+class _SourceGradients(NamedTuple):
+    """What the trusted rows add for each source: derivatives by its log weight and by its row of NOISE."""
+
+    weights: Vector
+    noise: Matrix
+
+
 class FraudObjective:
     """Implements `fallowmere.bilevel.default.objective.Objective`.
 
@@ -81,15 +90,15 @@ class FraudObjective:
         self, network: Network, bank: BankData, point: Arrays, context: RoundContext, rng: np.random.Generator
     ) -> None:
         self._network, self._bank, self._context = network, bank, context
-        self._noisy = noisy = draw_training_rows(bank.train, context, rng)
+        self._noisy = noisy = add_source_model(draw_training_rows(bank.train, context, rng), bank, context)
         self._trusted = trusted = TrustedSample(bank.trusted, rng)
         self._rows = EncodedRows(network, concatenate_rows([noisy.rows, trusted.rows]), context.tables)
         noisy_count = sum(stratum.record_count for stratum in bank.train.strata if stratum.label)
+        effective_share = compute_effective_share(bank.train, context.weighting)
         self._trusted_weight = context.options.trusted_weight * trusted.compute_relative_weight(
-            context.options.fraud_rows / max(noisy_count, 1)
+            context.options.fraud_rows / max(effective_share * noisy_count, 1)
         )
         self.example_count = max(noisy.example_count + self._trusted_weight * trusted.fraud_count, 1)
-        effective_share = compute_effective_share(bank.train, context.weighting)
         self.total_example_count = effective_share * (trusted.fraud_count + noisy_count)
         self.secret_seed = compute_secret_seed(bank)
         self.data_version = zlib.crc32(repr((CACHE_FORMAT_VERSION, bank.train.strata)).encode()) % 2**24
@@ -106,7 +115,7 @@ class FraudObjective:
         self.prior_direction[1 + RATE_INDEX] = RATE_STEP * self._compare_fraud_counts()
         self.disagreement = fit.disagreement
         has_evidence = len(noisy.sources) and trusted.fraud_count
-        self._uncorrected_gradient = self._differentiate_uncorrected_loss(point) if has_evidence else None
+        self._source_gradients = self._compute_source_gradients(point) if has_evidence else None
         self._inverses = {
             name: solution.compute_covariance(count / fit_count) for name, solution in fit.solutions.items()
         }
@@ -137,7 +146,11 @@ class FraudObjective:
         noise_gradient = batch.likelihood.false_positive_gradient + differentiate_false_positive_penalty(
             batch.problem.observations, self._context.weighting[sources]
         )
-        noise.reshape(-1, len(features))[sources] = noise_gradient @ features.T
+        noise_rows = noise.reshape(-1, len(features))
+        noise_rows[sources] = noise_gradient @ features.T
+        if self._source_gradients is not None:
+            # Every batch gets the same term, because the batches' covariance is taken for the curvature.
+            noise_rows[sources] += self._source_gradients.noise / self._context.batch_count
         dense = {
             ENCODER: encoder,
             HEAD: head.ravel(),
@@ -202,24 +215,40 @@ class FraudObjective:
         tangents = auxiliary @ problem.features[:-1] - auxiliary @ self._fit.curvature_means
         return _Batch(outputs, problem, problem.evaluate(self._own), gradient, inputs, auxiliary, tangents)
 
-    def _differentiate_uncorrected_loss(self, point: Arrays) -> Vector:
+    def _compute_source_gradients(self, point: Arrays) -> _SourceGradients:
+        """Return the gradients on all trusted rows of the round.
+
+        The noisy labels determine only the sum of a source's frauds and false positives, so z falls where b
+        rises. b therefore follows the negated trusted gradient of z, times the source's share of the row's
+        fraud labels. That z omits CORRECTION, which would hide the error.
+        """
         noisy, trusted = self._noisy, self._trusted
         rows = concatenate_rows([noisy.rows[np.flatnonzero(noisy.outcomes)], trusted.rows])
         outputs = self._run_forward(point, rows)
         problem = create_unlabelled_problem(noisy, rows, outputs.logits, outputs.features, point)
         logits, probabilities = problem.evaluate(self._own).predict_fraud_labels()
-        return differentiate_uncorrected_loss(
-            noisy, trusted, logits, probabilities, outputs.embedding_indices
+        start = len(rows) - len(trusted.rows)
+        logit_gradient = trusted.compute_gradient(
+            self._fit.compute_fraud_logits(outputs, self._own)[start:],
+            trusted.rows.label,
+            self._fit.precision,
+        )
+        features = outputs.features[:-1, start:]
+        share = NOISE_SHARE * trusted.compute_signal_share(features * logit_gradient)
+        logit_gradient *= share / self._trusted_scale
+        return _SourceGradients(
+            differentiate_uncorrected_loss(noisy, trusted, logits, probabilities, outputs.embedding_indices),
+            noise=-(probabilities[:, start:] * logit_gradient) @ features.T,
         )
 
     def _compute_weighting_direction(self, batch: _Batch) -> Vector:
         """Return the direction of `fallowmere.models.fraud.source_weights`."""
         direction, sources = np.zeros_like(self._context.weighting), self._noisy.sources
-        if self._uncorrected_gradient is not None:
+        if self._source_gradients is not None:
             scale, fraud_count = self._context.batch_count * self._trusted_scale, self._trusted.fraud_count
             corrected = -scale * batch.likelihood.differentiate_by_rates(batch.tangents)
             direction[sources] = compute_mass(int(fraud_count)) * compute_weighting_direction(
-                np.divide(self._uncorrected_gradient + corrected, fraud_count, dtype=np.float32),
+                np.divide(self._source_gradients.weights + corrected, fraud_count, dtype=np.float32),
                 convert_source_logits(self._context.weighting[sources]),
                 self._noisy.shares,
             )

@@ -50,7 +50,7 @@ class FraudProblem(StratifiedProblem):
         """Fit the private parameters on many more rows than a round has."""
         counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
         rates = compute_source_rates(train, context.weighting, context.offset_means, counts[0])
-        sample = add_source_model(draw_noisy_rows(train, rates, *counts, rng), train, context)
+        sample = add_source_model(draw_noisy_rows(train, rates, *counts, rng), self.bank, context)
         rows = EncodedRows(self.network, sample.rows, context.tables)
         return (
             sample,

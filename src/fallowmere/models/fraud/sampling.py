@@ -8,7 +8,7 @@ import numpy as np
 from fallowmere.bilevel.default.objective import FIRST_REVISION, RoundContext
 from fallowmere.bilevel.default.stopping import MAX_VALIDATION_EXAMPLES, VALIDATION_SHARE
 from fallowmere.bilevel.problem import Vector
-from fallowmere.data.bank import StratifiedRows
+from fallowmere.data.bank import BankData, StratifiedRows
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.source_assignment import SourceAssignment, estimate_source_assignment
@@ -78,17 +78,14 @@ def draw_training_rows(table: StratifiedRows, context: RoundContext, rng: np.ran
     """Return the rows of one round, none of which is held out."""
     options = context.options
     rates = compute_source_rates(table, context.weighting, context.offset_means, options.fraud_rows)
-    sample = draw_noisy_rows(
-        table, rates, options.fraud_rows, options.legitimate_rows, rng, is_held_out=False
-    )
-    return add_source_model(sample, table, context)
+    return draw_noisy_rows(table, rates, options.fraud_rows, options.legitimate_rows, rng, is_held_out=False)
 
 
-def add_source_model(sample: NoisyRows, table: StratifiedRows, context: RoundContext) -> NoisyRows:
+def add_source_model(sample: NoisyRows, bank: BankData, context: RoundContext) -> NoisyRows:
     """Return `sample` with its `assignment`, unless the run began before that was estimated."""
     if context.revision == FIRST_REVISION:
         return sample
-    return replace(sample, assignment=estimate_source_assignment(table, MAX_SOURCE_COUNT))
+    return replace(sample, assignment=estimate_source_assignment(bank, MAX_SOURCE_COUNT))
 
 
 def draw_validation_rows(table: StratifiedRows) -> NoisyRows:

@@ -3,24 +3,28 @@
     a_s(x) = log P(source s | x) - log P(source s)
 
 Without a, the likelihood expects frauds from every source in every row. It then takes the frauds of a channel
-that only one source labels for that source's false positives. a is a table over the values of one column.
+that only one source labels for that source's false positives. a is a table over the values of a few columns.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Matrix
-from fallowmere.data.bank import StratifiedRows
+from fallowmere.data.bank import BankData, StratifiedRows
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.network import Indices
 
 MAX_CLASS_ROW_COUNT = 4000
-BIN_WIDTH, MAX_BIN = 0.25, 8  # For scaled numeric values.
+BIN_WIDTH, MAX_BIN = 0.25, 12  # For scaled numeric values.
 PRIOR_COUNT = 2.0  # Is added to the observed and to the expected rows of a source with a value.
 MIN_GAIN = 0.01  # In nats for each row.
-MIN_ABSENT_COUNT = 5.0  # A source is absent from a segment if it has none of this many expected fraud labels.
+MAX_COLUMN_COUNT = 3
+KEY_MULTIPLIER = 0x1E3779B97F4A7C15  # Combines the keys of several columns, modulo 2**64.
+# A source is absent from a key if `expected >= MIN_ABSENT_COUNT * (observed + 1)` for its fraud labels.
+MIN_ABSENT_COUNT = 5.0
 MIN_RESTRICTED_SHARE = 0.9
 
 Keys = NDArray[np.int64]
@@ -28,26 +32,26 @@ Keys = NDArray[np.int64]
 
 @dataclass(frozen=True)
 class SourceAssignment:
-    """`log_ratios` is a as [source, key], for the ascending `keys` of one column; see `_compute_keys`."""
+    """`log_ratios` is a as [source, key], for the ascending `keys` of `_combine_keys`."""
 
-    column_index: int
+    column_indices: tuple[int, ...]
     keys: Keys
     log_ratios: Matrix
 
     def get_log_ratios(self, sources: Indices, rows: Rows) -> Matrix:
         """Return a as [source, row]. It is 0 for a key that the estimate has not seen."""
-        keys = _compute_keys(rows, self.column_index)
+        keys = _combine_keys(rows, self.column_indices)
         indices = np.searchsorted(self.keys[:-1], keys)
         log_ratios: Matrix = self.log_ratios[sources].take(indices, axis=1) * (self.keys[indices] == keys)
         return log_ratios
 
 
 class _ContingencyTable:
-    """The observed rows as [source, key], and those expected if the source did not depend on the column."""
+    """The observed rows as [source, key], and those expected if the source did not depend on the key."""
 
-    def __init__(self, rows: Rows, column_index: int, source_count: int) -> None:
-        self._column_index = column_index
-        self.keys, indices = np.unique(_compute_keys(rows, column_index), return_inverse=True)
+    def __init__(self, rows: Rows, column_indices: tuple[int, ...], source_count: int) -> None:
+        self.column_indices = column_indices
+        self.keys, indices = np.unique(_combine_keys(rows, column_indices), return_inverse=True)
         cells = rows.source % source_count * len(self.keys) + indices
         self.counts = np.bincount(cells, minlength=source_count * len(self.keys)).reshape(source_count, -1)
         self.expected = np.outer(self.counts.sum(axis=1), self.counts.sum(axis=0)) / len(rows)
@@ -61,21 +65,26 @@ class _ContingencyTable:
         gains = np.log((ratios[cells] - own) / ((shares @ ratios)[keys] - shares[sources] * own))
         return float(np.average(gains, weights=self.counts[cells]))
 
+    def count_rows(self, rows: Rows) -> Keys:
+        """Return the number of `rows` with each of `keys`."""
+        keys = np.sort(_combine_keys(rows, self.column_indices))
+        return np.searchsorted(keys, self.keys, "right") - np.searchsorted(keys, self.keys)
+
+    def find_absent_cells(self, key_shares: NDArray[np.float64]) -> NDArray[np.bool_]:
+        """Return as [source, key] where a source is absent, although it should have `key_shares` there."""
+        expected = np.minimum(self.expected, np.outer(self.counts.sum(axis=1), key_shares))
+        return np.asarray(expected >= MIN_ABSENT_COUNT * (self.counts + 1))
+
     def create_assignment(self) -> SourceAssignment:
         """Return the smoothed estimate of a."""
         ratios = (self.counts + PRIOR_COUNT) / (self.expected + PRIOR_COUNT)
-        return SourceAssignment(self._column_index, self.keys, np.log(ratios, dtype=np.float32))
+        return SourceAssignment(self.column_indices, self.keys, np.log(ratios, dtype=np.float32))
 
 
-def estimate_source_assignment(table: StratifiedRows, max_source_count: int) -> SourceAssignment | None:
-    """Return a for the column that best predicts the source, or None. Every call reads the same rows."""
-    counts = [
-        min(
-            sum(stratum.record_count for stratum in table.strata if stratum.label == label),
-            MAX_CLASS_ROW_COUNT,
-        )
-        for label in (1, 0)
-    ]
+def estimate_source_assignment(bank: BankData, max_source_count: int) -> SourceAssignment | None:
+    """Return a for the columns that best predict the source, or None. Every call reads the same rows."""
+    table = bank.train
+    counts = [_count_records(table, label) for label in (1, 0)]
     if not all(counts) or len({stratum.source for stratum in table.strata if stratum.label}) < 2:
         return None
     source_count = min(1 + max(stratum.source for stratum in table.strata), max_source_count)
@@ -86,34 +95,63 @@ def estimate_source_assignment(table: StratifiedRows, max_source_count: int) -> 
         stratum.row_count for stratum in table.strata if stratum.label and stratum.source in sources
     )
     frauds = table.sample(rng, counts[0], 0)
+    column_indices = range(1 + frauds.categorical.shape[1] + frauds.numeric.shape[1])
     if 2 * covered_count < table.positive_count:
-        return _estimate_from_fraud_labels(frauds, legitimate, source_count)
-    column_count = 1 + legitimate.categorical.shape[1] + legitimate.numeric.shape[1]
-    tables = (_ContingencyTable(legitimate, index, source_count) for index in range(column_count))
-    best = max(tables, key=_ContingencyTable.compute_gain)
-    if best.compute_gain() <= MIN_GAIN:
+        trusted = bank.trusted.sample(rng, _count_records(bank.trusted, 1), 0)
+        tables = (_ContingencyTable(frauds, (index,), source_count) for index in column_indices)
+        indices = [index for index, table in enumerate(tables) if _is_partition(table, legitimate, trusted)]
+        return _select_columns(frauds, indices, source_count)
+    if (assignment := _select_columns(legitimate, column_indices, source_count)) is None:
         return None
     # The sources of the fraud labels may follow another rule than those of the legitimate ones.
-    assignment = best.create_assignment()
     log_ratios = assignment.get_log_ratios(np.arange(source_count), frauds)
     # An equal mixture with no dependence limits the cost of each exception.
     gains = np.logaddexp(0, log_ratios[frauds.source % source_count, np.arange(len(frauds))]) - np.log(2)
     return assignment if gains.mean() > 0 else None
 
 
-def _estimate_from_fraud_labels(frauds: Rows, legitimate: Rows, source_count: int) -> SourceAssignment | None:
-    """Return a by segment, for a bank whose legitimate labels do not name the sources of its fraud labels.
+def _count_records(table: StratifiedRows, label: int) -> int:
+    count = sum(stratum.record_count for stratum in table.strata if stratum.label == label)
+    return min(count, MAX_CLASS_ROW_COUNT)
+
+
+def _select_columns(rows: Rows, column_indices: Sequence[int], source_count: int) -> SourceAssignment | None:
+    """Return a after forward selection among `column_indices`, or None if no column gains MIN_GAIN."""
+    assignment, gain = None, 0.0
+    selected: tuple[int, ...] = ()
+    for _ in range(min(MAX_COLUMN_COUNT, len(column_indices))):
+        tables = (_ContingencyTable(rows, (*selected, index), source_count) for index in column_indices)
+        best = max(tables, key=_ContingencyTable.compute_gain)
+        if best.compute_gain() <= gain + MIN_GAIN:
+            break
+        assignment, gain, selected = best.create_assignment(), best.compute_gain(), best.column_indices
+    return assignment
+
+
+def _is_partition(table: _ContingencyTable, legitimate: Rows, trusted_frauds: Rows) -> bool:
+    """Return whether the sources divide the frauds by the column of `table`, which counts fraud labels.
 
     False positives also make the source of a fraud label depend on the features. They cannot explain that
-    nearly every source is absent from some segment.
+    nearly every source is absent from some key that has frauds. Every segment is taken to have frauds. For
+    other columns, `trusted_frauds` must show them.
     """
-    table = _ContingencyTable(frauds, 0, source_count)
-    source_counts = table.counts.sum(axis=1)
-    row_shares = (legitimate.segment == table.keys[:, None]).mean(axis=1)
-    expected = np.minimum(table.expected, np.outer(source_counts, row_shares))
-    is_restricted = (expected * (table.counts == 0)).max(axis=1) >= MIN_ABSENT_COUNT
-    is_partition = source_counts @ is_restricted >= MIN_RESTRICTED_SHARE * len(frauds)
-    return table.create_assignment() if is_partition else None
+    if table.column_indices == (0,):
+        is_absent = table.find_absent_cells(table.count_rows(legitimate) / len(legitimate))
+        is_restricted = (is_absent & (table.counts == 0)).any(axis=1)
+        if np.average(is_restricted, weights=table.counts.sum(axis=1)) >= MIN_RESTRICTED_SHARE:
+            return True
+    trusted_counts = table.count_rows(trusted_frauds)
+    lower_counts = np.maximum(np.sqrt(trusted_counts) - 1, 0) ** 2  # Two standard errors lower.
+    is_restricted = table.find_absent_cells(lower_counts / max(len(trusted_frauds), 1)).any(axis=1)
+    fraud_counts = table.counts / table.counts.sum(axis=0) @ trusted_counts
+    return bool(fraud_counts @ is_restricted > MIN_RESTRICTED_SHARE * fraud_counts.sum())
+
+
+def _combine_keys(rows: Rows, column_indices: tuple[int, ...]) -> Keys:
+    keys = np.zeros(len(rows), np.int64)
+    for index in column_indices:
+        keys = keys * KEY_MULTIPLIER + _compute_keys(rows, index)
+    return keys
 
 
 def _compute_keys(rows: Rows, column_index: int) -> Keys:

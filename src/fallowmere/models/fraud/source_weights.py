@@ -26,6 +26,7 @@ PENALTY = 0.3  # Without it, only the most precise source would keep any weight.
 UPLOAD_SCALE = 0.1  # Keeps a typical direction within the upload's norm limit.
 CATEGORY_PRIOR_COUNT = 2.0  # At a category value, the label model counts as this many fraud labels.
 FALSE_POSITIVE_PENALTY = 0.1  # The curvature of `differentiate_false_positive_penalty` for one fraud label.
+MAX_PENALTY_SHARE = 0.15  # A larger share of that curvature overrules the trusted rows.
 
 
 def differentiate_uncorrected_loss(
@@ -56,7 +57,7 @@ def differentiate_false_positive_penalty(observations: Observations, source_logi
     The noisy labels alone can swap the latent classes: errors that several sources share become the frauds,
     and a clean source's frauds become its false positives. The weights show which source is clean.
     """
-    strengths = np.float32(FALSE_POSITIVE_PENALTY) * np.maximum(np.tanh(source_logits / 2), 0)
+    strengths = np.float32(FALSE_POSITIVE_PENALTY) * (2 * source_logits).clip(0, MAX_PENALTY_SHARE)
     masses = observations.indicators[1:] * observations.weights
     gradient: Matrix = strengths[:, None] * masses * np.maximum(observations.false_positive_logits, 0)
     return gradient

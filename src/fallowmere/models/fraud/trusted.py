@@ -2,13 +2,14 @@
 
 import numpy as np
 
-from fallowmere.bilevel.problem import Vector
+from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import StratifiedRows
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS
 from fallowmere.models.stratified import apply_sigmoid
 
 MAX_CLASS_ROW_COUNT = 1000
+HALF_SIGNAL_COUNT = 5  # With this many frauds, the variance is so uncertain that half of a signal counts.
 
 
 class TrustedSample:
@@ -33,3 +34,13 @@ class TrustedSample:
         weight = LEGITIMATE_MASS / precision * self.fraud_count / max(len(self.rows) - self.fraud_count, 1)
         weights: Vector = np.where(labels, np.float32(1), np.float32(weight))
         return weights * (apply_sigmoid(logits) - labels)
+
+    def compute_signal_share(self, terms: Matrix) -> float:
+        """Return the share of the squared norm of the sum of `terms` [entry, row] that is not sampling noise.
+
+        It is the positive-part James-Stein factor. The sample must not be empty.
+        """
+        classes = np.split(terms, [int(self.fraud_count)], axis=1)
+        variance = sum(float(part.var(axis=1).sum()) * part.shape[1] for part in classes)
+        share = max(1 - variance / (float(np.square(terms.sum(axis=1)).sum()) + 1e-30), 0)
+        return share * self.fraud_count / (self.fraud_count + HALF_SIGNAL_COUNT)
