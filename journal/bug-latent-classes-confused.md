@@ -19,7 +19,7 @@ weight; with full weight as well, it became 1.4.
 - A source's assignment has up to three columns. From fraud labels alone, a column counts if nearly every source is
   almost absent from a value that has trusted frauds. A source of only false labels does not pass that test.
 
-Night rows now get 0.7-1.7 times their frauds, and both sizes and the channels 0.9-1.1. Average precision (AP) is
+Night rows now get 0.65-1.3 times their frauds, and both sizes and the channels 0.9-1.1. Average precision (AP) is
 0.96-0.98 of the true model's on seeds 0 and 1, from 0.44-0.93.
 
 **Failed attempts.** AP is over that of the true model. Runs with mostly false labels vary widely with rounding.
@@ -45,7 +45,9 @@ Night rows now get 0.7-1.7 times their frauds, and both sizes and the channels 0
 - False labels that are confined to one channel, while legitimate rows name no source, give AP 0.5-0.8. The
   false-positive logits do not read the segment. A source of only false labels, with 90% of all, gives 0.7-0.97.
 
-**Cost.** One or two more passes over the columns at a bank whose sources depend on one.
+**Cost.** One or two more passes over the columns at a bank whose sources depend on one. If two sources have the same
+random errors, a private head gives large amounts 0.59-0.79 of their frauds, against 0.78-0.85 before (three seeds).
+On 20 generated banks, AP changed by -2% to +1% (two seeds each of `typical` and `disputed`).
 
 **Test.** `tests/models/test_latent_classes.py` and `test_source_assignment.py`. The first open case is expected to fail
 there; the other two have no test.
