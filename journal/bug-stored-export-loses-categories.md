@@ -16,8 +16,12 @@ the built-in model's head fit and `read_onnx_inputs` then spell categories as 8a
 
 **Second fix.** Further training read the sample cache, which lacked those spellings. A warm start had to learn such categories again,
 and a resumed run, whose tables are frozen, scored them wrongly. Records now hold that hash too (`Spelling.VERSION_ONE`), and the converting
-round and a warm start set `version_one_spellings`. In a warm start, a bank's aliases also map the trimmed text to the padded one.
+round sets `version_one_spellings`. A resumed run keeps an average precision of 0.48; with e486f15 it fell to 0.06.
 A run that 9d71605 or e486f15 has converted was trained further on the trimmed text, so it keeps its scores and the warning.
+
+**Open, after a failed fix.** 232d923 also kept those spellings in a warm start. The independent tester of values (a model) showed that a bank
+without padding, beside two with it, then shares no merchant and loses all for good (0.472 to 0.060). That is worse than learning the padded
+categories again, so this part is undone, and is an expected failure. Counting both spellings in the census was not tried.
 
 **Tests.** `tests/training/test_stored_encodings.py`, on scores that 8a9433c wrote for six tables, and
 `test_resumed_run_keeps_the_spellings_of_its_categories` in `tests/training/test_migration.py`.

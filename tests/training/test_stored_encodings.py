@@ -76,6 +76,14 @@ def test_round_of_format_version_one_is_exported_with_its_spellings(tmp_path):
     assert load_export(tmp_path / "model").scaling.has_version_one_spellings
 
 
+def test_warm_start_from_format_version_one_has_the_categories_of_a_bank_without_padding(tmp_path):
+    tables = (create_rows(merchant=[f"a{padding}", f"b{padding}"]) for padding in ("", "  ", "  "))
+    model = train_banks(tmp_path, *tables, warm_start=str(EXPORT_DIRECTORY / "model.safetensors")).get_model()
+    known, unknown = (score_rows(tmp_path, model, "bank-0", merchant=[name])[0] for name in ("a", "unknown"))
+    assert known != unknown
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stored-export-loses-categories.md")
 def test_warm_start_from_format_version_one_keeps_a_padded_category(tmp_path):
     merchants, path = ["100000000011  "], str(EXPORT_DIRECTORY / "model.safetensors")
     tables = [create_rows(merchant=merchants)] * 2

@@ -101,6 +101,8 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
         for name, array in tensors.items()
         if name.startswith(SCALING_PREFIX)
     }
+    # In those spellings, a bank that pads unlike the others would share no category with them.
+    scaling.pop(VERSION_ONE_SPELLINGS, None)
     scaling.pop(ALIASES, None)
     required = create_identity_scaling(schema).to_arrays()
     scaling = Scaling.from_arrays(scaling | read_group(SCALING_PREFIX, required)).to_arrays()
@@ -126,6 +128,4 @@ def _read_tensors(path: str, schema: Schema) -> Arrays:
                 f"warm_start {path} was trained with {role} = {getattr(exported, role)}, "
                 f"but the schema has {getattr(schema, role)}"
             )
-    if metadata.get("format_version") == "1":
-        tensors[SCALING_PREFIX + VERSION_ONE_SPELLINGS] = np.ones(1, np.float32)
     return tensors
