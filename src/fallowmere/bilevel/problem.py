@@ -43,6 +43,8 @@ INITIAL_HEAD = "initial_head"
 NEWTON_HEAD = "newton_head"  # The same for the default algorithm, in either head mode.
 # Present among the initial parameters if they come from an earlier run. Its value has no meaning.
 WARM_START = "warm_start"
+# Optional in a view or a model: the factor on a warm start's frozen tables (`privacy.base_tables`), else 1.
+BASE_TABLE_SCALE = "base_table_scale"
 # Optional among the parameters to calibrate: a factor on the odds that the noisy fraud rate suggests.
 POSITIVE_RATIO = "positive_ratio"
 # Optional among the parameters to calibrate, for logits that may be overconfident: the mean score must equal

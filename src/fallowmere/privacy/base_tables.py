@@ -2,7 +2,7 @@
 
 The coordinator knows which value each row of such a table belongs to, and would recognize the rows under
 any permutation. So it keeps them frozen, as base tables, and trains tables that start at zero. Only a bank
-can add the two.
+can add the two. The algorithm's prior cannot reach single base rows, so it shrinks all by BASE_TABLE_SCALE.
 """
 
 from collections.abc import Mapping
@@ -11,7 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, Arrays
+from fallowmere.bilevel.arrays import get_scalar
+from fallowmere.bilevel.problem import BASE_TABLE_SCALE, EFFECTS, EMBEDDING, Arrays
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.vocabulary import BASE_PREFIX, HASHES, Vocabulary, Words, has_encrypted_vocabulary
 from fallowmere.privacy.census import decrypt_scaling
@@ -54,10 +55,10 @@ def decrypt_model(parameters: Arrays, scaling: Scaling, key: CategoryKey | None)
     positions[base[_INDICES]] = np.arange(len(base[_INDICES]))
     positions = np.where(base_ids < 0, -1, positions[base_ids % row_count])
     indices = np.flatnonzero(positions >= 0)
-    sums = {}
+    sums, scale = {}, get_scalar(parameters, BASE_TABLE_SCALE, 1.0)
     for name in base.keys() & parameters.keys() & set(_TABLES):
         table = parameters[name].reshape(row_count, -1).copy()
-        table[indices] += base[name].view(np.float32).reshape(-1, table.shape[1])[positions[indices]]
+        table[indices] += scale * base[name].view(np.float32).reshape(-1, table.shape[1])[positions[indices]]
         sums[name] = table.ravel()
     return parameters | sums, plain_scaling
 

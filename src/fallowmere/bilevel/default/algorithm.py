@@ -31,6 +31,7 @@ from fallowmere.bilevel.default.state import (
     HISTORY,
     PRIOR_DIRECTION,
     REVISION,
+    ROW_OVERLAP,
     VALIDATION,
     WEIGHTING_DIRECTION,
     WEIGHTING_PRIOR_SCALE,
@@ -44,6 +45,7 @@ from fallowmere.bilevel.default.version_one import extract_version_one_model
 from fallowmere.bilevel.default.weighting import WeightingState
 from fallowmere.bilevel.problem import (
     AUXILIARY,
+    BASE_TABLE_SCALE,
     EMBEDDING,
     ENCODER,
     HEAD,
@@ -105,6 +107,8 @@ class Fallowmere:
         )
         arrays = pack_state(state) | {CONVERGED: create_scalar(0), REVISION: create_scalar(CURRENT_REVISION)}
         arrays[WEIGHTING_PRIOR_SCALE] = create_scalar(structure.weighting_prior_scale)
+        if warm_rounds:
+            arrays |= {BASE_TABLE_SCALE: create_scalar(1), ROW_OVERLAP: create_scalar(0)}
         for name, values in self._settings.select_tables(parameters).items():
             arrays[name] = values
             arrays[f"{HISTORY}/{name}"] = tables.initialize_history(
@@ -181,9 +185,12 @@ class Fallowmere:
                 contributor_count,
                 get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0),
                 _get_revision(state),
+                get_scalar(state, ROW_OVERLAP, 0.0),
             ),
             unpack_state(ServerState, state),
         )
+        if ROW_OVERLAP in state and result.round == 0:
+            current = replace(current, row_overlap=server.estimate_row_overlap(result, current))
         monitor_state, metrics = monitor.update_monitor(result.monitor, sums)
         for transform in server.TRANSFORMS:
             result = transform(result, current)
@@ -196,7 +203,13 @@ class Fallowmere:
             "horizon": server.compute_horizon(self._settings, result),
             "step_scale": result.momentum.scale,
         }
-        return {**pack_state(result), **table_changes, CONVERGED: create_scalar(metrics[CONVERGED])}, metrics
+        arrays = pack_state(result) | {CONVERGED: create_scalar(metrics[CONVERGED])}
+        if ROW_OVERLAP in state:
+            # Constant base tables would be the prior's mean, and their labels would count a second time.
+            decay = tables.compute_initial_decay(result.warm_rounds, result.round)
+            arrays[BASE_TABLE_SCALE] = create_scalar(decay**current.row_overlap)
+            arrays[ROW_OVERLAP] = create_scalar(current.row_overlap)
+        return {**arrays, **table_changes}, metrics
 
     def get_model(self, state: Arrays) -> Arrays:
         """Return the tables, the moving average of the dense matrices, and the private parameters' prior."""
@@ -243,8 +256,8 @@ class Fallowmere:
         if get_scalar(arrays, "round"):
             parameters[WARM_START] = create_scalar(1)
         state = self.initialize(parameters) | select_blocks(model, (POSITIVE_RATIO,))
-        del state[REVISION]
-        return state
+        omitted_names = (REVISION, ROW_OVERLAP, BASE_TABLE_SCALE)
+        return {name: array for name, array in state.items() if name not in omitted_names}
 
     def convert_private_state(self, arrays: Arrays) -> Arrays:
         """Return no arrays: a bank's next round fits all that it needs."""
@@ -257,7 +270,9 @@ class Fallowmere:
 
     def _select_copied(self, arrays: Arrays) -> Arrays:
         """Return the arrays that a view and a model take over unchanged."""
-        return self._settings.select_tables(arrays) | select_blocks(arrays, arrays.keys() & {REVISION})
+        return self._settings.select_tables(arrays) | select_blocks(
+            arrays, arrays.keys() & {REVISION, BASE_TABLE_SCALE}
+        )
 
     def _create_view(self, state: ServerState) -> View:
         step_size = state.step_size / server.compute_mean_weight(self._settings, state)

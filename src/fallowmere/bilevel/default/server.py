@@ -19,7 +19,12 @@ from fallowmere.bilevel.default.curvature import (
 from fallowmere.bilevel.default.momentum import adapt_scale, add_step
 from fallowmere.bilevel.default.objective import FIRST_REVISION
 from fallowmere.bilevel.default.outliers import DISAGREEMENT
-from fallowmere.bilevel.default.prior import compute_prior_gradient, solve_newton_step, update_precisions
+from fallowmere.bilevel.default.prior import (
+    INITIAL_PRECISION,
+    compute_prior_gradient,
+    solve_newton_step,
+    update_precisions,
+)
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
     HISTORY,
@@ -33,7 +38,7 @@ from fallowmere.bilevel.default.stopping import update_stopping
 from fallowmere.bilevel.default.tables import update_table
 from fallowmere.bilevel.default.weighting import update_weighting
 from fallowmere.bilevel.optimizers import clip_in_place, update_average
-from fallowmere.bilevel.problem import CORRECTION, Arrays, Vector
+from fallowmere.bilevel.problem import CORRECTION, ENCODER, Arrays, Vector
 from fallowmere.bilevel.segments import RowValues
 
 STEP_SHARES = {CORRECTION: 0.5}
@@ -50,13 +55,19 @@ MIN_HEAD_PRECISION, MAX_HEAD_PRECISION = 40.0, 1e5
 
 @dataclass(frozen=True)
 class Round:
-    """The sum of `contributor_count` uploads, and the run's WEIGHTING_PRIOR_SCALE and REVISION."""
+    """The sum of `contributor_count` uploads, with WEIGHTING_PRIOR_SCALE, REVISION and ROW_OVERLAP."""
 
     settings: Settings
     sums: Segments
     contributor_count: int
     weighting_prior_scale: float
     revision: int
+    row_overlap: float = 0.0
+
+    @property
+    def dense_prior_factor(self) -> float:
+        """The factor on the dense prior. It replaces early stopping for rows that were fitted before."""
+        return 1 + self.row_overlap
 
     @cached_property
     def means(self) -> Arrays:
@@ -84,10 +95,10 @@ def compute_mean_weight(settings: Settings, state: ServerState) -> float:
     return math.sqrt(min(state.census.bank_example_count, settings.max_example_count))
 
 
-def compute_penalties(settings: Settings, state: ServerState) -> Vector:
+def compute_penalties(settings: Settings, state: ServerState, prior_factor: float) -> Vector:
     """Return each row's prior precision for one example."""
     layout, census = settings.get_layout(state.block_sizes), state.census
-    penalties = state.precisions / np.float32(census.example_count)
+    penalties = state.precisions / np.float32(census.example_count / prior_factor)
     for name, rows in zip(layout.block_names, layout.split_rows(penalties), strict=True):
         if name == CORRECTION:
             rows[:] = CORRECTION_PRECISION / census.bank_count / compute_mean_weight(settings, state)
@@ -116,6 +127,20 @@ def track_curvature(state: ServerState, current: Round) -> ServerState:
     return replace(state, curvature=curvature, direction=direction)
 
 
+def estimate_row_overlap(state: ServerState, current: Round) -> float:
+    """Return how far the initial `state.point` was fitted on this run's rows, from 0 (new rows) to 1.
+
+    On fitted rows the loss gradient balances the prior's, so scaling the encoder up lowers the loss. On new
+    rows it does not. The result is that slope over the slope of a prior with INITIAL_PRECISION.
+    """
+    state = track_curvature(count_examples(state, current), current)
+    layout = current.settings.get_layout(state.block_sizes)
+    weights, direction = (layout.split_blocks(vector)[ENCODER] for vector in (state.point, state.direction))
+    loss_slope = float(direction @ weights) / compute_mean_weight(current.settings, state)
+    penalty = current.settings.options.prior_scale * INITIAL_PRECISION / state.census.example_count
+    return min(max(-loss_slope / (penalty * float(weights @ weights) + 1e-30), 0), 1)
+
+
 def adapt_private_prior(state: ServerState, current: Round) -> ServerState:
     """Move the prior of the private parameters toward the maximum of the evidence."""
     direction, prior = current.means[PRIOR_DIRECTION], state.private_prior
@@ -133,7 +158,9 @@ def adapt_shared_prior(state: ServerState, current: Round) -> ServerState:
     if state.round == 0 or not is_refresh_round(state.round - 1):
         return state
     layout = current.settings.get_layout(state.block_sizes)
-    example_count = state.census.example_count / current.settings.options.prior_scale
+    example_count = (
+        state.census.example_count / current.settings.options.prior_scale / current.dense_prior_factor
+    )
     precisions = update_precisions(
         state.precisions, layout, state.curvature.factors, state.average, example_count
     )
@@ -144,7 +171,7 @@ def take_newton_step(state: ServerState, current: Round) -> ServerState:
     """Move the dense matrices by a share of the Newton step, with momentum."""
     settings, options = current.settings, current.settings.options
     layout = settings.get_layout(state.block_sizes)
-    penalties = compute_penalties(settings, state)
+    penalties = compute_penalties(settings, state, current.dense_prior_factor)
     gradient = state.direction / np.float32(compute_mean_weight(settings, state))
     gradient += compute_prior_gradient(layout, penalties, state.point)
     step = solve_newton_step(layout, state.curvature.factors, penalties, gradient, options.damping)

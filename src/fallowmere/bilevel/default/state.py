@@ -18,6 +18,7 @@ PRIOR_DIRECTION, VALIDATION = "prior_direction", "validation"
 HISTORY = "history"  # The group of the state that has the history of each table.
 HEAD_PRECISION = "head_precision"  # In a model.
 WEIGHTING_PRIOR_SCALE = "weighting_prior_scale"  # Constant in a state. Those of 9d71605 lack it: 1.
+ROW_OVERLAP = "row_overlap"  # Set by a warm start's first step. Cold starts and earlier releases lack it: 0.
 REVISION = "revision"  # Constant in a run's states, views and models. Those up to e486f15 lack it: 1.
 
 

@@ -10,6 +10,8 @@ window has read each distinct example, since a repeated example adds no evidence
 A soft threshold follows, which is the proximal step of an L1 penalty of `threshold` standard errors.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -30,6 +32,11 @@ def initialize_history(table: Table, values: Vector, warm_rounds: int) -> Vector
     if warm_rounds:
         history[values.reshape(-1, table.width).any(axis=1)] = table.precision, warm_rounds
     return history.ravel()
+
+
+def compute_initial_decay(warm_rounds: int, round_count: int) -> float:
+    """Return the share of its initial value that the prior leaves a rare row after `round_count` rounds."""
+    return math.pow((warm_rounds + WINDOW_OFFSET) / (warm_rounds + round_count + WINDOW_OFFSET), WINDOW_POWER)
 
 
 def create_table_upload(
