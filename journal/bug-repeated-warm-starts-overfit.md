@@ -13,7 +13,8 @@
 
 **Fix.** The first step estimates `row_overlap`, from 0 to 1. On fitted rows, scaling the encoder up lowers the loss; on new rows
 it does not. In units of the initial prior's slope, four seeds gave 1.5 to 2.1 on the same banks and -5.0 to 0.1 on others; the
-test's new banks give 0.34. The dense prior is multiplied by `1 + row_overlap`. The frozen tables decay like a rare row under the
+test's new banks give 0.35. The estimate is proportional to the census, whose secret factors once raised that to 0.63.
+The dense prior is multiplied by `1 + row_overlap`. The frozen tables decay like a rare row under the
 prior, to the power `row_overlap`. That is one public factor for all rows: uploading the prior's gradient would identify each row.
 Cold starts and stored runs lack both new scalars, and train as before.
 
@@ -31,4 +32,4 @@ instead of 0.155. Three from encrypted exports of seed 903 go from 0.171 to 0.17
 below the cold start. Partly new rows can count as fitted: six fitted banks among twelve gave an overlap of 1. Consortia of more
 than 12 banks were not measured.
 
-**Test.** `tests/serving/test_repeated_warm_starts.py`.
+**Test.** `tests/serving/test_repeated_warm_starts.py`. Without the fix, the bound on `effects` fails; the AP check alone can pass.
