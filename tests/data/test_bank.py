@@ -11,7 +11,7 @@ import pytest
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
 from fallowmere.data import cache_builder
 from fallowmere.data.bank import BankData, compute_histograms
-from fallowmere.data.held_out import find_held_out_rows
+from fallowmere.data.held_out import find_held_out_rows, find_stopping_rows
 from fallowmere.data.scaling import create_identity_scaling, fit_scaling
 from fallowmere.errors import FallowmereError, InputError
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
@@ -164,6 +164,16 @@ def list_stopping_row_ids(directory, table):
 def test_stopping_rows_are_a_share_of_each_group_of_equal_rows(tmp_path):
     row_ids = list_stopping_row_ids(tmp_path, create_table(20, 5).take(np.arange(100_000) % 20))
     np.testing.assert_allclose(np.bincount(row_ids, minlength=20), 5000 * VALIDATION_SHARE, rtol=0.2)
+
+
+def test_small_banks_do_not_all_reserve_the_frauds_of_the_same_values():
+    rng, values = np.random.default_rng(0), np.arange(4000) % 200
+    keys, labels = rng.integers(2**63, size=200, dtype=np.uint64)[values], np.arange(4000) < 200
+    bank_counts = np.zeros(200)
+    for order in (rng.permutation(4000) for _ in range(20)):
+        bank_counts[values[order][find_stopping_rows(keys[order], labels[order]) & labels[order]]] += 1
+    assert bank_counts.max() < 10
+    assert bank_counts.mean() == pytest.approx(20 * VALIDATION_SHARE, rel=0.2)
 
 
 def test_stopping_rows_survive_new_rows_and_another_order(tmp_path, monkeypatch):

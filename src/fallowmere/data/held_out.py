@@ -125,9 +125,12 @@ def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[
     """Return whether each row is reserved for the stopping rule, given its `hash_numbers` and its label.
 
     Equal rows are numbered and decided separately, so that training sees every frequent combination.
+    The index of its first row varies that decision between banks, each of which may have one such fraud.
     Categories are ignored: a value that only this bank has must not affect its uploads.
     """
-    keys = _number_equal_keys(_mix_bits(number_keys + labels))
+    _, first_indices, indices, counts = np.unique_all(number_keys)
+    salts = np.where(counts > MAX_UNSPLIT_ROW_COUNT, 2 * first_indices, 0).astype(np.uint64)
+    keys = _number_equal_keys(_mix_bits(number_keys + salts[indices] + labels))
     return _mix_bits(keys) < np.uint64(STOPPING_SHARE * 2**64)
 
 
