@@ -16,6 +16,10 @@ Each model now keeps its own split; see bug-id-column-changes.md and `test_index
 **Third fix.** The independent tester of the Python API (a model) exported a stored run of 8a9433c with the present code. `--data` accepted it,
 because it checked the export's format version, and preferred the worse model (0.88 against 0.37; on fresh rows, 0.32 against 0.44). It now
 refuses every model whose run began with that release: `test_new_export_is_not_evaluated_on_rows_that_its_run_has_trained_on`.
-A warm start from such a model is still accepted, since nothing records which validation table its export had.
+
+**Fourth fix.** An independent tester of that fix (a model) got 0.90 against 0.30 from a warm start of such a baseline. A warm start now
+marks its scaling, and `--data` refuses it and its descendants: `test_warm_start_from_a_baseline_is_not_evaluated_on_rows_that_it_has_fitted`.
+A warm start from that release's default algorithm showed no inflation, and is still accepted. So is one that an earlier release began,
+which has no mark.
 
 **Test.** `test_evaluation_omits_equal_rows_that_the_released_model_has_fitted` in `tests/serving/test_released_export.py`.

@@ -4,6 +4,7 @@ The fixture has three banks' data, two rounds of `simulate --retain-payloads` wi
 and that release's scores for bank-a with the shared export. It has no keys, caches or etcd directories.
 """
 
+import dataclasses
 import json
 import subprocess
 import sys
@@ -14,13 +15,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.row_values import RowValues
-from fallowmere.serving.export import load_export
+from fallowmere.serving.export import export_model, load_export
 from tests.support.commands import run_command
 from tests.support.stored_runs import extract_fixture
 from tests.support.tables import replace_column
@@ -92,6 +94,21 @@ def test_resumed_run_keeps_the_spellings_of_its_categories():
     np.testing.assert_allclose(compute_exported_scores("--round", 3), expected, rtol=1e-2)
     run_command("export", "run", "--output", "export")
     assert load_export(Path("export")).scaling.has_version_one_spellings
+
+
+@pytest.mark.parametrize(("algorithm", "exit_code"), [("fedbioacc", 1), ("default", 0)])
+def test_warm_start_from_a_baseline_is_not_evaluated_on_rows_that_it_has_fitted(algorithm, exit_code):
+    run_command("export", "run", "--output", "export")
+    model = load_export(Path("export"))
+    settings = replace(model.header.settings, algorithm=algorithm, options={})
+    export_model(
+        dataclasses.replace(model, header=replace(model.header, settings=settings)), None, Path("start")
+    )
+    options = "--rounds", "3", "--warm-start", "start/model.safetensors"
+    run_command("simulate", "data", "--output", "warm", *options)
+    run_command("export", "warm", "--output", "model")
+    output = run_command("evaluate", "model", "--data", "data/bank-a", exit_code=exit_code)
+    assert ("began with format version 1" in output) == bool(exit_code)
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])

@@ -136,7 +136,8 @@ def _format_difference(difference: Difference) -> str:
 
 def _check_held_out_split(models: dict[Path, SharedModel]) -> None:
     for path, model in models.items():
-        if model.scaling.vocabulary is None:  # Round 1 of every later format version creates one.
+        # Round 1 of every later format version creates a vocabulary.
+        if model.scaling.vocabulary is None or model.scaling.fitted_held_out_rows is not None:
             raise InputError(
                 f"{path} began with format version 1, whose training used rows that are held out now; "
                 "compare it on a labelled table with --table"

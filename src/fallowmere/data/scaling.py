@@ -62,6 +62,7 @@ OWN_NULL_CODES, OWN_EXACT_CODES = "own_null_codes", "own_exact_codes"
 ENCODING_VERSION = "encoding_version"
 EXACT_CODES = "exact_codes"
 VERSION_ONE_SPELLINGS = "version_one_spellings"
+FITTED_HELD_OUT_ROWS = "fitted_held_out_rows"
 SPLIT_VERSION = 3
 _UPGRADED_VERSION = 1
 
@@ -72,6 +73,7 @@ _OPTIONAL_ARRAYS = (
     EXACT_CODES,
     ENCODING_VERSION,
     VERSION_ONE_SPELLINGS,
+    FITTED_HELD_OUT_ROWS,
 )
 _BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
@@ -129,6 +131,7 @@ class Scaling:
         encoding_version: [2] or [3], which is the `Spelling` of the categories, if each bank has its own
             `null_codes`. None in the scaling of an earlier release, and [1] after `upgrade_scaling`.
         version_one_spellings: [1] if categories have `Spelling.VERSION_ONE`.
+        fitted_held_out_rows: [1] if the model descends from a baseline of format version 1, with its split.
     """
 
     center: NDArray[np.float32]
@@ -146,6 +149,7 @@ class Scaling:
     exact_codes: NDArray[np.float32] | None = None
     version_one_spellings: NDArray[np.float32] | None = None
     common_codes: NDArray[np.float32] | None = None
+    fitted_held_out_rows: NDArray[np.float32] | None = None
 
     @property
     def spelling(self) -> Spelling:

@@ -7,7 +7,12 @@ import numpy as np
 from safetensors import SafetensorError, safe_open
 
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, EXPORTED_BLOCKS, SCORED_BLOCKS, WARM_START, Arrays
-from fallowmere.data.scaling import VERSION_ONE_SPELLINGS, Scaling, create_identity_scaling
+from fallowmere.data.scaling import (
+    FITTED_HELD_OUT_ROWS,
+    VERSION_ONE_SPELLINGS,
+    Scaling,
+    create_identity_scaling,
+)
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import ALIASES, HASHES, Vocabulary
 from fallowmere.errors import InputError
@@ -118,6 +123,7 @@ def _read_tensors(path: str, schema: Schema) -> Arrays:
         with safe_open(path, framework="numpy") as file:
             metadata = file.metadata() or {}
             exported = msgspec.json.decode(metadata.get(SCHEMA_KEY, ""), type=Schema)
+            settings = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict)
             names = file.keys()
             tensors = {name: file.get_tensor(name) for name in names}
     except (OSError, SafetensorError, msgspec.DecodeError, TypeError) as error:
@@ -128,4 +134,6 @@ def _read_tensors(path: str, schema: Schema) -> Arrays:
                 f"warm_start {path} was trained with {role} = {getattr(exported, role)}, "
                 f"but the schema has {getattr(schema, role)}"
             )
+    if SCALING_PREFIX + HASHES not in tensors and settings.get("algorithm", "default") != "default":
+        tensors[SCALING_PREFIX + FITTED_HELD_OUT_ROWS] = np.ones(1, np.float32)
     return tensors
