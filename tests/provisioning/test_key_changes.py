@@ -17,6 +17,7 @@ from fallowmere.provisioning.lifecycle import (
 )
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.provisioning.systemd import format_unit
+from fallowmere.toml_files import encode_toml
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.transport.identity import Role, load_certificate
 from tests.support.bundles import HOST, create_run
@@ -111,6 +112,35 @@ def test_last_copies_of_an_earlier_releases_category_key_are_replaced_only_on_re
     assert provision(run, output, replaces_category_key=not has_copy).has_replaced_category_key
     backup_paths = get_bundle_directory(output, "bank-a").glob("category-*.key")
     assert list(map(read_category_key, backup_paths)) == ([key] if has_copy else [])
+
+
+def test_bank_that_leaves_a_second_time_lacks_the_next_category_key(output):
+    for seed, banks in enumerate([("bank-a",), ("bank-a", "bank-b")], 1):
+        provision(create_run(banks=banks, training=TrainingSettings(seed=seed)), output)
+    key = load_member(output, "bank-b").load_category_key()
+    provision(create_run(banks=("bank-a",), training=TrainingSettings(seed=3)), output)
+    assert key not in (None, load_member(output, "bank-a").load_category_key())
+
+
+def test_run_that_only_drops_its_warm_start_gets_a_new_category_key(output):
+    provision(create_run(banks=("bank-a",), training=TrainingSettings(warm_start="/model")), output)
+    assert provision(create_run(banks=("bank-a",)), output).has_replaced_category_key
+
+
+def test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key(output, tmp_path):
+    def provision_seed(seed):
+        run = create_run(banks=("bank-a",), training=TrainingSettings(seed=seed))
+        (tmp_path / "run.toml").write_bytes(encode_toml(run))
+        return run_command("provision", tmp_path / "run.toml", "--output", output)
+
+    for path in output.glob("bundles/*/category.key"):
+        path.unlink()
+    assert "a new category.key" in provision_seed(1)
+    for _ in range(2):
+        assert "bank-b may still hold it" in provision_seed(0)
+        assert not list(output.glob("bundles/*/category.key"))
+    assert "a new category.key" in provision_seed(2)
+    assert load_member(output, "bank-a").load_category_key()
 
 
 def test_readmitted_bank_gets_the_category_key_of_the_present_run(output):

@@ -63,10 +63,10 @@ def create_bundles(
     # Rejects an unknown model, algorithm or option before any bundle is handed out.
     create_learner(run.training, run.schema)
     signing_requests = lifecycle.find_signing_requests(requests) if requests else None
-    completed_run, note = complete_run(run, output)
-    result = provision(completed_run, output, signing_requests, lifetime, new_category_key)
-    entry = ProvisionedRun.from_run(completed_run, run.training.options)
-    record_run(output / AUTHORITY_DIRECTORY_NAME, entry)
+    completed_run, note, key_fingerprint = complete_run(run, output)
+    result = provision(completed_run, output, signing_requests, lifetime, new_category_key, key_fingerprint)
+    directory = output / AUTHORITY_DIRECTORY_NAME
+    record_run(directory, ProvisionedRun.from_run(completed_run, directory, run.training.options))
     click.echo(
         f"Issued {format_count(len(result.issued), 'certificate')} and kept {len(result.unchanged)}. "
         f"The bundles are in {output / BUNDLES_DIRECTORY_NAME}."

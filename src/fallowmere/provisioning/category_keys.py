@@ -54,6 +54,26 @@ def discard_category_key(authority_directory: Path, bundles_directory: Path) -> 
     (authority_directory / FINGERPRINT_FILE_NAME).unlink(missing_ok=True)
 
 
+def read_key_fingerprint(authority_directory: Path) -> int | None:
+    """Return the fingerprint of the key that the banks should have, if it is known."""
+    try:
+        return int((authority_directory / FINGERPRINT_FILE_NAME).read_bytes(), 16)
+    except (FileNotFoundError, ValueError):
+        return None
+
+
+def withdraw_other_key(authority_directory: Path, bundles_directory: Path, fingerprint: int | None) -> bool:
+    """Set aside the bundles' key if it would overwrite the banks' only copies of the key `fingerprint`."""
+    if fingerprint is None or fingerprint == read_key_fingerprint(authority_directory):
+        return False
+    paths = list(bundles_directory.glob(f"*/{CATEGORY_KEY_FILE_NAME}"))
+    if not paths or any(get_backup_path(path, fingerprint).exists() for path in paths):
+        return False
+    discard_category_key(authority_directory, bundles_directory)
+    write_atomically(authority_directory / FINGERPRINT_FILE_NAME, b"%08x\n" % fingerprint)
+    return True
+
+
 def supply_category_key(authority_directory: Path, key_paths: Sequence[Path], executor: Executor) -> None:
     """Write the consortium's key to those of `key_paths` that do not exist.
 

@@ -21,10 +21,11 @@ VERSION_ONE_JOB_FILE_NAME = "version-1-job.txt"
 
 
 class CompletedRun(NamedTuple):
-    """The run for the bundles, and what the operator should know about it, if anything."""
+    """The run for the bundles, what the operator should know about it, and its earlier category key."""
 
     run: RunConfig
     note: str = ""
+    key_fingerprint: int | None = None
 
 
 def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
@@ -79,7 +80,7 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
         and run.training.model != "full"
     ):
         note += " The default of budget.limit_bytes is now 40 MB for every model, also in this run."
-    return CompletedRun(same_run, note.lstrip())
+    return CompletedRun(same_run, note.lstrip(), matches[0].key_fingerprint)
 
 
 def _update_history(output_directory: Path) -> list[ProvisionedRun]:
@@ -88,7 +89,7 @@ def _update_history(output_directory: Path) -> list[ProvisionedRun]:
     path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
     if path.exists() and directory.exists():
         run, history = load_run(path), read_run_history(directory)
-        previous = ProvisionedRun.from_run(run)
+        previous = ProvisionedRun.from_run(run, directory)
         if not history:
             record_run(directory, replace(previous, coordinators=_get_coordinator_names(run)))
         elif replace(history[0], explicit_options=frozenset(), coordinators=frozenset()) != previous:

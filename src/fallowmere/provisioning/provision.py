@@ -39,6 +39,7 @@ from fallowmere.provisioning.category_keys import (
     discard_category_key,
     list_departed_serials,
     supply_category_key,
+    withdraw_other_key,
 )
 from fallowmere.provisioning.certificates import load_or_create_key, load_requested_key
 from fallowmere.transport.identity import Role
@@ -92,6 +93,7 @@ def provision(
     signing_requests: Mapping[str, Path] | None = None,
     lifetime: timedelta = DEFAULT_LIFETIME,
     replaces_category_key: bool = False,
+    run_key_fingerprint: int | None = None,
 ) -> ProvisionResult:
     """Create or update the bundles of `run`. A member's key is never replaced.
 
@@ -101,6 +103,7 @@ def provision(
         signing_requests: Request files by name, of the members that keep their own key.
         lifetime: The validity period of the certificates that this call issues.
         replaces_category_key: Replace the category key in any case.
+        run_key_fingerprint: That of the category key with which `run` was provisioned before.
     """
     members = {member.name: member for member in list_members(run)}
     keys = {name: load_requested_key(path) for name, path in (signing_requests or {}).items()}
@@ -118,6 +121,8 @@ def provision(
             if _update_member(authority, member, keys.get(name), lifetime)
         ]
         departed_serials = list_departed_serials(authority, run)
+        # A bank that is listed again gets the present key.
+        authority.departed_serials &= departed_serials
         had_key = (authority_directory / FINGERPRINT_FILE_NAME).exists()
         is_key_exposed = had_key and departed_serials - authority.departed_serials
         if is_key_exposed and not replaces_category_key and _is_new_cold_start(output_directory, run):
@@ -128,6 +133,10 @@ def provision(
             discard_category_key(authority_directory, output_directory / BUNDLES_DIRECTORY_NAME)
         if replaces_category_key or not had_key:
             authority.departed_serials = departed_serials
+        elif withdraw_other_key(
+            authority_directory, output_directory / BUNDLES_DIRECTORY_NAME, run_key_fingerprint
+        ):
+            authority.departed_serials = frozenset()
         holder_serials = departed_serials - authority.departed_serials
         holders = {
             entry.member.name for entry in authority.list_issuances() if entry.serial in holder_serials
@@ -160,7 +169,8 @@ def _is_new_cold_start(output_directory: Path, run: RunConfig) -> bool:
     path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
     if run.training.warm_start or not path.exists():
         return False
-    return load_run(path).get_policy().job != run.get_policy().job
+    previous = load_run(path)
+    return bool(previous.training.warm_start) or previous.get_policy().job != run.get_policy().job
 
 
 def _check_authority_is_present(output_directory: Path) -> None:

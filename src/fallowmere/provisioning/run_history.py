@@ -10,6 +10,7 @@ from fallowmere.config import RunConfig
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
+from fallowmere.provisioning.category_keys import read_key_fingerprint
 from fallowmere.training.settings import TrainingSettings
 
 HISTORY_FILE_NAME = "runs.json"
@@ -21,6 +22,7 @@ class ProvisionedRun(msgspec.Struct, frozen=True):
     Attributes:
         explicit_options: The keys of its options that the operator's file set.
         coordinators: Their names, if an earlier release provisioned it, whose state directories lack them.
+        key_fingerprint: That of its category key, if it is known.
     """
 
     training: TrainingSettings
@@ -28,11 +30,20 @@ class ProvisionedRun(msgspec.Struct, frozen=True):
     round_count: int | None
     explicit_options: frozenset[str]
     coordinators: frozenset[str] = frozenset()
+    key_fingerprint: int | None = None
 
     @classmethod
-    def from_run(cls, run: RunConfig, explicit_options: Iterable[str] = ()) -> Self:
+    def from_run(
+        cls, run: RunConfig, authority_directory: Path, explicit_options: Iterable[str] = ()
+    ) -> Self:
         """Return the entry for bundles that have `run`."""
-        return cls(run.training, run.schema, run.rounds.count, frozenset(explicit_options))
+        return cls(
+            run.training,
+            run.schema,
+            run.rounds.count,
+            frozenset(explicit_options),
+            key_fingerprint=read_key_fingerprint(authority_directory),
+        )
 
 
 class _History(msgspec.Struct, frozen=True):

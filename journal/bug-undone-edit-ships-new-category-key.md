@@ -1,0 +1,17 @@
+# An undone edit overwrote the run's category key
+
+**Found by.** An independent tester of the category key (a model).
+
+**Symptom.** After a revocation, an edit of the seed was provisioned and undone. The bundles kept the new key, and
+overwrote the banks' only `category.key`. Emptying the state directories for the next run then made the export
+unusable.
+
+**Cause.** The first fix let clients find an earlier key in their state directories, and did not take the new one
+back.
+
+**Fix.** `runs.json` records each run's fingerprint. On a return to a run whose key no bundle has, the new key is set
+aside. Restoring the earlier key was rejected: the return may be a third run, whose key the departed bank must lack. A
+bank that has installed the edited bundle must still copy its key back.
+
+**Test.** `test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key` in
+`tests/provisioning/test_key_changes.py`.
