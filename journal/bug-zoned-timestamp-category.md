@@ -21,3 +21,6 @@ the earlier size, and stored models get the same samples. A model of e486f15, an
 **Tests.** `test_zoned_timestamps_are_one_category` and `test_zoned_timestamp_keeps_the_hash_of_stored_models` in
 `tests/data/test_unified_spellings.py`; `test_only_new_models_convert_a_timestamp_to_utc` and
 `test_held_out_rows_do_not_depend_on_the_text_of_a_timestamp` in `tests/training/test_stored_encodings.py`.
+
+**Second check.** An independent tester of this fix (a model) saw it merge the time slots `2024-03-01 10:00-11:00` and
+`2024-03-01 09:00-12:00`. That form is no longer read as a zone offset: `test_time_range_is_no_zone_offset`.

@@ -10,6 +10,7 @@ import pytest
 
 from fallowmere.data.columns import encode_categories, hash_categories
 from fallowmere.data.rows import Spelling, hash_category
+from fallowmere.data.spellings import convert_times_to_utc
 from fallowmere.data.tables import read_batches
 
 KEY = UUID("8f14e45f-ceea-467f-a0e6-1b2c3d4e5f60")
@@ -101,3 +102,8 @@ def test_zoned_timestamp_keeps_the_hash_of_stored_models(tmp_path, text):
 @pytest.mark.parametrize("spelling", Spelling)
 def test_decimal_id_keeps_all_its_digits(tmp_path, spelling):
     assert hash_value(tmp_path, Decimal("7" * 38), spelling) == hash_category("7" * 38, seed=0)
+
+
+def test_time_range_is_no_zone_offset():
+    texts = ["2024-03-01 10:00-11:00", "2024-03-01 09:00-12:00"]
+    assert convert_times_to_utc(texts) == texts

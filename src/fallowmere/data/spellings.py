@@ -30,6 +30,7 @@ _TIME = re.compile(
     r"(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d:\d\d:\d\d(?:\.\d+)?)(?:Z| UTC| ?\+00(?::?00)?)?", re.ASCII
 )
 _TIMESTAMP_START = r"^\d{4}[-/]\d\d[-/]\d\d[ Tt]\d\d:\d\d"
+_TIME_RANGE = re.compile(r" \d\d:\d\d ?- ?\d\d:\d\d$")
 _SECOND_FRACTION = re.compile(r"[.,](\d*[1-9])")
 
 
@@ -38,7 +39,7 @@ def convert_times_to_utc(texts: list[str]) -> list[str]:
     converted = texts.copy()
     is_timestamp = pc.match_substring_regex(pa.array(texts, pa.string()), _TIMESTAMP_START)
     for index in pc.indices_nonzero(is_timestamp).to_pylist():
-        if time := parse_timestamp(texts[index]):
+        if not _TIME_RANGE.search(texts[index]) and (time := parse_timestamp(texts[index])):
             # `datetime` would drop nanoseconds.
             fraction = f".{match[1]}" if (match := _SECOND_FRACTION.search(texts[index])) else ""
             with suppress(OverflowError):  # In UTC, the time is outside the years 1 to 9999.
