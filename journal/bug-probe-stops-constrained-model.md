@@ -8,7 +8,9 @@
 
 **Fix.** Parameters that the model rejects count as scores of zero, as NaN already did. Stored probes keep their values.
 
-**Cost.** If the model rejects all three sets, an edit that keeps its sizes goes unnoticed.
+**Second check.** An independent tester of that fix (a model) edited such a model, whose probe was all zeros, and `predict` gave wrong
+scores. Rejected parameters are now tried as absolute values first: `test_edit_of_a_model_that_rejects_negative_parameters_is_noticed`.
+If the model rejects those too, an edit that keeps its sizes goes unnoticed.
 
 **Test.** `test_model_that_rejects_random_parameters_trains` in `tests/training/test_custom_models.py`.
 

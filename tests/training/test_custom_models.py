@@ -12,6 +12,7 @@ from fallowmere.errors import InputError
 from fallowmere.models.pytorch import TorchModel
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.scorer import Scorer
+from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -76,6 +77,23 @@ def test_edited_model_of_the_same_size_is_refused(data_directory, tmp_path, monk
     monkeypatch.setattr(table_model.Encoder, "forward", lambda *arguments: forward(*arguments).relu())
     with pytest.raises(InputError, match="computes other scores"):
         use_stored_run()
+
+
+def test_edit_of_a_model_that_rejects_negative_parameters_is_noticed(data_directory, tmp_path, monkeypatch):
+    simulator = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache")
+    model, schema = simulator.learner.model, simulator.get_model().header.schema
+    score, forward = type(model).score, table_model.Encoder.forward
+
+    def score_within_domain(model, parameters, rows):
+        if parameters[ENCODER].min() < 0:
+            raise ValueError("a parameter is outside its domain")
+        return score(model, parameters, rows)
+
+    monkeypatch.setattr(type(model), "score", score_within_domain)
+    stored = ModelProbe(MODEL_NAME, model, schema).scores
+    monkeypatch.setattr(table_model.Encoder, "forward", lambda *arguments: -forward(*arguments))
+    with pytest.raises(InputError, match="computes other scores"):
+        ModelProbe(MODEL_NAME, model, schema).check_scores(stored)
 
 
 def test_model_that_rejects_random_parameters_trains(data_directory, tmp_path, monkeypatch):

@@ -51,9 +51,10 @@ class ModelProbe:
         return tuple(round(score, 6) for score in np.nan_to_num(np.concatenate(scores)).tolist())
 
     def _score_rows(self, parameters: Arrays, rows: Rows) -> Vector:
-        """Return zeros, as for NaN, if the model rejects `parameters`, such as a negative variance."""
-        with suppress(ValueError, RuntimeError, ArithmeticError, AssertionError, IndexError):
-            return self._model.score(parameters, rows)
+        """Use the absolute values of rejected `parameters`, such as variances, and then zero scores."""
+        for candidate in (parameters, {name: np.abs(block) for name, block in parameters.items()}):
+            with suppress(ValueError, RuntimeError, ArithmeticError, AssertionError, IndexError):
+                return self._model.score(candidate, rows)
         return np.zeros(_ROW_COUNT, np.float32)
 
     def check_scores(self, stored: ProbeScores) -> None:
