@@ -55,6 +55,8 @@ class Consortium(Deployment):
         """Start the servers and `banks`, and return once those banks have the final model."""
         self.start_members(*self.servers, *banks)
         assert await self.wait_for_exit(*banks) == [0] * len(banks), self.read_output(banks[0])
+        # A short run can end before an aggregator that it does not need has started.
+        await self.wait_until(lambda: all(self.get_state_directory(name).exists() for name in self.servers))
 
     def read_output(self, name):
         return (self.get_bundle(name) / "output.log").read_text()
