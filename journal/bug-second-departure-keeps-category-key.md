@@ -12,3 +12,6 @@ which told a new run, omits `warm_start`.
 
 **Test.** `test_bank_that_leaves_a_second_time_lacks_the_next_category_key` and the test after it, in
 `tests/provisioning/test_key_changes.py`.
+
+**Second check.** The same tester showed that undoing a mistaken `warm_start` then replaced the key. A return to settings that were
+provisioned before now keeps it.

@@ -122,9 +122,21 @@ def test_bank_that_leaves_a_second_time_lacks_the_next_category_key(output):
     assert key not in (None, load_member(output, "bank-a").load_category_key())
 
 
-def test_run_that_only_drops_its_warm_start_gets_a_new_category_key(output):
+@pytest.mark.parametrize("is_undone_edit", [False, True])
+def test_dropped_warm_start_replaces_the_category_key_only_for_a_new_run(output, is_undone_edit):
+    fingerprint = load_member(output, "bank-a").load_category_key().fingerprint if is_undone_edit else None
     provision(create_run(banks=("bank-a",), training=TrainingSettings(warm_start="/model")), output)
-    assert provision(create_run(banks=("bank-a",)), output).has_replaced_category_key
+    result = provision(create_run(banks=("bank-a",)), output, run_key_fingerprint=fingerprint)
+    assert result.has_replaced_category_key != is_undone_edit
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undone edit looks like a third run")
+def test_undone_edit_of_the_training_settings_restores_the_category_key(output):
+    key = load_member(output, "bank-a").load_category_key()
+    revoke_members(output, ["bank-b"])
+    provision(create_run(training=TrainingSettings(seed=1)), output)
+    provision(create_run(), output, run_key_fingerprint=key.fingerprint)
+    assert load_member(output, "bank-a").load_category_key() == key
 
 
 def test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key(output, tmp_path):

@@ -125,7 +125,11 @@ def provision(
         authority.departed_serials &= departed_serials
         had_key = (authority_directory / FINGERPRINT_FILE_NAME).exists()
         is_key_exposed = had_key and departed_serials - authority.departed_serials
-        if is_key_exposed and not replaces_category_key and _is_new_cold_start(output_directory, run):
+        if (
+            is_key_exposed
+            and not replaces_category_key
+            and _is_new_cold_start(output_directory, run, run_key_fingerprint is not None)
+        ):
             copies = (output_directory / BUNDLES_DIRECTORY_NAME).glob(f"*/{CATEGORY_KEY_FILE_NAME}")
             check_key_is_replaceable(authority_directory, copies)
             replaces_category_key = True
@@ -164,13 +168,15 @@ def provision(
     )
 
 
-def _is_new_cold_start(output_directory: Path, run: RunConfig) -> bool:
+def _is_new_cold_start(output_directory: Path, run: RunConfig, was_provisioned: bool) -> bool:
     """Return whether `run` cannot continue the run that was provisioned last, and needs nothing of it."""
     path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
     if run.training.warm_start or not path.exists():
         return False
     previous = load_run(path)
-    return bool(previous.training.warm_start) or previous.get_policy().job != run.get_policy().job
+    # Otherwise a `warm_start` that was added by mistake is being removed.
+    drops_warm_start = bool(previous.training.warm_start) and not was_provisioned
+    return drops_warm_start or previous.get_policy().job != run.get_policy().job
 
 
 def _check_authority_is_present(output_directory: Path) -> None:
