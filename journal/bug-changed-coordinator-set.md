@@ -22,3 +22,8 @@ name now needs the override.
 **Second check.** Another independent tester (a model) lost the same rounds by upgrading and shrinking the set in one stop. `provision`
 now refuses another list for a run that an earlier release provisioned last. It cannot see an edit of a bundle by hand, nor whether the
 coordinators were started between two of its calls. Test: `test_upgrade_keeps_the_coordinators_that_no_state_directory_has_recorded`.
+
+**Third check.** That tester then lost the rounds with two calls of `provision`. A directory without a list is now refused if its witness names a
+peer that is no longer configured: `test_directory_of_an_earlier_release_loses_no_peer`. After a reboot there is no witness, but then all three
+must meet, and one of them has every round of five. Open: shrinking to one lagging replica after a reboot. A backup from before a change of the
+set is refused too; the replica catches up from an empty directory instead.

@@ -1,10 +1,14 @@
 """A stored run keeps its set of coordinators."""
 
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.coordinator.replica_set import REPLICA_SET_FILE_NAME, bind_replica_set
 from fallowmere.errors import InputError
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
+from fallowmere.replication.mirror_state import MirrorState
+from fallowmere.replication.reports import PeerIncarnation
+from fallowmere.replication.witness import Witness, get_witness_path
 
 
 @pytest.mark.parametrize("names", ["a", "abd", "abcde"])
@@ -18,6 +22,24 @@ def test_set_changes_only_before_the_first_round_or_under_the_override(tmp_path,
     bind_replica_set(tmp_path, names, is_forced=True)
     with pytest.raises(InputError, match="lists a, b, c"):
         bind_replica_set(tmp_path, "abc", is_forced=False)
+
+
+NO_WITNESS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names the peers")
+
+
+@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=NO_WITNESS)])
+def test_directory_of_an_earlier_release_loses_no_peer(tmp_path, monkeypatch, is_rebooted):
+    monkeypatch.setattr("fallowmere.replication.witness.WITNESS_DIRECTORY", tmp_path)
+    (tmp_path / COMMIT_FILE_NAME).write_text("record\n")
+    witness = Witness(get_witness_path(tmp_path), MirrorState())
+    witness.record_lineage(replace(witness.lineage, peers=dict.fromkeys("bc", PeerIncarnation("1", True))))
+    witness.start_recording()
+    witness.close()
+    if is_rebooted:
+        get_witness_path(tmp_path).unlink()
+    with pytest.raises(InputError, match="has the coordinators b, c, but"):
+        bind_replica_set(tmp_path, "a", is_forced=False)
+    bind_replica_set(tmp_path, "abc", is_forced=False)
 
 
 def test_damaged_file_is_replaced(tmp_path):

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from fallowmere.config import CoordinatorConfig
 from fallowmere.monitoring.live_run import CACHE_FILE_NAME, LiveRun
 from fallowmere.monitoring.servers import ServerHealth, ServerReport
 from fallowmere.protocol.settings import RoundSettings
@@ -55,16 +56,25 @@ async def test_damaged_or_unwritable_cache_is_ignored(tmp_path):
         assert observation.history.committed_rounds == 3
 
 
-@pytest.mark.parametrize(("head_round", "is_finished"), [(24, True), (23, True), (5, False)])
-async def test_run_is_not_finished_after_a_restore_that_has_no_leader_yet(tmp_path, head_round, is_finished):
+MINORITY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one replica may only be lagging")
+
+
+@pytest.mark.parametrize(
+    ("head_round", "answer_count", "is_finished"),
+    [(24, 3, True), (23, 3, True), (5, 2, False), pytest.param(5, 1, False, marks=MINORITY)],
+)
+async def test_run_is_not_finished_after_a_restore_that_has_no_leader_yet(
+    tmp_path, head_round, answer_count, is_finished
+):
     monitor = ScriptedMonitor(tmp_path, create_records(24))
-    run = monitor.operator.run = create_run(rounds=RoundSettings(count=24))
+    coordinators = tuple(CoordinatorConfig(name=name, host=f"{name}.example", port=1) for name in "abc")
+    run = monitor.operator.run = create_run(rounds=RoundSettings(count=24), coordinators=coordinators)
     await LiveRun(monitor).fetch_observation()
 
     async def fetch_reports():
         return [
             ServerReport(ServerHealth(server.name, Role.COORDINATOR, False, head_round, ""))
-            for server in run.coordinators
+            for server in run.coordinators[:answer_count]
         ]
 
     monitor.fetch_reports = fetch_reports

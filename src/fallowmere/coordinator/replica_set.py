@@ -10,6 +10,7 @@ from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.hashing import compute_digest
 from fallowmere.replication.commit_log import has_records
+from fallowmere.replication.witness import get_witness_path, read_peer_names
 
 REPLICA_SET_FILE_NAME = "replicas.json"
 
@@ -20,6 +21,8 @@ def bind_replica_set(state_directory: Path, names: Iterable[str], is_forced: boo
     stored = _read_names(path)
     if stored == configured:
         return
+    # Without a witness, all configured replicas must meet, and any three of five have every round.
+    stored = stored or sorted(read_peer_names(get_witness_path(state_directory)).difference(configured))
     if stored and has_records(state_directory) and not is_forced:
         raise InputError(
             f"{state_directory}: the stored run has the coordinators {', '.join(stored)}, but "

@@ -38,6 +38,14 @@ def get_witness_path(state_directory: Path) -> Path:
     return WITNESS_DIRECTORY / f"fallowmere-witness-{digest[:32]}"
 
 
+def read_peer_names(path: Path) -> set[str]:
+    """Return the peers that the replica's previous process had seen, or none without a witness at `path`."""
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        if path.lstat().st_uid == os.geteuid():
+            return set(msgspec.json.decode(path.read_bytes(), type=_Content).lineage.peers)
+    return set()
+
+
 class Witness:
     """The witness file of one process, whose mirror was opened at `state`. Any thread may call it."""
 
