@@ -20,6 +20,7 @@ refuses every model whose run began with that release: `test_new_export_is_not_e
 **Fourth fix.** An independent tester of that fix (a model) got 0.90 against 0.30 from a warm start of such a baseline. A warm start now
 marks its scaling, and `--data` refuses it and its descendants: `test_warm_start_from_a_baseline_is_not_evaluated_on_rows_that_it_has_fitted`.
 A warm start from that release's default algorithm showed no inflation, and is still accepted. So is one that an earlier release began,
-which has no mark.
+which has no mark. The first version also marked a coordinator's export of a new baseline, whose vocabulary is encrypted; an independent
+tester (a model) found that.
 
 **Test.** `test_evaluation_omits_equal_rows_that_the_released_model_has_fitted` in `tests/serving/test_released_export.py`.

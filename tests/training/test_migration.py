@@ -23,6 +23,9 @@ from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.row_values import RowValues
 from fallowmere.serving.export import export_model, load_export
+from fallowmere.training.blobs import read_model_blob
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.simulator import Simulator
 from tests.support.commands import run_command
 from tests.support.stored_runs import extract_fixture
 from tests.support.tables import replace_column
@@ -138,3 +141,13 @@ def test_uploads_of_a_resumed_run_have_no_row_of_a_category_table():
             for values in tables:
                 assert isinstance(values, RowValues)
                 assert not len(values.indices)
+
+
+def test_encrypted_export_of_a_new_baseline_is_not_taken_for_format_version_one():
+    settings = TrainingSettings(algorithm="fedbioacc", local_steps=1)
+    first = Simulator(settings, Path("data"), Path("cache"))
+    first.run_round(first.bank_ids)
+    export_model(read_model_blob(first.server.export_model(first.state)), None, Path("start"))
+    second = Simulator(replace(settings, warm_start="start/model.safetensors"), Path("data"), Path("cache"))
+    second.run_round(second.bank_ids)
+    assert second.get_model().scaling.fitted_held_out_rows is None

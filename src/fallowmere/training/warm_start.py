@@ -14,7 +14,7 @@ from fallowmere.data.scaling import (
     create_identity_scaling,
 )
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import ALIASES, HASHES, Vocabulary
+from fallowmere.data.vocabulary import ALIASES, HASHES, TOKENS, Vocabulary
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import ModelSize
@@ -134,6 +134,7 @@ def _read_tensors(path: str, schema: Schema) -> Arrays:
                 f"warm_start {path} was trained with {role} = {getattr(exported, role)}, "
                 f"but the schema has {getattr(schema, role)}"
             )
-    if SCALING_PREFIX + HASHES not in tensors and settings.get("algorithm", "default") != "default":
+    has_vocabulary = any(SCALING_PREFIX + name in tensors for name in (HASHES, TOKENS))
+    if not has_vocabulary and settings.get("algorithm", "default") != "default":
         tensors[SCALING_PREFIX + FITTED_HELD_OUT_ROWS] = np.ones(1, np.float32)
     return tensors
