@@ -62,6 +62,17 @@ def test_random_sources_have_no_assignment(tmp_path, has_legitimate_sources):
     assert estimate_source_assignment(bank, MAX_SOURCE_COUNT) is None
 
 
+def test_few_trusted_frauds_show_most_partitions_by_amount(tmp_path):
+    directory = write_consortium(tmp_path / "data", 0, [-6] * 12, (30_000, 600, 1))
+    for path in directory.glob("*/train.parquet"):
+        table = pq.read_table(path)
+        sources = np.where(table["label"].to_numpy(), table["n0"].to_numpy() > 2, 2)
+        pq.write_table(pa.table(table.to_pydict() | {"source": sources}), path)
+    simulator = run_simulator(directory, 1)
+    banks = [client.open_bank(simulator.get_model().scaling) for client in simulator.clients.values()]
+    assert sum(estimate_source_assignment(bank, MAX_SOURCE_COUNT) is not None for bank in banks) >= 9
+
+
 def test_source_of_only_false_labels_gives_no_assignment(tmp_path):
     directory = write_consortium(tmp_path / "data", 0, [-6], (30_000, 4000, 1))
     path = directory / "bank-0" / "train.parquet"

@@ -228,13 +228,10 @@ class FraudObjective:
         problem = create_unlabelled_problem(noisy, rows, outputs.logits, outputs.features, point)
         logits, probabilities = problem.evaluate(self._own).predict_fraud_labels()
         start = len(rows) - len(trusted.rows)
-        logit_gradient = trusted.compute_gradient(
-            self._fit.compute_fraud_logits(outputs, self._own)[start:],
-            trusted.rows.label,
-            self._fit.precision,
-        )
+        trusted_logits = self._fit.compute_fraud_logits(outputs, self._own)[start:]
+        logit_gradient = trusted.compute_gradient(trusted_logits, trusted.rows.label, self._fit.precision)
         features = outputs.features[:-1, start:]
-        share = NOISE_SHARE * trusted.compute_signal_share(features * logit_gradient)
+        share = NOISE_SHARE * trusted.compute_signal_share(features, trusted_logits, logit_gradient)
         logit_gradient *= share / self._trusted_scale
         return _SourceGradients(
             differentiate_uncorrected_loss(noisy, trusted, logits, probabilities, outputs.embedding_indices),

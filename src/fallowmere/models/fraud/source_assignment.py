@@ -141,8 +141,18 @@ def _is_partition(table: _ContingencyTable, legitimate: Rows, trusted_frauds: Ro
         if np.average(is_restricted, weights=table.counts.sum(axis=1)) >= MIN_RESTRICTED_SHARE:
             return True
     trusted_counts = table.count_rows(trusted_frauds)
-    lower_counts = np.maximum(np.sqrt(trusted_counts) - 1, 0) ** 2  # Two standard errors lower.
-    is_restricted = table.find_absent_cells(lower_counts / max(len(trusted_frauds), 1)).any(axis=1)
+
+    def bound_shares(counts: Keys) -> NDArray[np.float64]:
+        """Return the shares of the trusted frauds, two standard errors lower."""
+        return np.asarray(np.maximum(np.sqrt(counts) - 1, 0) ** 2 / max(len(trusted_frauds), 1))
+
+    is_restricted = table.find_absent_cells(bound_shares(trusted_counts)).any(axis=1)
+    # Few trusted frauds rarely share a key, so the keys that lack a source also count together.
+    is_sparse = table.expected >= MIN_ABSENT_COUNT * table.counts + 1
+    expected = table.counts.sum(axis=1) * bound_shares(is_sparse @ trusted_counts)
+    is_restricted |= expected >= MIN_ABSENT_COUNT * (
+        (table.counts * is_sparse).sum(axis=1) + is_sparse.sum(axis=1) ** 0.5 + 1
+    )
     fraud_counts = table.counts / table.counts.sum(axis=0) @ trusted_counts
     return bool(fraud_counts @ is_restricted > MIN_RESTRICTED_SHARE * fraud_counts.sum())
 

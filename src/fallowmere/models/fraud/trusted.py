@@ -9,7 +9,7 @@ from fallowmere.models.fraud.sampling import LEGITIMATE_MASS
 from fallowmere.models.stratified import apply_sigmoid
 
 MAX_CLASS_ROW_COUNT = 1000
-HALF_SIGNAL_COUNT = 5  # With this many frauds, the variance is so uncertain that half of a signal counts.
+MIN_SIGNAL_COUNT = 5  # With at most this many frauds, the variance is so uncertain that no signal counts.
 
 
 class TrustedSample:
@@ -35,12 +35,21 @@ class TrustedSample:
         weights: Vector = np.where(labels, np.float32(1), np.float32(weight))
         return weights * (apply_sigmoid(logits) - labels)
 
-    def compute_signal_share(self, terms: Matrix) -> float:
-        """Return the share of the squared norm of the sum of `terms` [entry, row] that is not sampling noise.
+    def compute_signal_share(self, features: Matrix, logits: Vector, gradient: Vector) -> float:
+        """Return the share of the squared norm of `features @ gradient` that is not sampling noise.
 
         It is the positive-part James-Stein factor. The sample must not be empty.
         """
-        classes = np.split(terms, [int(self.fraud_count)], axis=1)
-        variance = sum(float(part.var(axis=1).sum()) * part.shape[1] for part in classes)
-        share = max(1 - variance / (float(np.square(terms.sum(axis=1)).sum()) + 1e-30), 0)
-        return share * self.fraud_count / (self.fraud_count + HALF_SIGNAL_COUNT)
+        count = int(self.fraud_count)
+        fraud_variance, legitimate_variance = (
+            float(part.var(axis=1).sum()) * part.shape[1]
+            for part in np.split(features * gradient, [count], axis=1)
+        )
+        # A few frauds lack the rare kinds, so the frauds that the model expects bound their variance.
+        residuals = np.maximum(apply_sigmoid(-logits[count:]), 1e-6)
+        masses, terms = gradient[count:] / residuals, features[:, count:] * residuals
+        mean = terms @ masses / max(float(masses.sum()), 1e-30)
+        expected_variance = float(np.square(terms - mean[:, None]).sum(axis=0) @ masses)
+        variance = max(fraud_variance, expected_variance) + legitimate_variance
+        share = max(1 - variance / (float(np.square(features @ gradient).sum()) + 1e-30), 0)
+        return share * max(1 - MIN_SIGNAL_COUNT / count, 0)
