@@ -15,3 +15,6 @@ bank that has installed the edited bundle must still copy its key back.
 
 **Test.** `test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key` in
 `tests/provisioning/test_key_changes.py`.
+
+**Second check.** Another independent tester (a model) lost the key by adding a forgotten `warm_start` in a second `provision`. That now
+sets the new key aside too. If other settings change at the same time, it looks like a further run, and the new key stays.

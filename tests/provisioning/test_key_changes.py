@@ -139,9 +139,10 @@ def test_undone_edit_of_the_training_settings_restores_the_category_key(output):
     assert load_member(output, "bank-a").load_category_key() == key
 
 
-def test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key(output, tmp_path):
-    def provision_seed(seed):
-        run = create_run(banks=("bank-a",), training=TrainingSettings(seed=seed))
+@pytest.mark.parametrize("correction", [(0, None), (1, "/model")], ids=["undone", "forgotten_warm_start"])
+def test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key(output, tmp_path, correction):
+    def provision_seed(seed, warm_start=None):
+        run = create_run(banks=("bank-a",), training=TrainingSettings(seed=seed, warm_start=warm_start))
         (tmp_path / "run.toml").write_bytes(encode_toml(run))
         return run_command("provision", tmp_path / "run.toml", "--output", output)
 
@@ -149,7 +150,7 @@ def test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key(output, t
         path.unlink()
     assert "a new category.key" in provision_seed(1)
     for _ in range(2):
-        assert "bank-b may still hold it" in provision_seed(0)
+        assert "bank-b may still hold it" in provision_seed(*correction)
         assert not list(output.glob("bundles/*/category.key"))
     assert "a new category.key" in provision_seed(2)
     assert load_member(output, "bank-a").load_category_key()

@@ -48,7 +48,10 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
             describe_settings(new_run.training, run.schema),
         )
         note = f"These bundles are for a new run, which needs empty state directories: {differences}."
-        return CompletedRun(new_run, note)
+        # A `warm_start` that was forgotten in the latest bundles needs the key of the run before them.
+        cold_training = replace(new_run.training, warm_start=None)
+        fingerprints = (entry.key_fingerprint for entry in history if entry.training != cold_training)
+        return CompletedRun(new_run, note, next(fingerprints, None) if run.training.warm_start else None)
     if (names := matches[0].coordinators) and names != _get_coordinator_names(run):
         raise InputError(
             f"an earlier release provisioned this run for the coordinators {', '.join(sorted(names))}, and "
