@@ -20,3 +20,7 @@ its rate. A bank with almost no trusted frauds still finds no partition.
 
 **Test.** `test_few_trusted_frauds_show_most_partitions_by_amount` in `tests/models/test_source_assignment.py`, and
 `tests/models/test_trusted_signal.py`.
+
+**Wrong guess.** In 8 further runs the second script failed once, and the code before the new error model also gave a tenth of the rate in
+1 of 20 runs. So that model is not its cause, or not the only one. A single source's false positives and a safe group's frauds are
+the same labels, and 200 trusted rows cannot separate them. That stays open.
