@@ -17,7 +17,7 @@ def test_set_changes_only_before_the_first_round_or_under_the_override(tmp_path,
     bind_replica_set(tmp_path, "abc", is_forced=False)
     (tmp_path / COMMIT_FILE_NAME).write_text("record\n")
     bind_replica_set(tmp_path, "cba", is_forced=False)
-    with pytest.raises(InputError, match="has the coordinators a, b, c, but"):
+    with pytest.raises(InputError, match="coordinators include a, b, c, but"):
         bind_replica_set(tmp_path, names, is_forced=False)
     bind_replica_set(tmp_path, names, is_forced=True)
     with pytest.raises(InputError, match="lists a, b, c"):
@@ -37,7 +37,7 @@ def test_directory_of_an_earlier_release_loses_no_peer(tmp_path, monkeypatch, is
     witness.close()
     if is_rebooted:
         get_witness_path(tmp_path).unlink()
-    with pytest.raises(InputError, match="has the coordinators b, c, but"):
+    with pytest.raises(InputError, match="coordinators include b, c, but"):
         bind_replica_set(tmp_path, "a", is_forced=False)
     bind_replica_set(tmp_path, "abc", is_forced=False)
 

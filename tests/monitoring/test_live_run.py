@@ -61,7 +61,7 @@ MINORITY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one rep
 
 @pytest.mark.parametrize(
     ("head_round", "answer_count", "is_finished"),
-    [(24, 3, True), (23, 3, True), (5, 2, False), pytest.param(5, 1, False, marks=MINORITY)],
+    [(24, 3, True), (23, 3, True), (5, 3, False), (5, 2, False), pytest.param(5, 1, False, marks=MINORITY)],
 )
 async def test_run_is_not_finished_after_a_restore_that_has_no_leader_yet(
     tmp_path, head_round, answer_count, is_finished

@@ -25,7 +25,7 @@ def bind_replica_set(state_directory: Path, names: Iterable[str], is_forced: boo
     stored = stored or sorted(read_peer_names(get_witness_path(state_directory)).difference(configured))
     if stored and has_records(state_directory) and not is_forced:
         raise InputError(
-            f"{state_directory}: the stored run has the coordinators {', '.join(stored)}, but "
+            f"{state_directory}: the stored run's coordinators include {', '.join(stored)}, but "
             f"{RUN_FILE_NAME} lists {', '.join(configured)}. That change could lose committed rounds. "
             'Restore the list, or follow "Change the set of coordinators" in docs/recovery.md. '
             "A new run needs an empty state directory"
