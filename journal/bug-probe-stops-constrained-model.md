@@ -10,7 +10,8 @@
 
 **Second check.** An independent tester of that fix (a model) edited such a model, whose probe was all zeros, and `predict` gave wrong
 scores. Rejected parameters are now tried as absolute values first: `test_edit_of_a_model_that_rejects_negative_parameters_is_noticed`.
-If the model rejects those too, an edit that keeps its sizes goes unnoticed.
+Another tester (a model) showed the same for a square root, which gives NaN; that is retried too, and stored zeros are not compared.
+If the model rejects the absolute values too, an edit that keeps its sizes goes unnoticed.
 
 **Test.** `test_model_that_rejects_random_parameters_trains` in `tests/training/test_custom_models.py`.
 

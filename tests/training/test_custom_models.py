@@ -79,13 +79,18 @@ def test_edited_model_of_the_same_size_is_refused(data_directory, tmp_path, monk
         use_stored_run()
 
 
-def test_edit_of_a_model_that_rejects_negative_parameters_is_noticed(data_directory, tmp_path, monkeypatch):
+@pytest.mark.parametrize("returns_nan", [False, True])
+def test_edit_of_a_model_that_rejects_negative_parameters_is_noticed(
+    data_directory, tmp_path, monkeypatch, returns_nan
+):
     simulator = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache")
     model, schema = simulator.learner.model, simulator.get_model().header.schema
     score, forward = type(model).score, table_model.Encoder.forward
 
     def score_within_domain(model, parameters, rows):
         if parameters[ENCODER].min() < 0:
+            if returns_nan:
+                return np.full(len(rows), np.nan, np.float32)
             raise ValueError("a parameter is outside its domain")
         return score(model, parameters, rows)
 

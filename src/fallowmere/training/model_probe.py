@@ -51,17 +51,20 @@ class ModelProbe:
         return tuple(round(score, 6) for score in np.nan_to_num(np.concatenate(scores)).tolist())
 
     def _score_rows(self, parameters: Arrays, rows: Rows) -> Vector:
-        """Use the absolute values of rejected `parameters`, such as variances, and then zero scores."""
+        """Where `parameters` give an error or NaN, as a negative variance does, use their absolute values."""
+        scores: Vector = np.full(_ROW_COUNT, np.nan, np.float32)
         for candidate in (parameters, {name: np.abs(block) for name, block in parameters.items()}):
             with suppress(ValueError, RuntimeError, ArithmeticError, AssertionError, IndexError):
-                return self._model.score(candidate, rows)
-        return np.zeros(_ROW_COUNT, np.float32)
+                scores = np.where(np.isnan(scores), self._model.score(candidate, rows), scores)
+        return scores
 
     def check_scores(self, stored: ProbeScores) -> None:
         """Raise `InputError` if the code that gave `stored` computed another function."""
         if stored is UNSET or self.scores is UNSET:
             return
-        if np.count_nonzero(np.abs(np.subtract(self.scores, stored)) > _TOLERANCE) > _MAX_OUTLIER_COUNT:
+        # A stored zero may stand for NaN.
+        differences = np.abs(np.subtract(self.scores, stored))[np.array(stored) != 0]
+        if np.count_nonzero(differences > _TOLERANCE) > _MAX_OUTLIER_COUNT:
             raise InputError(
                 f"model {self._name!r} computes other scores from equal parameters than when its run began; "
                 "restore the code that it was trained with, or start a new run"
