@@ -52,6 +52,20 @@ The same sizes, with 60 test frauds at each bank.
 With mostly false labels at four banks (seeds 21-30, both heads), the delivered model had 0.94-1.0 of the true model's AP, and 0.82-1.0 in
 round 25. A bank without trusted rows predicted 0.83-1.37 times its frauds.
 
+## bedaaac against 9d71605, seeds 41-43
+
+| Regime | Private heads | Global head |
+| --- | --- | --- |
+| clean | +0.1% | -0.2% |
+| conflicting | +0.9% | -0.7% |
+| corrupted | +2.4% | +0.6% |
+| disputed | -2.0% | -4.3% |
+| drifting | -2.5% | +0.2% |
+| irregular | -3.9% | -3.2% |
+| misconfigured | -1.6% | +1.6% |
+| typical | -1.9% | -0.7% |
+| wide | +5.0% | +7.2% |
+
 ## The global head against 8a9433c
 
 The project lead (a model) had found AP 6-9% below that of 8a9433c on three consortia of 60 small banks. That did not repeat on
@@ -69,7 +83,7 @@ rounds, and falls as AP on the 19 trusted frauds reaches 1. With FedBiO's `embed
 - With 300 trusted rows, a baseline predicts 0.2 to 2.6 times a bank's frauds. It has no other unfitted rows to calibrate on.
 - The late overfitting of tables in [bug-source-weights-ignore-noise.md](bug-source-weights-ignore-noise.md).
 
-In round 25 of 67, a bank without trusted rows can predict 1.26 times its frauds, where 9d71605 gave 1.12 with other BLAS kernels. That case of
-`test_calibrated_scores_sum_to_the_number_of_frauds` is now expected to fail. The converged model is tested with the same tolerance.
+In round 25 of 67, a bank without trusted rows predicted 1.26 times its frauds, where 9d71605 gave 1.12 with other BLAS kernels. That case of
+`test_calibrated_scores_sum_to_the_number_of_frauds` was expected to fail until 2a39a50.
 
 With 430 columns instead of 17 on ten banks, three runs of 25 rounds kept 41%, 73% and 66% of the AP. The cause of the first was not found.
