@@ -12,6 +12,7 @@ from fallowmere.data.columns import encode_categories, hash_categories
 from fallowmere.data.rows import Spelling, hash_category
 from fallowmere.data.spellings import convert_times_to_utc
 from fallowmere.data.tables import read_batches
+from fallowmere.errors import InputError
 
 KEY = UUID("8f14e45f-ceea-467f-a0e6-1b2c3d4e5f60")
 TIME = datetime.datetime(2024, 3, 1, 10, 45, tzinfo=datetime.UTC)
@@ -107,3 +108,28 @@ def test_decimal_id_keeps_all_its_digits(tmp_path, spelling):
 def test_time_range_is_no_zone_offset():
     texts = ["2024-03-01 10:00-11:00", "2024-03-01 09:00-12:00"]
     assert convert_times_to_utc(texts) == texts
+
+
+@pytest.mark.parametrize("character", "\u200c\u200d\u202a\u202c\u2066\u2069\u061c\u180e\u2063", ids=ascii)
+def test_format_characters_are_removed_except_for_stored_models(tmp_path, character):
+    for text in ("Shop 1", "Café", "2024-03-01 11:45:00+01:00"):
+        padded = f"{character} {text[:2]}{character}{text[2:]}{character}"
+        assert hash_value(tmp_path, padded) == hash_value(tmp_path, text)
+    assert hash_value(tmp_path, f"a{character}", Spelling.UNIFIED) == hash_category(f"a{character}", seed=0)
+
+
+def encode_ids(tmp_path, ids):
+    (tmp_path / "table.csv").write_text("x\ty\n" + "".join(f"{value}\t1\n" for value in ids))
+    [batch] = read_batches(tmp_path / "table.csv", ["x"])
+    return encode_categories(batch, "x")[0]
+
+
+@pytest.mark.parametrize("fraction", [".0", ",0", ".000000"])
+@pytest.mark.parametrize("first_id", [2**53 + 8, 9276000000168504, -9276000000168504, 2**60])
+def test_ids_with_a_zero_fraction_are_refused_only_if_float64_rounded_them(tmp_path, first_id, fraction):
+    ids = range(first_id, first_id + 4)
+    assert encode_ids(tmp_path, [f"{value}{fraction}" for value in ids]) == [str(value) for value in ids]
+    rounded = [f"{float(value):.0f}{fraction}" for value in (2**53 - 1, *ids)]
+    assert encode_ids(tmp_path, rounded[:1]) == [str(2**53 - 1)]
+    with pytest.raises(InputError, match="float64 rounds ids"):
+        encode_ids(tmp_path, rounded)

@@ -28,6 +28,14 @@ _SPREADSHEET_ROUNDING = re.compile(r"\d(\.\d{1,5})?E\+(1[1-9]|[2-9]\d)")
 # What `%g` and `%e` write. A short form of a small number, such as 2.5e+07, is a round value and no id.
 _PRINTF_FORM = re.compile(r"-?\d\.(\d{5,}[eE]\+\d\d|\d+[eE]\+(1[1-9]|[2-9]\d))", re.ASCII)
 _MAX_EXACT_FLOAT = 2**53
+_LONG_WHOLE_NUMBER = re.compile(r"-?[1-9]\d{15,}\.0+", re.ASCII)
+_ABOVE_MAX_EXACT_FLOAT = "|".join(
+    rf"{str(_MAX_EXACT_FLOAT)[:index]}[{int(digit) + 1}-9]\d{{{14 - index}}}"
+    for index, digit in enumerate(str(_MAX_EXACT_FLOAT)[:-1])
+    if digit != "9"
+)
+# No float64 above `_MAX_EXACT_FLOAT` is odd.
+_LONG_ODD_NUMBER = rf"^-?([1-9]\d{{15,}}|{_ABOVE_MAX_EXACT_FLOAT})[13579][.,]0+$"
 IPV4_ADDRESS = re.compile(r"(25[0-5]|2[0-4]\d|1?\d?\d)(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3}", re.ASCII)
 # Digits with thousands points that are no IPv4 address.
 _POINT_GROUPED_ID = (
@@ -105,6 +113,8 @@ def _normalize_text(index: int, text: str, name: str, marks: DecimalMarks | None
             raise TextValueError(index, "an id with all its digits, not one that a spreadsheet has rounded")
         if _PRINTF_FORM.fullmatch(text):
             _check_digit_count(index, Decimal(text), name, marks)
+        if _LONG_WHOLE_NUMBER.fullmatch(text):
+            _check_float_text(index, Decimal(text), name, marks)
     if _SCIENTIFIC.fullmatch(text):
         if abs(Decimal(text)) > _MAX_EXACT_FLOAT:
             raise TextValueError(
@@ -120,6 +130,15 @@ def _check_digit_count(index: int, value: Decimal, name: str, marks: DecimalMark
     longer_value = rf"^-?(\d{{{count + 1},}}([.,]0*)?|\d[.,]\d{{{count},}}[eE][-+]?\d+)$"
     if count <= value.adjusted() and not marks.has_value(name, longer_value):
         raise TextValueError(index, f"an id with all its digits, not one that is rounded to {count}")
+
+
+def _check_float_text(index: int, value: Decimal, name: str, marks: DecimalMarks) -> None:
+    """Raise if `value` may be a rounded float64, unless the column `name` has an id that cannot be one."""
+    is_large_float = abs(value) > _MAX_EXACT_FLOAT and float(value) == value
+    if is_large_float and not marks.has_value(name, _LONG_ODD_NUMBER):
+        raise TextValueError(
+            index, f"an id exported as an integer or text, since float64 rounds ids above {_MAX_EXACT_FLOAT}"
+        )
 
 
 def trim_fraction(text: str) -> str:

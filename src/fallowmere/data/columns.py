@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fallowmere.data.categories import format_categories, is_uuid_type
 from fallowmere.data.rows import ROUNDED_NULL_CODES, Spelling, hash_category
-from fallowmere.data.spellings import convert_times_to_utc, unify_spellings
+from fallowmere.data.spellings import convert_times_to_utc, remove_format_characters, unify_spellings
 from fallowmere.data.tables import Batch
 from fallowmere.data.text_numbers import TextValueError, parse_numbers
 from fallowmere.data.version_one_categories import format_version_one_categories
@@ -152,7 +152,7 @@ def _list_spellings(batch: Batch, name: str, values: pa.Array) -> Iterator[list[
         return
     yield (texts := format_categories(values, name, marks))
     yield (texts := unify_spellings(texts, values, name, marks, is_uuid_type(batch.columns[name].type)))
-    yield convert_times_to_utc(texts)
+    yield convert_times_to_utc(remove_format_characters(texts))
 
 
 def get_scalar_column(batch: Batch, name: str) -> pa.Array:

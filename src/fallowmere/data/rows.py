@@ -26,7 +26,7 @@ class Spelling(IntEnum):
     VERSION_ONE = 0  # `format_version_one_categories`
     FORMATTED = 1  # `format_categories`
     UNIFIED = 2  # FORMATTED, then `unify_spellings`
-    CURRENT = 3  # UNIFIED, then `convert_times_to_utc`
+    CURRENT = 3  # UNIFIED, then `remove_format_characters` and `convert_times_to_utc`
 
 
 def hash_category(text: str, seed: int) -> int:

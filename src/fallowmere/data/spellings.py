@@ -31,6 +31,8 @@ _TIME = re.compile(
 )
 _TIMESTAMP_START = r"^\d{4}[-/]\d\d[-/]\d\d[ Tt]\d\d:\d\d"
 _TIME_RANGE = re.compile(r" \d\d:\d\d ?- ?\d\d:\d\d$")
+# The Unicode category Cf would change with the version of Arrow.
+_FORMAT_CHARACTER = "[\u061c\u180e\u200c\u200d\u202a-\u202e\u2061-\u2064\u2066-\u206f]"
 _SECOND_FRACTION = re.compile(r"[.,](\d*[1-9])")
 
 
@@ -46,6 +48,17 @@ def convert_times_to_utc(texts: list[str]) -> list[str]:
                 utc_time = time.astimezone(UTC).replace(microsecond=0, tzinfo=None)
                 converted[index] = f"{utc_time}{fraction}".removesuffix(" 00:00:00")
     return converted
+
+
+def remove_format_characters(texts: list[str]) -> list[str]:
+    """Return the unified `texts` without invisible characters, such as joiners and direction marks."""
+    cleaned = texts.copy()
+    values = pa.array(texts, pa.string())
+    indices = pc.indices_nonzero(pc.match_substring_regex(values, _FORMAT_CHARACTER))
+    visible = pc.replace_substring_regex(values.take(indices), _FORMAT_CHARACTER, "")
+    for index, text in zip(indices.to_pylist(), visible.to_pylist(), strict=True):
+        cleaned[index] = unify_spelling(text)
+    return cleaned
 
 
 def unify_spellings(
