@@ -6,6 +6,7 @@ import pytest
 import torch
 from torch import nn
 
+from fallowmere.bilevel.default.bounds import ENCODER_BOUNDS
 from fallowmere.bilevel.problem import ENCODER
 from fallowmere.data.reader import iterate_rows
 from fallowmere.errors import InputError
@@ -130,12 +131,99 @@ class GaussianBins(nn.Module):
         return self.layers(distribution.cdf(transactions.numeric[..., None]))
 
 
-@pytest.mark.xfail(raises=ValueError, reason="journal/bug-probe-stops-constrained-model.md")
-def test_parameters_that_must_be_positive_survive_the_prior(data_directory, tmp_path, monkeypatch):
-    def create_model(schema):
-        return TorchModel(lambda: GaussianBins(schema.numeric_width), lambda: nn.Linear(32, 1))
+class RestrictedGain(nn.Module):
+    """Multiplies 32 features by `compute_gain` of the encoder's first 32 parameters."""
 
-    monkeypatch.setattr(table_model, "create_model", create_model)
-    simulator = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache")
-    for _ in range(70):
-        simulator.run_round(simulator.bank_ids)
+    def __init__(self, column_count, initial_value, compute_gain):
+        super().__init__()
+        self.values = nn.Parameter(torch.full((32,), initial_value))
+        self.layer, self.compute_gain = nn.Linear(column_count, 32), compute_gain
+
+    def forward(self, transactions):
+        return self.layer(transactions.numeric).tanh() * self.compute_gain(self.values)
+
+
+def check_probabilities(values):
+    return torch.distributions.Bernoulli(values, validate_args=True).probs
+
+
+@pytest.fixture
+def create_simulator(data_directory, tmp_path, monkeypatch):
+    def create_with_encoder(encoder_type, *arguments, **settings):
+        def create_model(schema):
+            return TorchModel(
+                lambda: encoder_type(schema.numeric_width, *arguments), lambda: nn.Linear(32, 1)
+            )
+
+        monkeypatch.setattr(table_model, "create_model", create_model)
+        return Simulator(TrainingSettings(model=MODEL_NAME, **settings), data_directory, tmp_path / "cache")
+
+    return create_with_encoder
+
+
+def run_applied_rounds(simulator, round_count):
+    for _ in range(round_count):
+        assert simulator.run_round(simulator.bank_ids)["skipped"] == 0
+
+
+def test_parameters_that_must_be_positive_survive_the_prior(create_simulator):
+    simulator = create_simulator(GaussianBins)
+    run_applied_rounds(simulator, 70)
+    size = 8 * simulator.schema.numeric_width
+    widths = simulator.get_model().parameters[ENCODER][size : 2 * size]
+    assert widths.std() > 0.01
+    assert widths.min() > 0
+
+
+@pytest.mark.parametrize("head", ["local", "global"])
+@pytest.mark.parametrize(
+    ("initial_value", "compute_gain"),
+    [
+        pytest.param(0.01, torch.sqrt, id="positive"),
+        pytest.param(-0.01, lambda values: (-values).sqrt(), id="negative"),
+        pytest.param(0.99, check_probabilities, id="probability"),
+        pytest.param(2.02, lambda values: (values - 2.001).sqrt(), id="bound_rounds_outside_domain"),
+    ],
+)
+def test_steps_stay_within_the_domain_of_the_model(create_simulator, head, initial_value, compute_gain):
+    simulator = create_simulator(RestrictedGain, initial_value, compute_gain, head=head)
+    run_applied_rounds(simulator, 12)
+    for parameters in (
+        simulator.get_model().parameters,
+        simulator.learner.algorithm.get_view_model(simulator.get_view().arrays),
+    ):
+        values = torch.tensor(parameters[ENCODER][:32])
+        assert compute_gain(values).isfinite().all()
+    assert values.std() > 1e-4
+
+
+def test_warm_start_keeps_values_near_the_boundary_of_the_domain(create_simulator, tmp_path):
+    simulator = create_simulator(RestrictedGain, 0.001, torch.sqrt)
+    run_applied_rounds(simulator, 2)
+    expected = simulator.get_model().parameters[ENCODER]
+    export_model(simulator.get_model(), None, tmp_path / "export")
+    path = tmp_path / "export" / "model.safetensors"
+    simulator = create_simulator(RestrictedGain, 1.0, torch.sqrt, warm_start=str(path))
+    run_applied_rounds(simulator, 1)
+    parameters = simulator.learner.algorithm.get_view_model(simulator.get_view().arrays)
+    np.testing.assert_allclose(parameters[ENCODER], expected, rtol=1e-2)
+    run_applied_rounds(simulator, 10)
+
+
+def test_model_that_accepts_all_values_gets_no_bounds(create_simulator):
+    assert ENCODER_BOUNDS not in create_simulator(RestrictedGain, 1.0, torch.exp).state.get_arrays()
+
+
+class SegmentVariances(nn.Module):
+    def __init__(self, column_count):
+        super().__init__()
+        self.table = nn.Embedding.from_pretrained(torch.full((2, 32), 0.01), freeze=False)
+        self.layer = nn.Linear(column_count, 32)
+
+    def forward(self, transactions):
+        return self.layer(transactions.numeric) * self.table(transactions.segment % 2).sqrt()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-probe-stops-constrained-model.md")
+def test_embedding_table_stays_within_the_domain_of_the_model(create_simulator):
+    run_applied_rounds(create_simulator(SegmentVariances), 12)

@@ -2,16 +2,21 @@
 
 The job digest has only the model's name. A run therefore stores the model's scores for fixed rows under
 fixed parameters (journal/bug-edited-custom-model.md). The constants here are part of that stored format.
+The same rows show which values of its encoder's parameters the model accepts.
 """
 
+import math
+from collections.abc import Callable
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TypeAlias
 
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from fallowmere.bilevel.problem import SCORED_BLOCKS, Arrays, Vector
+from fallowmere.bilevel.default.bounds import ENCODER_BOUNDS, UNBOUNDED
+from fallowmere.bilevel.default.structure import split_vector
+from fallowmere.bilevel.problem import ENCODER, SCORED_BLOCKS, Arrays, Vector
 from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
@@ -26,6 +31,10 @@ _ROW_COUNT, _CATEGORY_COUNT, _SEGMENT_COUNT = 16, 256, 2
 _PARAMETER_SCALES = (0.03, 0.15, 0.75)
 # Processors round differently, and cancellation may amplify that in a single score.
 _TOLERANCE, _MAX_OUTLIER_COUNT = 1e-3, 1
+_SEARCH_RADIUS, _BISECTION_COUNT = 2.0, 30  # The radius is a multiple of 1 plus the initial magnitude.
+_BOUND_SHARE = (
+    0.95  # Of the distance from an initial value to the domain's boundary, where gradients diverge.
+)
 
 
 class ModelProbe:
@@ -54,9 +63,41 @@ class ModelProbe:
         """Where `parameters` give an error or NaN, as a negative variance does, use their absolute values."""
         scores: Vector = np.full(_ROW_COUNT, np.nan, np.float32)
         for candidate in (parameters, {name: np.abs(block) for name, block in parameters.items()}):
-            with suppress(ValueError, RuntimeError, ArithmeticError, AssertionError, IndexError):
-                scores = np.where(np.isnan(scores), self._model.score(candidate, rows), scores)
+            scores = np.where(np.isnan(scores), self._try_scoring(candidate, rows), scores)
         return scores
+
+    def _try_scoring(self, parameters: Arrays, rows: Rows) -> Vector:
+        """Return the scores of `rows`, which are NaN if the model raises an error for `parameters`."""
+        with suppress(ValueError, RuntimeError, ArithmeticError, AssertionError, IndexError):
+            return self._model.score(parameters, rows)
+        return np.full(_ROW_COUNT, np.nan, np.float32)
+
+    def find_encoder_bounds(self, initial: Arrays, start_encoder: Vector) -> Arrays:
+        """Return ENCODER_BOUNDS, or no array if the model accepts all values near `initial`.
+
+        The search lowers each matrix's smallest value and raises its largest one. The bounds include
+        `start_encoder`, which differs from the ENCODER of `initial` in a warm start.
+        """
+        if isinstance(self._model, FraudModel):
+            return {}
+        rows, encoder = _create_rows(self._schema, np.random.RandomState(0)), initial[ENCODER].copy()
+
+        def count_rejected_rows() -> int:
+            with np.errstate(all="ignore"):
+                return int(np.isnan(self._try_scoring(initial | {ENCODER: encoder}, rows)).sum())
+
+        sizes = [math.prod(shape) for shape in self._model.encoder_shapes]
+        bounds = np.tile(np.array([-UNBOUNDED, UNBOUNDED], np.float32), (len(sizes), 1))
+        initial_count = count_rejected_rows()
+        find_bound = partial(_find_bound, lambda: count_rejected_rows() <= initial_count)
+        parts = (split_vector(vector, sizes) for vector in (encoder, start_encoder))
+        for interval, values, start in zip(bounds, *parts, strict=True):
+            if values.size:
+                minimum, maximum = find_bound(values, -1), find_bound(values, 1)
+                interval[:] = min(minimum, float(start.min())), max(maximum, float(start.max()))
+        if (np.abs(bounds) == UNBOUNDED).all():
+            return {}
+        return {ENCODER_BOUNDS: bounds.ravel()}
 
     def check_scores(self, stored: ProbeScores) -> None:
         """Raise `InputError` if the code that gave `stored` computed another function."""
@@ -69,6 +110,21 @@ class ModelProbe:
                 f"model {self._name!r} computes other scores from equal parameters than when its run began; "
                 "restore the code that it was trained with, or start a new run"
             )
+
+
+def _find_bound(is_accepted: Callable[[], bool], values: Vector, sign: int) -> float:
+    """Return the bound of `values` in the direction `sign`. `is_accepted` reads them while one is changed."""
+    index = np.argmax(sign * values)
+    initial = float(values[index])
+    accepted, rejected = initial, initial + sign * _SEARCH_RADIUS * (1 + abs(initial))
+    values[index], bound = rejected, sign * UNBOUNDED
+    if not is_accepted():
+        for _ in range(_BISECTION_COUNT):
+            values[index] = middle = (accepted + rejected) / 2
+            accepted, rejected = (middle, rejected) if is_accepted() else (accepted, middle)
+        bound = initial + _BOUND_SHARE * (accepted - initial)
+    values[index] = initial
+    return bound
 
 
 def _create_rows(schema: Schema, rng: np.random.RandomState) -> Rows:

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fallowmere.bilevel.algorithm import CONVERGED, Algorithm, DownloadDeclarations, VersionOneConversions
-from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.problem import ENCODER, Arrays
 from fallowmere.bilevel.segments import Changes, Dense, SparseRows
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
@@ -81,12 +81,14 @@ class ServerTrainer:
             else self._learner.resize(read_warm_start_dimensions(path, self._settings))
         )
         with learner.limit_threads():
-            parameters = learner.model.initialize(create_rng(self._settings.seed, "initialize"))
+            parameters = initial = learner.model.initialize(create_rng(self._settings.seed, "initialize"))
             scaling: Arrays = {}
             settings = describe_settings(self._settings, self._schema)
             if path is not None:
                 parameters, scaling = load_warm_start(path, parameters, self._schema)
                 settings[WARM_START_DIGEST_KEY] = compute_warm_start_digest(path)
+            if self._settings.algorithm == "default":
+                parameters = parameters | self._probe.find_encoder_bounds(initial, parameters[ENCODER])
             if not keeps_plain_table(parameters, scaling):
                 scaling = start_first_round(scaling, self._job.current, choose_token_capacity(budget_bytes))
             state = ServerState()

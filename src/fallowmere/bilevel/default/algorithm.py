@@ -8,6 +8,7 @@ import numpy as np
 from fallowmere.bilevel.algorithm import CONVERGED, LOST_STATE, WORK_SHARE, Segments
 from fallowmere.bilevel.arrays import create_scalar, get_scalar, select_blocks
 from fallowmere.bilevel.default import census, monitor, outliers, server, stopping, tables
+from fallowmere.bilevel.default.bounds import ENCODER_BOUNDS, EncoderBounds
 from fallowmere.bilevel.default.client import run_local_steps
 from fallowmere.bilevel.default.curvature import (
     DIRECTION,
@@ -107,6 +108,7 @@ class Fallowmere:
         )
         arrays = pack_state(state) | {CONVERGED: create_scalar(0), REVISION: create_scalar(CURRENT_REVISION)}
         arrays[WEIGHTING_PRIOR_SCALE] = create_scalar(structure.weighting_prior_scale)
+        arrays |= select_blocks(parameters, parameters.keys() & {ENCODER_BOUNDS})
         if warm_rounds:
             arrays |= {BASE_TABLE_SCALE: create_scalar(1), ROW_OVERLAP: create_scalar(0)}
         for name, values in self._settings.select_tables(parameters).items():
@@ -118,7 +120,8 @@ class Fallowmere:
 
     def get_view(self, state: Arrays) -> Arrays:
         """Return the point, the consortium's direction, the whiteners and the private parameters' prior."""
-        return pack_state(self._create_view(unpack_state(ServerState, state))) | self._select_copied(state)
+        view = pack_state(self._create_view(unpack_state(ServerState, state))) | self._select_copied(state)
+        return view | select_blocks(state, state.keys() & {ENCODER_BOUNDS})
 
     def get_download_segments(self, state: Arrays) -> dict[str, Dense | SparseRows]:
         """Declare the precision of each array of a view and of a model."""
@@ -163,12 +166,13 @@ class Fallowmere:
         private = unpack_state(PrivateState, private_state) if private_state else PrivateState()
         upload, private = run_local_steps(
             self._settings.scale_rows(get_scalar(view, WORK_SHARE, 1.0)),
-            unpack_state(View, view),
+            self._unpack_view(view),
             self._settings.select_tables(view),
             private,
             _get_source(problem),
             rng,
             _get_revision(view),
+            EncoderBounds.from_arrays(view),
         )
         if LOST_STATE in view:  # The census has counted this bank already.
             upload[census.NEW_BANK] = create_scalar(0)
@@ -185,6 +189,7 @@ class Fallowmere:
                 contributor_count,
                 get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0),
                 _get_revision(state),
+                EncoderBounds.from_arrays(state),
                 get_scalar(state, ROW_OVERLAP, 0.0),
             ),
             unpack_state(ServerState, state),
@@ -223,7 +228,7 @@ class Fallowmere:
 
     def get_view_model(self, view: Arrays) -> Arrays:
         """Return the model at the point of `view`."""
-        return self._create_model(unpack_state(View, view), self._select_copied(view))
+        return self._create_model(self._unpack_view(view), self._select_copied(view))
 
     def personalize(
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
@@ -273,6 +278,12 @@ class Fallowmere:
         return self._settings.select_tables(arrays) | select_blocks(
             arrays, arrays.keys() & {REVISION, BASE_TABLE_SCALE}
         )
+
+    def _unpack_view(self, arrays: Arrays) -> View:
+        """Return the typed view. The rounding of a download can move its point across a bound."""
+        view = unpack_state(View, arrays)
+        layout = self._settings.get_layout(view.block_sizes)
+        return replace(view, point=EncoderBounds.from_arrays(arrays).project_point(layout, view.point))
 
     def _create_view(self, state: ServerState) -> View:
         step_size = state.step_size / server.compute_mean_weight(self._settings, state)

@@ -19,6 +19,7 @@ import math
 import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.default.bounds import EncoderBounds
 from fallowmere.bilevel.default.census import report_count
 from fallowmere.bilevel.default.curvature import Basis, create_segments, is_refresh_round, measure_moments
 from fallowmere.bilevel.default.monitor import report_scores
@@ -46,6 +47,7 @@ def run_local_steps(
     source: ObjectiveSource,
     rng: np.random.Generator,
     revision: int,
+    bounds: EncoderBounds,
 ) -> tuple[Segments, PrivateState]:
     """Return the upload and the next private state."""
     options, step_count, layout = (
@@ -89,6 +91,7 @@ def run_local_steps(
             whitened[-1] + correction
         )
         point -= clip_in_place(local_step, view.local_radius / math.sqrt(step_count))
+        point[:] = bounds.project_point(layout, point)
         for name, step in steps[-1].private_steps.items():
             objective.private[name] -= step
 

@@ -8,6 +8,7 @@ import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.arrays import compute_means, get_scalar
+from fallowmere.bilevel.default.bounds import EncoderBounds
 from fallowmere.bilevel.default.census import update_census
 from fallowmere.bilevel.default.curvature import (
     DIRECTION,
@@ -55,13 +56,14 @@ MIN_HEAD_PRECISION, MAX_HEAD_PRECISION = 40.0, 1e5
 
 @dataclass(frozen=True)
 class Round:
-    """The sum of `contributor_count` uploads, with WEIGHTING_PRIOR_SCALE, REVISION and ROW_OVERLAP."""
+    """The sum of `contributor_count` uploads, with the arrays of the state that are not in `ServerState`."""
 
     settings: Settings
     sums: Segments
     contributor_count: int
     weighting_prior_scale: float
     revision: int
+    bounds: EncoderBounds
     row_overlap: float = 0.0
 
     @property
@@ -174,6 +176,7 @@ def take_newton_step(state: ServerState, current: Round) -> ServerState:
     penalties = compute_penalties(settings, state, current.dense_prior_factor)
     gradient = state.direction / np.float32(compute_mean_weight(settings, state))
     gradient += compute_prior_gradient(layout, penalties, state.point)
+    gradient = current.bounds.project_gradient(layout, state.point, gradient)
     step = solve_newton_step(layout, state.curvature.factors, penalties, gradient, options.damping)
     newton_norm = float(np.linalg.norm(step))
     for name, matrix in zip(layout.block_names, layout.split_matrices(step), strict=True):
@@ -184,7 +187,7 @@ def take_newton_step(state: ServerState, current: Round) -> ServerState:
         adapt_scale(state.momentum, gradient, options.momentum), step, gradient, options.momentum
     )
     step_size = float(np.linalg.norm(momentum.step)) / (newton_norm + 1e-30)
-    point = state.point - momentum.get_change(options.momentum)
+    point = current.bounds.project_point(layout, state.point - momentum.get_change(options.momentum))
     return replace(state, point=point, momentum=momentum, step_size=step_size)
 
 
