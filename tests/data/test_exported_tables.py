@@ -9,10 +9,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from fallowmere.data import csv_files
+from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
 from tests.support.commands import run_command
-from tests.support.tables import create_table, write_bank
+from tests.support.tables import SCHEMA, create_table, write_bank
 
 
 def read_column(path, name="id"):
@@ -127,6 +128,35 @@ def test_far_date_in_an_error_is_no_traceback(tmp_path):
     )
     write_bank(tmp_path / "bank", table)
     assert "expected a label" in run_command("check-data", tmp_path, exit_code=1)
+
+
+@pytest.mark.parametrize("padding_count", [0, 300_000])
+@pytest.mark.parametrize("is_quote_first", [False, True])
+@pytest.mark.parametrize("cell", [r'"A\\B"', r"A\\B"])
+def test_double_backslash_is_refused_beside_escaped_quotes(tmp_path, cell, is_quote_first, padding_count):
+    rows = [f"1,{cell},x", *["2,x,x"] * padding_count, r'3,x,"TV 55\" black"']
+    lines = ["id,merchant,note", *(reversed(rows) if is_quote_first else rows)]
+    write_files(tmp_path, {"a.csv": "\n".join(lines)})
+    with pytest.raises(InputError, match=f"'merchant', row {lines.index(rows[0]) + 1}: two backslashes"):
+        read_column(tmp_path, "merchant")
+    assert set(read_column(tmp_path, "note")) == {"x", 'TV 55" black'}
+
+
+def test_escaped_quote_does_not_unescape_another_column(tmp_path):
+    write_files(tmp_path, {"a.csv": "id,merchant,note\n" + r'1,"A\\","TV 55\" black"'})
+    with pytest.raises(InputError, match="'merchant', row 2: two backslashes"):
+        read_column(tmp_path, "merchant")
+
+
+def test_double_backslash_in_an_extra_column_is_accepted(tmp_path):
+    header = ",".join([*SCHEMA.feature_columns, "note", "path"])
+    write_files(tmp_path, {"a.csv": "\n".join([header, *[r'1,1,m,debit,"TV 55\" black","A\\B"'] * 9])})
+    assert len(find_held_out_rows(tmp_path, SCHEMA)) == 9
+
+
+def test_backslashes_are_literal_beside_doubled_quotes(tmp_path):
+    write_files(tmp_path, {"a.csv": "id,merchant,note\n" + r'1,"\\A\B","TV 55"" black"'})
+    assert read_column(tmp_path, "merchant") == [r"\\A\B"]
 
 
 def test_first_row_may_have_backslash_escapes(tmp_path):

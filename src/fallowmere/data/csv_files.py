@@ -47,13 +47,16 @@ class CsvFile:
         last_cells: All cells of the last row, once `read_columns` has reached the end of the file.
     """
 
-    def __init__(self, path: Path, expected_names: Sequence[str]) -> None:
+    def __init__(self, path: Path, expected_names: Sequence[str], checked_names: Sequence[str]) -> None:
+        """Ambiguous backslashes are an error only in the columns `checked_names`."""
         with _open_stream(path) as stream:
             sample = stream.read(_SAMPLE_BYTES)
         raw_lines = sample.splitlines(keepends=True)
         whole_lines = raw_lines[:-1] if len(sample) == _SAMPLE_BYTES else raw_lines
         lines = [line.decode("utf-8-sig") for line in whole_lines[:_SAMPLE_LINE_COUNT]]
         self._path, self._has_group_label = path, False
+        self._checked_names = set(map(normalize_column_name, checked_names))
+        self._has_escaped_quote = False
         self.last_cells: list[str] = []
         self.is_empty = len(sample) < _SAMPLE_BYTES and not sample.removeprefix(codecs.BOM_UTF8).strip()
         if self.is_empty:
@@ -67,7 +70,7 @@ class CsvFile:
         while not self.column_names[-1].strip():
             self.column_names.pop()
         # Either the header or the rows may end in separators.
-        text, _ = _split_rows(b"".join(whole_lines)[self._header_size :] + b"\n", self.separator)
+        text, *_ = _split_rows(b"".join(whole_lines)[self._header_size :] + b"\n", self.separator)
         rows = _read_cells(io.StringIO(text.decode(), newline=""), delimiter=self.separator)
         first_row = next((row for row in rows if "".join(row).strip()), [])
         if len(first_row) >= len(self.column_names) and not "".join(first_row[self._cell_count :]).strip():
@@ -87,10 +90,16 @@ class CsvFile:
         """
         if self.is_empty:
             return
-        last_row = None
+        last_row = backslash_location = None
         for cells, row_numbers in self._read_rows():
             if self._has_group_label and self._group_subtotal_row is not None:
                 raise InputError(f"{self._path}, row {self._group_subtotal_row}: {TOTALS_MESSAGE}")
+            backslash_location = backslash_location or self._find_double_backslash(cells, row_numbers)
+            if backslash_location and self._has_escaped_quote:
+                raise InputError(
+                    f"{self._path}, {backslash_location}: two backslashes may stand for one, because this "
+                    "file escapes quotes with a backslash; write it with doubled quotes, or as Parquet"
+                )
             if inspect_rows:
                 inspect_rows(cells, row_numbers)
             last_row = cells.slice(len(cells) - 1)
@@ -98,6 +107,17 @@ class CsvFile:
             yield pa.record_batch(columns), row_numbers
         if last_row is not None:
             self.last_cells = [column[0].as_py() for column in last_row.columns[: len(self.column_names)]]
+
+    def _find_double_backslash(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> str | None:
+        """Return the column and row of a value of `checked_names` that has two backslashes and no quote."""
+        for name, column in zip(self.column_names, cells.columns, strict=False):
+            if normalize_column_name(name) in self._checked_names and b"\\" in bytes(
+                column.buffers()[2] or b""
+            ):
+                index = pc.index(pc.match_substring_regex(column, r'^[^"]*\\\\[^"]*$'), True).as_py()
+                if index >= 0:
+                    return f"column {name!r}, row {row_numbers[index]}"
+        return None
 
     @cached_property
     def _group_subtotal_row(self) -> int | None:
@@ -110,7 +130,8 @@ class CsvFile:
             while not is_last:
                 block = stream.read(BLOCK_BYTES)
                 is_last = len(block) < BLOCK_BYTES
-                text, remainder = _split_rows(remainder + block + b"\n" * is_last, self.separator)
+                text, remainder, is_escaped = _split_rows(remainder + block + b"\n" * is_last, self.separator)
+                self._has_escaped_quote |= is_escaped
                 if text:
                     cells, row_numbers, next_row = self._parse_rows(text, next_row)
                     if len(cells):
@@ -201,15 +222,15 @@ def _open_stream(path: Path) -> Iterator[IO[bytes] | io.BufferedIOBase]:
             yield member
 
 
-def _split_rows(text: bytes, separator: str) -> tuple[bytes, bytes]:
-    """Return the longest prefix of `text` that consists of correctly quoted rows, and the remainder.
+def _split_rows(text: bytes, separator: str) -> tuple[bytes, bytes, bool]:
+    """Return the correctly quoted rows that start `text`, the remainder, and whether a quote was escaped.
 
     Arrow accepts any quoting, and then merges rows. A row that is valid only with backslash escapes, which
     Spark and MySQL write, is returned with doubled quotes. Spaces before an opening quote are removed.
     """
     end = max(text.rfind(b"\n"), text.rfind(b"\r", 0, -1)) + 1
     if b'"' not in text:
-        return text[:end], text[end:]
+        return text[:end], text[end:], False
 
     def compile_pattern(pattern: str) -> re.Pattern[bytes]:
         return re.compile(pattern.replace(",", re.escape(separator)).encode(), re.DOTALL)
@@ -237,10 +258,13 @@ def _split_rows(text: bytes, separator: str) -> tuple[bytes, bytes]:
     rows_text = b"".join(parts)
     if b' "' in rows_text:
         rows_text = compile_pattern(rf"(?<![^,\r\n]) *+({standard}) *+(?![^,\r\n])").sub(rb"\1", rows_text)
-    return rows_text, text[position:]
+    return rows_text, text[position:], len(parts) > 1
 
 
 def _replace_escapes(value: re.Match[bytes]) -> bytes:
+    """Return the quoted `value` with doubled quotes. Only an escaped quote shows that it has escapes."""
+    if value[0].count(b'"') == 2:
+        return value[0]
     return re.sub(rb'\\(["\\])', lambda escape: escape[1].replace(b'"', b'""'), value[0])
 
 

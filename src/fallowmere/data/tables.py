@@ -128,10 +128,11 @@ class TableFile:
         names = list(
             dict.fromkeys([*column_names, *optional_names, *(schema.feature_columns if schema else ())])
         )
+        checked_names = [*column_names, *schema.feature_columns] if schema else names
         with _translate_errors(path):
             if path.suffix.lower() == ".parquet" and path.stat().st_size == 0:
                 raise InputError(f"{path} is empty, which no complete Parquet file is")
-            self.reader = ParquetFile(path) if is_parquet(path) else CsvFile(path, names)
+            self.reader = ParquetFile(path) if is_parquet(path) else CsvFile(path, names, checked_names)
         in_file = self.reader.column_names
         normalized_names = set(map(normalize_column_name, in_file)) if partition else set()
         self.available_names = available = [
