@@ -5,7 +5,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.data import indexer
 from fallowmere.data.held_out import find_held_out_rows
+from fallowmere.data.index import open_index
 from fallowmere.data.schema import Schema
 
 SCHEMA = Schema(
@@ -38,3 +40,37 @@ def test_version_2_uses_the_first_distinct_column(tmp_path, first_name):
 @pytest.mark.parametrize("names", [["transaction_id", "reference"], ["created_at", "booked_at"]])
 def test_version_3_ignores_column_order(tmp_path, names):
     assert split_rows(tmp_path, names, version=3) == split_rows(tmp_path, names[::-1], version=3)
+
+
+def write_charges(bank_directory, row_count):
+    """Write equal charges, of which only those after the first 500 repeat a `booked_at`."""
+    row_ids = np.arange(row_count)
+    constants = {"amount": 1.0, "channel": "chip", "source": "review"}
+    columns = {name: [value] * row_count for name, value in constants.items()}
+    table = pa.table(columns | {"label": row_ids < 250, "rrn": row_ids + 1000, "booked_at": row_ids % 500})
+    for name in ("train", "validation"):
+        pq.write_table(table, bank_directory / f"{name}.parquet")
+
+
+def count_held_out_frauds(index):
+    return index.validation.select_group(1, 3).count_rows(1)
+
+
+@pytest.mark.parametrize(
+    ("open_later_index", "cache_name"),
+    [
+        (open_index, "cache"),
+        (indexer.open_offline_index, "cache"),
+        pytest.param(
+            open_index,
+            "empty",
+            marks=pytest.mark.xfail(strict=True, reason="only the cache has the id column"),
+        ),
+    ],
+)
+def test_added_row_does_not_change_the_id_column(tmp_path, monkeypatch, open_later_index, cache_name):
+    monkeypatch.setattr(indexer, "DEBOUNCE_SECONDS", 0)
+    write_charges(tmp_path, 500)
+    expected = count_held_out_frauds(open_index(tmp_path, SCHEMA, tmp_path / "cache"))
+    write_charges(tmp_path, 501)
+    assert count_held_out_frauds(open_later_index(tmp_path, SCHEMA, tmp_path / cache_name)) == expected

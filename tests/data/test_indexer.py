@@ -1,6 +1,7 @@
 """The provisional index, the background build, and tables that change."""
 
 import shutil
+import threading
 import time
 from functools import partial
 from types import SimpleNamespace
@@ -228,6 +229,59 @@ def test_first_index_of_a_changing_table_is_completed_if_files_are_only_added(
         # A closed indexer does not wait for the table.
         with pytest.raises(TableChangedError):
             get_index()
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_first_index_waits_for_the_last_write(location, monkeypatch, caplog, is_offline):
+    row_counts = list(range(60, 40, -1))
+
+    def write_rows(*_):
+        if row_counts:
+            write_train(location[0], create_table(row_counts.pop(), 9), row_group_size=1)
+
+    write_rows()
+    monkeypatch.setattr(indexer, "threading", create_threading_stub(write_rows))
+    with BankIndexer(*location) as bank_indexer:
+        index = open_offline_index(*location) if is_offline else bank_indexer.get_index()
+    assert count_classes(index) == (9, 51)
+    assert "is being written" in caplog.text
+
+
+def create_threading_stub(on_wait):
+    """Return a replacement for the module `threading` whose events call `on_wait` instead of waiting."""
+    return SimpleNamespace(Lock=threading.Lock, Event=type("Event", (threading.Event,), {"wait": on_wait}))
+
+
+def test_closed_indexer_does_not_wait_for_its_first_index(location, monkeypatch):
+    monkeypatch.setattr(indexer, "DEBOUNCE_SECONDS", 3600)
+    with BankIndexer(*location) as bank_indexer:
+        pass
+    with pytest.raises(TableChangedError, match="stopped before"):
+        bank_indexer.get_index()
+
+
+@pytest.mark.parametrize("is_ever_stable", [False, True])
+def test_first_index_omits_files_that_are_added_during_its_build(
+    location, monkeypatch, caplog, is_ever_stable
+):
+    (directory := location[0] / "train").mkdir()
+    (location[0] / "train.parquet").rename(directory / "first.parquet")
+    file_numbers, encode_footer = iter(range(100)), cache_builder.encode_footer
+
+    def add_file(*_):
+        # File times have the resolution of a kernel tick.
+        threading.Event().wait(0.02)
+        pq.write_table(create_table(10, 1), directory / f"{next(file_numbers)}.parquet")
+
+    monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
+    monkeypatch.setattr(cache_builder, "encode_footer", lambda footer: add_file() or encode_footer(footer))
+    monkeypatch.setattr(time, "sleep", add_file)
+    if not is_ever_stable:
+        monkeypatch.setattr(indexer, "threading", create_threading_stub(add_file))
+    with BankIndexer(*location) as bank_indexer:
+        fraud_count, _ = count_classes(bank_indexer.get_complete_index())
+    assert fraud_count == FRAUD_COUNT + (0 if is_ever_stable else indexer.MAX_DEBOUNCE_COUNT)
+    assert ("keeps getting files" in caplog.text) != is_ever_stable
 
 
 @pytest.mark.parametrize("was_adopted", [False, True])

@@ -127,3 +127,23 @@ def test_bad_input_is_refused_with_its_cause(bank, export, tmp_path):
         ((export, "--table", short_path), 1, "lacks the columns"),
     ]:
         assert cause in run_command("evaluate", *arguments, exit_code=exit_code)
+
+
+def test_export_keeps_its_id_column_after_an_added_row(model, bank, tmp_path):
+    path, row_ids = bank.data_directory / "validation.parquet", np.arange(6001)
+    table = pq.read_table(path, columns=[*model.header.schema.feature_columns, model.header.schema.label])
+    table = table.take(row_ids % 1000).append_column("rrn", [row_ids + 10_000])
+    table = table.append_column("booked_at", [row_ids % 6000])
+    arguments = "evaluate", tmp_path / "export", "--data", bank.data_directory
+
+    def list_held_out_ids(row_count):
+        pq.write_table(table.slice(0, row_count), path)
+        export_model(model, bank, tmp_path / "export")
+        run_command(*arguments, "--write-held-out", tmp_path / "rows.parquet")
+        return set(pq.read_table(tmp_path / "rows.parquet")["rrn"].to_pylist())
+
+    expected = list_held_out_ids(6000)
+    shutil.rmtree(bank.state_directory / "cache")
+    assert list_held_out_ids(6001) - {16_000} == expected
+    pq.write_table(table.drop_columns("booked_at"), path)
+    assert "no valid column 'booked_at'" in invoke_command(*arguments).output

@@ -13,7 +13,7 @@ from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.comparison import Comparison, Difference, compare_scores
 from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
-from fallowmere.serving.export import list_export_files, load_export
+from fallowmere.serving.export import list_export_files, load_export, read_id_column
 from fallowmere.serving.paired_bootstrap import Scores
 from fallowmere.training.blobs import SharedModel
 
@@ -80,7 +80,7 @@ def command(
     schemas = [model.header.schema for model in models.values()]
     if bank_directory:
         _check_held_out_split(models)
-        rows = select_held_out_rows(bank_directory, list(models.values()))
+        rows = select_held_out_rows(bank_directory, list(models.values()), list(map(read_id_column, models)))
     else:
         assert table_path is not None
         rows = EvaluationRows(table_path, schemas[0])

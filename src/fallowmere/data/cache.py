@@ -47,12 +47,15 @@ class Footer(msgspec.Struct, frozen=True):
     Attributes:
         exact_columns: Whether each numeric column has a type that tells 99,999,999 from 100,000,000.
         split_extents: In a validation table, the extents under each version of the held-out split.
+        id_column: In a validation table, the column that splits rows with equal features. It is empty if
+            their order does, and None if no rows had to be split so far.
     """
 
     extents: tuple[Extent, ...]
     table_digest: str | None
     exact_columns: tuple[bool, ...]
     split_extents: tuple[tuple[Extent, ...], ...]
+    id_column: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +71,7 @@ class TableCache:
     table_digest: str | None
     exact_columns: tuple[bool, ...]
     split_extents: tuple[tuple[Extent, ...], ...]
+    id_column: str | None
 
     @property
     def is_complete(self) -> bool:

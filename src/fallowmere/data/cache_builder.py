@@ -44,7 +44,12 @@ class CacheBuilder:
     """Writes the cache of a training table, or of a validation table if not `with_source`."""
 
     def __init__(
-        self, table_path: Path, schema: Schema, with_source: bool, max_ctime_ns: int | None = None
+        self,
+        table_path: Path,
+        schema: Schema,
+        with_source: bool,
+        max_ctime_ns: int | None = None,
+        id_column: str | None = None,
     ) -> None:
         self._table_path, self._schema, self._max_ctime_ns = table_path, schema, max_ctime_ns
         self._strata_names = [schema.label, *([schema.source] if with_source else [])]
@@ -56,7 +61,9 @@ class CacheBuilder:
         )
         self._groups: dict[tuple[int, int], int] = {}
         self._sources: dict[int, tuple[int, ...]] = {}
-        self._splits = [] if with_source else list_splits(table_path, schema)
+        self._splits, self._id_column = (
+            ([], None) if with_source else list_splits(table_path, schema, id_column, max_ctime_ns)
+        )
         self._is_held_out: NDArray[np.bool_] | None = None
 
     def write_cache(self, file: BinaryIO, scratch_directory: Path, can_estimate: bool) -> Footer:
@@ -76,7 +83,9 @@ class CacheBuilder:
         else:
             extents, digest = self._write_records(file, scratch_directory, can_estimate)
         exact_columns = tuple(name not in self._table.float32_names for name in self._schema.numeric)
-        file.write(encode_footer(footer := Footer(extents, digest, exact_columns, split_extents)))
+        file.write(
+            encode_footer(footer := Footer(extents, digest, exact_columns, split_extents, self._id_column))
+        )
         pa.default_memory_pool().release_unused()
         return footer
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from fallowmere.data.layout import list_files
+from fallowmere.data.layout import find_table, list_files
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
 
@@ -19,6 +19,19 @@ def compute_table_signature(table_path: Path, max_ctime_ns: int | None = None) -
         raise InputError(f"cannot read {error.filename}: {error.strerror}") from error
     files = [(name, status.st_size, status.st_ino, status.st_ctime_ns) for name, status in statuses.items()]
     return compute_digest(ascii(files).encode())
+
+
+def find_table_ctime(bank_directory: Path, name: str) -> int:
+    """Return the time of the last write to the table `name` in nanoseconds, or 0 if it cannot be listed.
+
+    An absent table may have been deleted only to be written again, which changed `bank_directory`.
+    """
+    try:
+        path = find_table(bank_directory, name)
+        paths = (path, *list_files(path)) if path else (bank_directory,)
+        return max(file.stat().st_ctime_ns for file in paths)
+    except (InputError, OSError):
+        return 0
 
 
 def compute_table_digest(table_path: Path, max_ctime_ns: int | None = None) -> str:

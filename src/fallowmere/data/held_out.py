@@ -1,8 +1,10 @@
 """Which rows are held out of training. A row's content decides, not its position."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
 from itertools import groupby
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from fallowmere.data.rows import Records, Spelling, get_hashes, restore_round_am
 from fallowmere.data.scaling import SPLIT_VERSION
 from fallowmere.data.schema import Schema, normalize_column_name
 from fallowmere.data.tables import Batch, DuplicateColumnError, list_column_names, read_batches
+from fallowmere.errors import InputError
 
 HELD_OUT_SHARE = 0.1
 STOPPING_SHARE = 0.08
@@ -31,79 +34,118 @@ _NUMBER_OR_TIME = re.compile(r"[-\d:. ]+")
 Keys = NDArray[np.uint64]
 
 
+@dataclass(frozen=True)
+class _Table:
+    path: Path
+    schema: Schema
+    max_ctime_ns: int | None
+
+    def read_batches(self, *extra_names: str) -> Iterator[Batch]:
+        return read_batches(
+            self.path, self.schema.feature_columns, extra_names, self.schema, self.max_ctime_ns
+        )
+
+    def list_column_names(self) -> list[str]:
+        return list_column_names(self.path, self.schema, self.max_ctime_ns)
+
+
 def find_held_out_rows(
-    validation_path: Path, schema: Schema, version: int = SPLIT_VERSION
+    validation_path: Path, schema: Schema, version: int = SPLIT_VERSION, id_column: str | None = None
 ) -> NDArray[np.bool_]:
     """Return whether each row of a validation table is held out, in row order.
 
     The features decide. A frequent combination of them must be split, or every bank would hold out the same
     few combinations. Its rows are told apart by their ids, and without those by their order.
-    `version` is the model's `Scaling.split_version`.
+    `version` is the model's `Scaling.split_version`, and `id_column` is its `TableCache.id_column`.
+
+    Raises:
+        InputError: The table needs `id_column` and lacks it.
     """
-    return list_splits(validation_path, schema)[version - 1]
+    splits, used_column = list_splits(validation_path, schema, id_column)
+    if version == SPLIT_VERSION and id_column not in (None, used_column):
+        raise InputError(
+            f"{validation_path} has no valid column {id_column!r}, which selected the held-out rows in "
+            "training; restore that column, or evaluate on another table"
+        )
+    return splits[version - 1]
 
 
-def list_splits(validation_path: Path, schema: Schema) -> list[NDArray[np.bool_]]:
-    """Return `find_held_out_rows` of each version: 1 uses no ids, and 1 and 2 depend on the file format."""
-    batches = read_batches(validation_path, schema.feature_columns, schema=schema)
+def list_splits(
+    validation_path: Path, schema: Schema, id_column: str | None = None, max_ctime_ns: int | None = None
+) -> tuple[list[NDArray[np.bool_]], str | None]:
+    """Return `find_held_out_rows` of each version, and the `TableCache.id_column` of the last.
+
+    Version 1 uses no ids, and 1 and 2 depend on the file format. `id_column` stays if the table has it.
+    """
+    table = _Table(validation_path, schema, max_ctime_ns)
+
+    def add_row_ids(keys: Keys, mask: NDArray[np.bool_]) -> Keys:
+        nonlocal id_column
+        keys, id_column = _add_row_ids(table, keys, mask, id_column)
+        return keys
+
     stored_keys, text_keys = np.hstack(
-        [np.empty((2, 0), np.uint64), *(_hash_features(batch, schema) for batch in batches)]
+        [np.empty((2, 0), np.uint64), *(_hash_features(batch, schema) for batch in table.read_batches())]
     )
     keys = [
         _number_equal_keys(stored_keys.copy()),
-        _separate_rows(validation_path, schema, stored_keys, _add_first_distinct_column),
-        _separate_rows(validation_path, schema, text_keys, _add_row_ids),
+        _separate_rows(stored_keys, partial(_add_first_distinct_column, table)),
+        _separate_rows(text_keys, add_row_ids),
     ]
-    return list(_mix_bits(np.array(keys)) < np.uint64(HELD_OUT_SHARE * 2**64))
+    return list(_mix_bits(np.array(keys)) < np.uint64(HELD_OUT_SHARE * 2**64)), id_column
 
 
-def _separate_rows(
-    table_path: Path,
-    schema: Schema,
-    keys: Keys,
-    add_ids: Callable[[Path, Schema, Keys, NDArray[np.bool_]], Keys],
-) -> Keys:
+def _separate_rows(keys: Keys, add_ids: Callable[[Keys, NDArray[np.bool_]], Keys]) -> Keys:
     """Return a copy of `keys` in which the rows of each frequent key differ."""
     _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
     keys = keys.copy()
     if (is_frequent := counts[indices] > MAX_UNSPLIT_ROW_COUNT).any():
-        keys[is_frequent] = _number_equal_keys(add_ids(table_path, schema, keys[is_frequent], is_frequent))
+        keys[is_frequent] = _number_equal_keys(add_ids(keys[is_frequent], is_frequent))
     return keys
 
 
-def _add_first_distinct_column(table_path: Path, schema: Schema, keys: Keys, mask: NDArray[np.bool_]) -> Keys:
+def _add_first_distinct_column(table: _Table, keys: Keys, mask: NDArray[np.bool_]) -> Keys:
     """Like `_add_row_ids`, for version 2: the id is the first column in which most rows of `mask` differ."""
-    for name in list_column_names(table_path, schema):
-        if name not in schema.feature_columns:
+    for name in table.list_column_names():
+        if name not in table.schema.feature_columns:
             with suppress(ColumnError, DuplicateColumnError):
-                hashes = _hash_column(table_path, schema, name, Spelling.UNIFIED)[mask]
+                hashes = _hash_column(table, name, Spelling.UNIFIED)[mask]
                 if 2 * len(np.unique(hashes)) > len(hashes):
                     return keys + hashes
     return keys
 
 
-def _add_row_ids(table_path: Path, schema: Schema, keys: Keys, mask: NDArray[np.bool_]) -> Keys:
-    """Return `keys`, which are those of the rows `mask`, plus the hashes of the id column, if there is one.
+def _add_row_ids(
+    table: _Table, keys: Keys, mask: NDArray[np.bool_], id_column: str | None
+) -> tuple[Keys, str]:
+    """Return `keys`, which are those of the rows `mask`, plus the hashes of the id column, and its name.
 
-    An id tells most of these rows apart. Names take precedence over contents, which change with the table.
+    An id tells most of these rows apart. The earlier choice `id_column`, and then names, take precedence
+    over contents, which change with the table. The name is empty if there is no id.
     """
+    schema = table.schema
     names = sorted(
-        map(normalize_column_name, list_column_names(table_path, schema)),
+        map(normalize_column_name, table.list_column_names()),
         key=lambda name: (_rank_id_name(name), name),
     )
+    if id_column == "":
+        return keys, ""
+    if id_column in names:
+        with suppress(ColumnError, DuplicateColumnError):
+            return keys + _hash_column(table, id_column, Spelling.CURRENT)[mask], id_column
     excluded_names = set(map(normalize_column_name, (*schema.feature_columns, schema.label, schema.source)))
-    best_keys, best_count = keys, len(keys) // 2
+    best_keys, best_count, best_name = keys, len(keys) // 2, ""
     for _, candidates in groupby((name for name in names if name not in excluded_names), _rank_id_name):
         for name in candidates:
             with suppress(ColumnError, DuplicateColumnError):
-                id_keys = keys + _hash_column(table_path, schema, name, Spelling.CURRENT)[mask]
+                id_keys = keys + _hash_column(table, name, Spelling.CURRENT)[mask]
                 if (count := len(np.unique(id_keys))) > best_count:
-                    best_keys, best_count = id_keys, count
+                    best_keys, best_count, best_name = id_keys, count, name
             if best_count == len(keys):
                 break
         if best_keys is not keys:
             break
-    return best_keys
+    return best_keys, best_name
 
 
 def _rank_id_name(name: str) -> int:
@@ -111,12 +153,12 @@ def _rank_id_name(name: str) -> int:
     return 0 if _ID_NAME.fullmatch(name) else 2 if _POSITION_NAME.fullmatch(name) else 1
 
 
-def _hash_column(table_path: Path, schema: Schema, name: str, spelling: Spelling) -> NDArray[np.uint32]:
+def _hash_column(table: _Table, name: str, spelling: Spelling) -> NDArray[np.uint32]:
     parts = [
         hash_categories(batch, name, seed=0, spelling=spelling)
         if name in batch.columns.column_names
         else np.zeros(len(batch.columns), np.uint32)
-        for batch in read_batches(table_path, schema.feature_columns, [name], schema)
+        for batch in table.read_batches(name)
     ]
     return np.concatenate(parts)
 

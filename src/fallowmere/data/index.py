@@ -104,12 +104,13 @@ class CacheEntry:
         # Imported here so that a process that finds its cache never loads Arrow.
         from fallowmere.data.cache_builder import CacheBuilder
 
+        id_column = find_id_column(self._schema, self._original_directory, self._directory)
         try:
             temporary_path.touch(mode=0o600)
             with temporary_path.open("wb") as file:
                 try:
                     builder = CacheBuilder(
-                        self.table_path, self._schema, self._name == TRAIN, self._max_ctime_ns
+                        self.table_path, self._schema, self._name == TRAIN, self._max_ctime_ns, id_column
                     )
                     footer = builder.write_cache(file, self._directory, can_estimate)
                 finally:
@@ -120,6 +121,9 @@ class CacheEntry:
                     self._refuse_lost_rows()
                 file.flush()
                 os.fsync(file.fileno())
+            if self._max_ctime_ns is not None and not footer.table_digest:
+                # `complete_latest_index` selects the table's files by this time.
+                os.utime(temporary_path, ns=(self._max_ctime_ns, self._max_ctime_ns))
             temporary_path.replace(self._complete_path if footer.table_digest else self._provisional_path)
         finally:
             temporary_path.unlink(missing_ok=True)
@@ -149,6 +153,12 @@ def _find_latest_cache(
             if (cache := load_cache(path, schema)) and (cache.is_complete or can_estimate):
                 candidates.append(((cache.is_complete, path.stat().st_mtime_ns), cache))
     return max(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
+
+
+def find_id_column(schema: Schema, *cache_directories: Path) -> str | None:
+    """Return the latest `TableCache.id_column` in the first of `cache_directories` that has one."""
+    caches = (_find_latest_cache(VALIDATION, schema, path, can_estimate=False) for path in cache_directories)
+    return next((cache.id_column for cache in caches if cache and cache.id_column is not None), None)
 
 
 def find_latest_index(schema: Schema, cache_directory: Path, can_estimate: bool = False) -> BankIndex | None:
@@ -181,13 +191,17 @@ def complete_latest_index(
     return None
 
 
-def list_entries(bank_directory: Path, schema: Schema, cache_directory: Path) -> list[CacheEntry]:
+def list_entries(
+    bank_directory: Path, schema: Schema, cache_directory: Path, max_ctime_ns: int | None = None
+) -> list[CacheEntry]:
     """Return the entries of the train and the validation table."""
-    return [CacheEntry(bank_directory, name, schema, cache_directory) for name in INDEXED_TABLES]
+    return [
+        CacheEntry(bank_directory, name, schema, cache_directory, max_ctime_ns) for name in INDEXED_TABLES
+    ]
 
 
 def open_index(bank_directory: Path, schema: Schema, cache_directory: Path) -> BankIndex:
-    """Return the complete index, which depends only on the content of the tables."""
+    """Return the complete index, which depends only on the content of the tables and on `find_id_column`."""
     entries = list_entries(bank_directory, schema, cache_directory)
     return BankIndex(schema, *(entry.open_cache() for entry in entries))
 

@@ -7,12 +7,16 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
+from fallowmere.data.fingerprints import find_table_ctime
 from fallowmere.data.index import (
+    INDEXED_TABLES,
     BankIndex,
     CacheEntry,
     TableChangedError,
@@ -24,8 +28,10 @@ from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 
-# A changed table is indexed once it has not been written for this long, since half a CSV file is valid too.
+# A table is indexed once it has not been written for this long, since half a CSV file is valid too.
 DEBOUNCE_SECONDS = 5.0
+# A table that has only got new files after this many debounces is a stream, which never becomes stable.
+MAX_DEBOUNCE_COUNT = 12
 # A failed build is repeated, since a read error may be transient. The delay doubles up to the maximum.
 RETRY_SECONDS, MAX_RETRY_SECONDS = 60.0, 3600.0
 # The subdirectory of a client's cache directory to which `open_offline_index` writes.
@@ -131,7 +137,9 @@ class BankIndexer:
         """Adopt the index of the current tables or, if they are invalid or changing, the previous one."""
         previous = find_latest_index(self._schema, self._cache_directory, can_estimate)
         try:
-            entries = _list_stable_entries(self._bank_directory, self._schema, self._cache_directory)
+            entries = _list_stable_entries(
+                self._bank_directory, self._schema, self._cache_directory, self.closed
+            )
             index = BankIndex(
                 self._schema, *(entry.open_cache(can_estimate, keep_others=True) for entry in entries)
             )
@@ -233,7 +241,7 @@ def open_offline_index(bank_directory: Path, schema: Schema, cache_directory: Pa
     try:
         entries = list_entries(bank_directory, schema, offline_directory)
         if not all(entry.find_cache() for entry in entries):
-            entries = _list_stable_entries(bank_directory, schema, cache_directory)
+            entries = _list_stable_entries(bank_directory, schema, cache_directory, threading.Event())
         cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         caches = (entry.find_cache() or entry.relocate(offline_directory).open_cache() for entry in entries)
         return BankIndex(schema, *caches)
@@ -245,16 +253,55 @@ def open_offline_index(bank_directory: Path, schema: Schema, cache_directory: Pa
         return previous
 
 
-def _list_stable_entries(bank_directory: Path, schema: Schema, cache_directory: Path) -> list[CacheEntry]:
-    """Return `list_entries`. Tables that changed since they were indexed must not change for the debounce."""
+def _list_stable_entries(
+    bank_directory: Path, schema: Schema, cache_directory: Path, stopped: threading.Event
+) -> list[CacheEntry]:
+    """Return `list_entries`. Tables that are not indexed must not change for the debounce."""
     entries = list_entries(bank_directory, schema, cache_directory)
-    is_indexed = all(entry.find_cache(can_estimate=True) for entry in entries)
-    if not is_indexed and find_latest_index(schema, cache_directory, can_estimate=True):
+    if not all(entry.find_cache(can_estimate=True) for entry in entries):
+        if find_latest_index(schema, cache_directory, can_estimate=True) is None:
+            return _wait_for_first_entries(bank_directory, schema, cache_directory, stopped)
         time.sleep(DEBOUNCE_SECONDS)
-        for entry, later in zip(entries, list_entries(bank_directory, schema, cache_directory), strict=True):
-            if entry.signature != later.signature:
-                raise TableChangedError(f"{later.table_path} is being written")
+        if path := _find_changed_table(entries, list_entries(bank_directory, schema, cache_directory)):
+            raise TableChangedError(f"{path} is being written")
     return entries
+
+
+def _wait_for_first_entries(
+    bank_directory: Path, schema: Schema, cache_directory: Path, stopped: threading.Event
+) -> list[CacheEntry]:
+    """Return `list_entries` once the tables are stable. The entries omit files that are added later.
+
+    Raises:
+        TableChangedError: `stopped` was set before the tables were stable.
+    """
+    list_tables = partial(list_entries, bank_directory, schema, cache_directory)
+    for attempt in count():
+        earlier = list_tables()
+        ctime_ns = max(find_table_ctime(bank_directory, name) for name in INDEXED_TABLES)
+        if stopped.wait(compute_debounce_delay(ctime_ns)):
+            break
+        entries = list_tables(ctime_ns)
+        changed_path = _find_changed_table(earlier, list_tables())
+        if _find_changed_table(earlier, entries) is None:
+            if changed_path is None:
+                return entries
+            if attempt >= MAX_DEBOUNCE_COUNT:
+                _logger.warning("%r keeps getting files; only the present ones are read", str(changed_path))
+                return entries
+        if attempt == 0:
+            _logger.warning("waiting for %r, which is being written", str(changed_path or bank_directory))
+    raise TableChangedError(f"stopped before the tables in {bank_directory} were read")
+
+
+def _find_changed_table(earlier: list[CacheEntry], later: list[CacheEntry]) -> Path | None:
+    pairs = zip(earlier, later, strict=True)
+    return next((new.table_path for old, new in pairs if old.signature != new.signature), None)
+
+
+def compute_debounce_delay(ctime_ns: int) -> float:
+    """Return the seconds until a write at `ctime_ns` is `DEBOUNCE_SECONDS` old, which may be negative."""
+    return DEBOUNCE_SECONDS - max(time.time() - ctime_ns / 1e9, 0)
 
 
 def _exit_with_parent() -> None:

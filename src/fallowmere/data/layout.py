@@ -140,7 +140,7 @@ def list_file_constants(
     except OSError as error:
         raise InputError(f"cannot read {error.filename or table_path}: {error.strerror}") from error
     paths = sorted(constants, key=_get_natural_key)
-    if not paths:
+    if not paths and max_ctime_ns is None:
         raise InputError(f"{table_path} is neither a file nor a directory with data files")
     _check_distinct_files(paths)
     return {path: _merge_constants(path.relative_to(table_path), constants[path]) for path in paths}

@@ -199,13 +199,15 @@ def read_batches(
     column_names: Sequence[str],
     optional_names: Sequence[str] = (),
     schema: Schema | None = None,
+    max_ctime_ns: int | None = None,
 ) -> Iterator[Batch]:
     """Yield the columns `column_names` of a table, and those of `optional_names` that it has.
 
-    Names match whatever their letter case and order. `schema` is as for `TableFile`.
+    Names match whatever their letter case and order. `schema` is as for `TableFile`, and `max_ctime_ns`
+    as for `list_file_constants`.
     """
     has_header = False
-    for path, partition in list_file_constants(table_path).items():
+    for path, partition in list_file_constants(table_path, max_ctime_ns).items():
         file = TableFile(path, partition, column_names, optional_names, schema)
         has_header |= not file.is_empty
         names = dict.fromkeys([*column_names, *optional_names])
@@ -214,10 +216,10 @@ def read_batches(
         raise EmptyTableError(table_path)
 
 
-def list_column_names(table_path: Path, schema: Schema) -> list[str]:
+def list_column_names(table_path: Path, schema: Schema, max_ctime_ns: int | None = None) -> list[str]:
     """Return the names of the columns that any file of a table has."""
     names: dict[str, str] = {}
-    for path, partition in list_file_constants(table_path).items():
+    for path, partition in list_file_constants(table_path, max_ctime_ns).items():
         for name in filter(str.strip, TableFile(path, partition, (), schema=schema).available_names):
             names.setdefault(normalize_column_name(name), name)
     return list(names.values())

@@ -87,11 +87,16 @@ class EvaluationRows:
                 yield selected
 
 
-def select_held_out_rows(bank_directory: Path, models: Sequence[SharedModel]) -> EvaluationRows:
+def select_held_out_rows(
+    bank_directory: Path, models: Sequence[SharedModel], id_columns: Sequence[str | None]
+) -> EvaluationRows:
     """Return the rows of a bank's validation table that the training of each of `models` holds out."""
     path = require_table(bank_directory, VALIDATION)
-    splits = {(model.header.schema, model.scaling.split_version) for model in models}
+    splits = {
+        (model.header.schema, model.scaling.split_version, id_column)
+        for model, id_column in zip(models, id_columns, strict=True)
+    }
     # e486f15 continued the runs of version 1 under version 2.
-    splits |= {(schema, 2) for schema, version in splits if version == 1}
-    masks = [find_held_out_rows(path, schema, version) for schema, version in splits]
+    splits |= {(schema, 2, None) for schema, version, _ in splits if version == 1}
+    masks = [find_held_out_rows(path, *split) for split in splits]
     return EvaluationRows(path, models[0].header.schema, np.logical_and.reduce(masks))

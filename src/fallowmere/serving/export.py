@@ -8,6 +8,7 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save
 
 from fallowmere.bilevel.problem import EXPORTED_BLOCKS, SCORED_BLOCKS, WEIGHTING
+from fallowmere.client.own_model import read_head_id_column
 from fallowmere.data.output_paths import check_outside_tables
 from fallowmere.data.scaling import Scaling
 from fallowmere.errors import InputError
@@ -45,6 +46,8 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
         name: msgspec.json.encode(value).decode() for name, value in msgspec.to_builtins(header).items()
     }
     metadata |= {"format_version": EXPORT_FORMAT_VERSION, "bank": "" if bank is None else bank.name}
+    if bank is not None and (id_column := read_head_id_column(model, bank.state_directory)) is not None:
+        metadata["id_column"] = id_column
     files = {
         SAFETENSORS_FILE_NAME: save(
             {name: np.ascontiguousarray(array) for name, array in tensors.items()}, metadata
@@ -102,6 +105,11 @@ def list_export_files(path: Path) -> list[Path]:
 def is_calibrated(path: Path) -> bool:
     """Return whether the export at `path` has a bank's head, whose scores are probabilities."""
     return bool(_read_metadata(path).get("bank"))
+
+
+def read_id_column(path: Path) -> str | None:
+    """Return the `TableCache.id_column` of the bank whose export is at `path`."""
+    return _read_metadata(path).get("id_column")
 
 
 def _read_metadata(path: Path) -> dict[str, str]:
