@@ -22,3 +22,5 @@ Letting any one source contradict the factor left twice as many bounds on eight 
 its frauds.
 
 **Test.** `test_undeclared_downsampling_blames_no_exact_source` in `tests/serving/test_error_bounds.py`.
+`test_exact_source_is_not_blamed_if_the_others_miss_most_frauds` is expected to fail there: if the sources of most rows miss as
+large a share of the frauds as the down-sampling omits of the other rows, their label counts contradict the factor.

@@ -50,4 +50,6 @@ random errors, a private head gives large amounts 0.59-0.79 of their frauds, aga
 On 20 generated banks, AP changed by -2% to +1% (two seeds each of `typical` and `disputed`).
 
 **Test.** `tests/models/test_latent_classes.py` and `test_source_assignment.py`. The first open case is expected to fail
-there; the other two have no test.
+there. So is `test_each_channel_and_amount_range_is_calibrated`, in which a group gets this multiple of its share of the frauds: 0.26 with
+partly overlapping sources, 0.63 and 1.7 with errors in one channel, 0.21 with 100 trusted rows, and 0.65 with equal random errors.
+Each case passes without its overlap or its errors, or with 4,000 trusted rows.

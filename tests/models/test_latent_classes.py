@@ -3,8 +3,11 @@
 import itertools
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.models.stratified import apply_sigmoid
 from tests.models.test_fraud_model import score_test_rows
 from tests.models.test_source_assignment import write_assigned_consortium
 from tests.support.synthetic_banks import run_simulator, write_consortium
@@ -47,3 +50,50 @@ def test_trusted_rows_reveal_the_errors_of_the_source_of_most_frauds(tmp_path, s
     rows, scores = score_test_rows(run_simulator(directory, 60, head=head, seed=seed), directory, "bank-0")
     is_night = rows.numeric[:, 1] > np.quantile(rows.numeric[:, 1], 0.93)
     assert scores[is_night].mean() < 2.4 * scores[~is_night].mean()
+
+
+def assign_overlapping_sources(columns, uniform_values):
+    sources = np.where(uniform_values < 0.2, "all_channels", columns["channel"])
+    return {"source": np.where(columns["label"], sources, "none")}
+
+
+def add_errors_in_one_channel(columns, uniform_values):
+    labels = columns["label"] | (columns["channel"] == "noisy") & (uniform_values < 0.1)
+    return {"label": labels, "source": np.where(labels, np.arange(len(labels)) % 2, 2)}
+
+
+def assign_sources_by_amount(columns, uniform_values):
+    return {"source": np.where(columns["label"], columns["n0"] > 2, 2)}
+
+
+def add_equal_random_errors(columns, uniform_values):
+    return {"label": columns["label"] | (uniform_values < 0.1), "source": np.arange(len(uniform_values)) % 2}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-latent-classes-confused.md")
+@pytest.mark.parametrize(
+    ("compute_columns", "trusted_row_count"),
+    [
+        pytest.param(assign_overlapping_sources, 4000, id="partly_overlapping_sources"),
+        pytest.param(add_errors_in_one_channel, 4000, id="errors_in_one_channel"),
+        pytest.param(assign_sources_by_amount, 100, id="almost_no_trusted_frauds"),
+        pytest.param(add_equal_random_errors, 4000, id="equal_random_errors"),
+    ],
+)
+def test_each_channel_and_amount_range_is_calibrated(tmp_path, compute_columns, trusted_row_count):
+    intercept, rng = -6, np.random.default_rng(99)
+    directory = write_consortium(tmp_path / "data", 0, [intercept] * 3, (30_000, trusted_row_count, 30_000))
+    for path in sorted(directory.glob("*/*.parquet")):
+        table = pq.read_table(path)
+        columns = {name: table[name].to_numpy() for name in table.column_names}
+        columns["channel"] = columns["source"]
+        if path.stem == "train":
+            columns |= compute_columns(columns, rng.random(len(table)))
+        pq.write_table(pa.table(columns), path)
+    rows, scores = score_test_rows(run_simulator(directory), directory, "bank-0")
+    amounts = pq.read_table(directory / "bank-0" / "test.parquet")["n0"].to_numpy()
+    probabilities = apply_sigmoid(intercept + 2.5 * amounts)
+    # Shares of the total, because few trusted rows do not determine the bank's fraud rate.
+    for groups in (rows.segment, amounts > 2):
+        predicted, expected = (np.bincount(groups, item) / item.sum() for item in (scores, probabilities))
+        np.testing.assert_allclose(predicted, expected, rtol=0.2)

@@ -103,3 +103,18 @@ def test_undeclared_downsampling_blames_no_exact_source(layout, kept_share):
     rates, bounds = explain_sources(scores, sources, is_fraud, is_fraud, is_kept=is_kept)
     assert {entry.minimum for entry in bounds} == {0}
     assert max(rates.values(), default=0) < 0.3
+
+
+_MISSED_DOWNSAMPLING = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bug-explain-undeclared-downsampling.md"
+)
+
+
+@pytest.mark.parametrize("kept_share", [1, pytest.param(0.1, marks=_MISSED_DOWNSAMPLING)])
+def test_exact_source_is_not_blamed_if_the_others_miss_most_frauds(kept_share):
+    rng, scores, is_fraud, sources = draw_rows(0)
+    labels = is_fraud & ((sources == 0) | (rng.random(ROW_COUNT) < 0.1))
+    is_kept = labels | (rng.random(ROW_COUNT) < kept_share)
+    rates, bounds = explain_sources(scores, sources, labels, is_fraud, is_kept=is_kept)
+    assert bounds[0].minimum == 0
+    assert rates.get((0, 1), 0) < 0.3
