@@ -21,4 +21,20 @@ tables does not restore the AP.
 | 903, global | Exact | 0.1601 | | 0.1615 |
 | 904, private | Exact | 0.1261 | | 0.1250 |
 
+Later attempts kept the training and changed only which dense matrices are delivered, so each comparison is on one trajectory. Seed 901
+needs +4.4% to end within 3% of round 16. The other runs are seeds 41-43 of all nine regimes with both heads, on 12 banks (8 for `wide`).
+The longer averages were abandoned after nine other runs, all of which lost.
+
+| Delivered matrices | Seed 901, private | Other runs | Their mean, private | Global |
+| --- | --- | --- | --- | --- |
+| `AVERAGE_POWER` 2 instead of 8 | +4.2% | -2.8% to -0.6% | -2.1% | -1.1% |
+| `AVERAGE_POWER` 1.5 | +5.8% | -3.5% to -1.0% | -3.2% | -1.7% |
+| A uniform average from a fifth of the horizon | +4.8% | -3.3% to -0.6% | -2.8% | -1.5% |
+| The stop's `TOLERANCE` 0.05 instead of 0.3 | +3.4% | -1.0% to +1.9% | +0.1% | 0.0% |
+| `TOLERANCE` 0 | +4.7% | -1.8% to +2.6% | +0.1% | -0.2% |
+| All rounds, weighted by a softmax of their validation losses | +4.5% | -2.0% to +2.1% | 0.0% | -0.5% |
+
+None was adopted. A tolerance of 0 comes closest, but it meets the target by only 0.3%, and costs `drifting` 0.7% with a global head.
+It was not measured with changing cohorts, where the validation curve drifts by chance.
+
 **Test.** `tests/models/test_dense_prior.py`, which is expected to fail.
