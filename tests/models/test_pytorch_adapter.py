@@ -125,3 +125,17 @@ def test_wrong_shapes_are_explained(rows, options, message):
     model = create_model(**options)
     with pytest.raises(InputError, match=message):
         create_sample(model, rows).compute_directions(draw_point(model, 1), 0)
+
+
+@pytest.mark.parametrize("apply_dropout", [nn.functional.dropout, nn.functional.dropout1d])
+def test_functional_dropout_has_no_effect(rows, monkeypatch, apply_dropout):
+    model, forward = create_model(), Encoder.forward
+    point = draw_point(model, 0)
+
+    def compute_outputs():
+        directions = create_sample(model, rows).compute_directions(point, 0)
+        return np.concatenate([model.score(point, rows), *directions.values()])
+
+    expected = compute_outputs()
+    monkeypatch.setattr(Encoder, "forward", lambda *inputs: apply_dropout(forward(*inputs)))
+    np.testing.assert_allclose(compute_outputs(), expected, rtol=1e-5, atol=1e-6)

@@ -227,3 +227,26 @@ class SegmentVariances(nn.Module):
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-probe-stops-constrained-model.md")
 def test_embedding_table_stays_within_the_domain_of_the_model(create_simulator):
     run_applied_rounds(create_simulator(SegmentVariances), 12)
+
+
+def add_noise(features):
+    return features + 0.1 * torch.randn_like(features)
+
+
+@pytest.mark.parametrize("perturb_features", [nn.functional.dropout, add_noise])
+def test_unedited_model_that_draws_random_numbers_is_accepted(
+    data_directory, tmp_path, monkeypatch, perturb_features
+):
+    forward = table_model.Encoder.forward
+    monkeypatch.setattr(table_model.Encoder, "forward", lambda *inputs: perturb_features(forward(*inputs)))
+    simulator = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache")
+    run_applied_rounds(simulator, 2)
+    export_model(simulator.get_model(), None, tmp_path / "export")
+
+
+def test_edit_that_adds_random_numbers_is_refused(data_directory, tmp_path, monkeypatch):
+    model = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache").get_model()
+    forward = table_model.Encoder.forward
+    monkeypatch.setattr(table_model.Encoder, "forward", lambda *inputs: add_noise(forward(*inputs)))
+    with pytest.raises(InputError, match="computes other scores"):
+        export_model(model, None, tmp_path / "export")

@@ -24,13 +24,14 @@ from fallowmere.models.fraud import FraudModel
 from fallowmere.models.model import Model
 
 ProbeScores: TypeAlias = tuple[float, ...] | UnsetType
-"""UNSET, which is not encoded, for a built-in model and for a run that began without a probe."""
+"""UNSET, which is not encoded, for a built-in or random model and for a run that began without a probe."""
 
 _ROW_COUNT, _CATEGORY_COUNT, _SEGMENT_COUNT = 16, 256, 2
 # Small parameters hide the nonlinearities of a narrow model, and large ones saturate a wide model's scores.
 _PARAMETER_SCALES = (0.03, 0.15, 0.75)
 # Processors round differently, and cancellation may amplify that in a single score.
 _TOLERANCE, _MAX_OUTLIER_COUNT = 1e-3, 1
+_REPEAT_TOLERANCE = 1e-5  # Between two evaluations in one process.
 _SEARCH_RADIUS, _BISECTION_COUNT = 2.0, 30  # The radius is a multiple of 1 plus the initial magnitude.
 _BOUND_SHARE = (
     0.95  # Of the distance from an initial value to the domain's boundary, where gradients diverge.
@@ -45,9 +46,17 @@ class ModelProbe:
 
     @cached_property
     def scores(self) -> ProbeScores:
-        """What the present code computes."""
+        """What a new run stores. A model whose scores do not repeat cannot be recognized by them."""
         if isinstance(self._model, FraudModel):
             return UNSET
+        is_repeatable = np.allclose(self._present_scores, self._compute_scores(), 0, _REPEAT_TOLERANCE)
+        return self._present_scores if is_repeatable else UNSET
+
+    @cached_property
+    def _present_scores(self) -> tuple[float, ...]:
+        return self._compute_scores()
+
+    def _compute_scores(self) -> tuple[float, ...]:
         # Unlike that of a Generator, this stream is the same in all versions of NumPy.
         rng = np.random.RandomState(0)
         rows = _create_rows(self._schema, rng)
@@ -101,10 +110,10 @@ class ModelProbe:
 
     def check_scores(self, stored: ProbeScores) -> None:
         """Raise `InputError` if the code that gave `stored` computed another function."""
-        if stored is UNSET or self.scores is UNSET:
+        if stored is UNSET or isinstance(self._model, FraudModel):
             return
         # A stored zero may stand for NaN.
-        differences = np.abs(np.subtract(self.scores, stored))[np.array(stored) != 0]
+        differences = np.abs(np.subtract(self._present_scores, stored))[np.array(stored) != 0]
         if np.count_nonzero(differences > _TOLERANCE) > _MAX_OUTLIER_COUNT:
             raise InputError(
                 f"model {self._name!r} computes other scores from equal parameters than when its run began; "

@@ -10,11 +10,12 @@ block; the adapter adds it so that calibration can shift the logits of any head.
 """
 
 from collections.abc import Callable
-from typing import NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 
 from fallowmere.bilevel.problem import (
     AUXILIARY,
@@ -55,6 +56,25 @@ class Transactions(NamedTuple):
 def compute_cross_entropy(logits: Tensor, labels: Tensor) -> Tensor:
     """Return the binary cross-entropy of each row."""
     return nn.functional.binary_cross_entropy_with_logits(logits, labels, reduction="none")
+
+
+_DROPOUT_FUNCTIONS = (
+    nn.functional.dropout,
+    nn.functional.dropout1d,
+    nn.functional.dropout2d,
+    nn.functional.dropout3d,
+    nn.functional.alpha_dropout,
+    nn.functional.feature_alpha_dropout,
+)
+
+
+class _NoDropoutMode(TorchFunctionMode):
+    """Makes `_DROPOUT_FUNCTIONS` the identity. Unlike the modules, they ignore evaluation mode."""
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        return args[0].clone() if func in _DROPOUT_FUNCTIONS else func(*args, **(kwargs or {}))
 
 
 class TorchModel:
@@ -168,7 +188,11 @@ class TorchModel:
             torch.tensor(rows.categorical.astype(np.int64)),
             torch.tensor(rows.segment),
         )
+        rng_state = torch.get_rng_state()
         logits: Tensor = torch.func.functional_call(self._network, parameters, (transactions,))
+        if not rng_state.equal(torch.get_rng_state()):  # The mode would slow down all other models.
+            with _NoDropoutMode():
+                logits = torch.func.functional_call(self._network, parameters, (transactions,))
         if logits.shape not in ((len(rows),), (len(rows), 1)):
             raise InputError(
                 f"the head must return one logit for each of {len(rows)} rows, not {tuple(logits.shape)}"
