@@ -276,7 +276,7 @@ class Fallowmere:
     def _select_copied(self, arrays: Arrays) -> Arrays:
         """Return the arrays that a view and a model take over unchanged."""
         return self._settings.select_tables(arrays) | select_blocks(
-            arrays, arrays.keys() & {REVISION, BASE_TABLE_SCALE}
+            arrays, sorted(arrays.keys() & {REVISION, BASE_TABLE_SCALE})
         )
 
     def _unpack_view(self, arrays: Arrays) -> View:
