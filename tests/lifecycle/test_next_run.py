@@ -2,6 +2,7 @@
 
 import pytest
 
+from fallowmere.privacy.keys import read_category_key
 from tests.support.consortium import Consortium
 
 
@@ -123,3 +124,25 @@ async def test_run_keeps_its_category_key_after_an_undone_edit(consortium):
     assert {entry.bank for entry in consortium.list_commits()[5].contributions} == set(consortium.banks)
     assert "earlier category key" in consortium.read_output(added_bank)
     assert "Exported round 5" in (await consortium.export_model(added_bank))[1]
+
+
+async def test_key_of_a_warm_start_outlasts_an_undone_edit_and_the_state_directories(consortium):
+    await finish_first_run(consortium)
+    warm_start = await consortium.export_warm_start()
+    await consortium.stop_members(*consortium.servers)
+    for path in consortium.output_directory.glob("bundles/*/category.key"):
+        backup_name = f"category-{read_category_key(path).fingerprint:08x}.key"
+        path.unlink()
+    banks = consortium.banks = consortium.banks[:2]
+    await consortium.provision_run(3, seed=1)
+    await consortium.provision_run(3)
+    await consortium.provision_run(3, seed=2, warm_start=warm_start)
+    consortium.delete_state(*consortium.servers, *banks)
+    consortium.start_members(*consortium.servers, *banks)
+    assert await consortium.wait_for_exit(*banks) == [2, 2]
+    for bank in banks:
+        bundle = consortium.get_bundle(bank)
+        (bundle / backup_name).replace(bundle / "category.key")
+        assert backup_name in consortium.read_output(bank)
+    await consortium.stop_members(*consortium.servers)
+    await consortium.finish_run(*banks)

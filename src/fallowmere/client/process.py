@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import os
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -29,7 +29,7 @@ from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.files import lock_directory, write_atomically
 from fallowmere.hashing import Buffer
 from fallowmere.memory import trim_heap, tune_client_memory
-from fallowmere.privacy.keys import encode_category_key, get_backup_path, read_backup_keys
+from fallowmere.privacy.keys import CategoryKey, encode_category_key, get_backup_path, read_backup_keys
 from fallowmere.protocol.participant import Progress
 from fallowmere.training.blobs import JobDigests, read_model_blob
 from fallowmere.training.client import ClientTrainer
@@ -104,7 +104,15 @@ def _back_up_category_key(node: NodeConfig) -> None:
     """Keep the run and its stored model readable after another bundle has replaced the key."""
     if (key := node.load_category_key()) is None:
         return
-    path = node.state_directory / CATEGORY_KEY_FILE_NAME
+    _write_backup_key(node.state_directory, key)
+    # A warm start needs the key after the state directory was emptied. The bundle may be read-only.
+    with suppress(OSError):
+        for used_key in (key, *key.backups.values()):
+            _write_backup_key(node.bundle_directory, used_key)
+
+
+def _write_backup_key(directory: Path, key: CategoryKey) -> None:
+    path = directory / CATEGORY_KEY_FILE_NAME
     if key.fingerprint not in read_backup_keys(path):
         write_atomically(get_backup_path(path, key.fingerprint), encode_category_key(key))
 

@@ -121,10 +121,17 @@ def _check_key(vocabulary: Vocabulary, key: CategoryKey | None) -> tuple[Categor
             "another bank, or have the operator run `fallowmere provision` again"
         )
     if vocabulary.key_fingerprint not in (None, key.fingerprint):
-        raise InputError(
+        message = (
             f"this bank's category key has fingerprint {key.fingerprint:08x}, but the run uses "
             f"{vocabulary.key_fingerprint:08x}; all banks need the same key, and a warm start keeps its key"
         )
+        if vocabulary.key_fingerprint in key.backups:
+            message += (
+                ". To use that key, which a bank that has left may hold, copy "
+                f"category-{vocabulary.key_fingerprint:08x}.key from the bundle or the state directory over "
+                "category.key, or over the file at category_key_path"
+            )
+        raise InputError(message)
     return key, vocabulary.salt
 
 
