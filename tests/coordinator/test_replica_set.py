@@ -1,14 +1,17 @@
 """A stored run keeps its set of coordinators."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from fallowmere.coordinator.replica_set import REPLICA_SET_FILE_NAME, bind_replica_set
 from fallowmere.errors import InputError
+from fallowmere.events import EVENT_FILE_NAME
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
 from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.reports import PeerIncarnation
 from fallowmere.replication.witness import Witness, get_witness_path
+from tests.monitoring.observations import create_records
 
 
 @pytest.mark.parametrize("names", ["a", "abd", "abcde"])
@@ -40,6 +43,29 @@ def test_directory_of_an_earlier_release_loses_no_peer(tmp_path, monkeypatch, is
     with pytest.raises(InputError, match="coordinators include b, c, but"):
         bind_replica_set(tmp_path, "a", is_forced=False)
     bind_replica_set(tmp_path, "abc", is_forced=False)
+
+
+@pytest.mark.parametrize(
+    ("event", "record_replicas", "expected_names"),
+    [
+        ({"event": "replica_phase"}, (), "another replica that led it"),
+        ({"event": "round_committed", "replicas": ["a", "b"]}, (), "a, b"),
+        ({"event": "round_committed"}, ("a", "c"), "a, c"),
+        ({"event": "round_committed", "replicas": ["a"]}, (), None),
+        ({"event": "round_committed"}, ("a",), None),
+        ({"event": "term_started"}, (), None),
+    ],
+)
+def test_logs_of_an_earlier_release_show_whether_the_replica_had_peers(
+    tmp_path, event, record_replicas, expected_names
+):
+    record = replace(create_records(1)[0], replicas=record_replicas)
+    (tmp_path / COMMIT_FILE_NAME).write_bytes(msgspec.json.encode(record) + b"\n")
+    (tmp_path / EVENT_FILE_NAME).write_bytes(b"17\n" + msgspec.json.encode(event) + b'\n{"eve')
+    if expected_names:
+        with pytest.raises(InputError, match=f"coordinators include {expected_names}, but"):
+            bind_replica_set(tmp_path, "a", is_forced=False)
+    bind_replica_set(tmp_path, "abc" if expected_names else "a", is_forced=False)
 
 
 def test_damaged_file_is_replaced(tmp_path):
