@@ -2,11 +2,13 @@
 
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from fallowmere.config import CoordinatorConfig
 from fallowmere.monitoring.live_run import CACHE_FILE_NAME, LiveRun
+from fallowmere.monitoring.progress import assess_progress
 from fallowmere.monitoring.servers import ServerHealth, ServerReport
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.transport.identity import Role
@@ -56,12 +58,9 @@ async def test_damaged_or_unwritable_cache_is_ignored(tmp_path):
         assert observation.history.committed_rounds == 3
 
 
-MINORITY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one replica may only be lagging")
-
-
 @pytest.mark.parametrize(
     ("head_round", "answer_count", "is_finished"),
-    [(24, 3, True), (23, 3, True), (5, 3, False), (5, 2, False), pytest.param(5, 1, False, marks=MINORITY)],
+    [(24, 3, True), (23, 3, True), (5, 3, False), (5, 2, False), (5, 1, False)],
 )
 async def test_run_is_not_finished_after_a_restore_that_has_no_leader_yet(
     tmp_path, head_round, answer_count, is_finished
@@ -79,3 +78,22 @@ async def test_run_is_not_finished_after_a_restore_that_has_no_leader_yet(
 
     monitor.fetch_reports = fetch_reports
     assert (await LiveRun(monitor).fetch_observation()).has_finished == is_finished
+
+
+async def test_contradicted_end_is_unknown_until_a_coordinator_confirms_it(tmp_path):
+    monitor = ScriptedMonitor(tmp_path, create_records(24))
+    coordinators = tuple(CoordinatorConfig(name=name, host=f"{name}.example", port=1) for name in "abc")
+    monitor.operator.run = create_run(rounds=RoundSettings(count=24), coordinators=coordinators)
+    await LiveRun(monitor).fetch_observation()
+    for head_round, expected_state, expected_text in [
+        (None, "finished", "no coordinator confirms"),
+        (5, "no_leader", "restored from a backup"),
+        (None, "unreachable", "restored from a backup"),
+        (24, "finished", "round limit"),
+        (None, "finished", "no coordinator confirms"),
+    ]:
+        health = ServerHealth("a", Role.COORDINATOR, False, head_round, "", head_round is not None)
+        monitor.fetch_reports = AsyncMock(return_value=[ServerReport(health)])
+        progress = assess_progress(await LiveRun(monitor).fetch_observation())
+        assert progress.state == expected_state
+        assert expected_text in progress.explanation

@@ -119,6 +119,13 @@ def test_banks_that_decline_their_work_are_not_missing():
     assert {bank.state for bank in overview.banks} == {"declined", "ready"}
 
 
+def test_declining_bank_does_not_hide_missing_banks():
+    overview = assess_run(create_leader(TWELVE_UNAVAILABLE, round_seconds=60), declined_banks={BANKS[0]})
+    assert overview.progress.endswith("too few banks")
+    assert "has 8 of 20" in overview.explanation
+    assert "no usable update from 1 connected bank" in overview.explanation
+
+
 def test_time_left_is_a_bound_if_the_run_stops_by_itself():
     assert get_figures(assess_run(create_leader())) == {
         "Rounds": "40",

@@ -33,6 +33,7 @@ class _Cache(msgspec.Struct):
     history: History = msgspec.field(default_factory=History)
     answer_times: dict[str, float] = {}
     refusals: dict[str, RefusalsByPeer] = {}
+    is_history_contradicted: bool = False
 
 
 class LiveRun:
@@ -60,6 +61,8 @@ class LiveRun:
         self._discard_contradicted_history(reports)
         await self._update_history(servers, leader_name, leader.round - 1 if leader else None)
         cache = self._cache
+        if are_behind := self._list_behind_flags(reports):
+            cache.is_history_contradicted = all(are_behind)
         cache.answer_times |= {server.name: now for server in servers if server.is_reachable}
         if origin != cache.history.origin:
             cache.refusals = {}
@@ -76,6 +79,7 @@ class LiveRun:
             run=self._monitor.operator.run,
             time=now,
             history=cache.history,
+            is_history_contradicted=cache.is_history_contradicted,
             servers=servers,
             leader_name=leader_name,
             leader=leader,
@@ -113,11 +117,19 @@ class LiveRun:
             if report.health.role is Role.COORDINATOR and report.health.round is not None
         ]
         are_foreign = [head_round < 1 or origin not in (None, history.origin) for head_round, origin in heads]
-        # A replica may have staged the latest round without logging it.
-        behind_count = sum(head_round < history.committed_rounds - 1 for head_round, _ in heads)
+        behind_count = sum(self._list_behind_flags(reports))
         has_lost_rounds = behind_count >= get_majority(len(self._monitor.operator.run.coordinators))
         if has_lost_rounds or (are_foreign and all(are_foreign)):
             self._cache.history = History()
+
+    def _list_behind_flags(self, reports: list[ServerReport]) -> list[bool]:
+        """Return for each answering coordinator whether it lacks rounds of the history."""
+        # A replica may have staged the latest round without logging it.
+        return [
+            report.health.round < self._cache.history.committed_rounds - 1
+            for report in reports
+            if report.health.role is Role.COORDINATOR and report.health.round is not None
+        ]
 
     def _find_run_conflict(self, reports: list[ServerReport]) -> str | None:
         history = self._cache.history

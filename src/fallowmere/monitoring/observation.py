@@ -33,6 +33,7 @@ class Observation:
 
     Attributes:
         time: The Unix time of the observation.
+        is_history_contradicted: All coordinators that answered last lack rounds of `history`.
         is_stored: It was read from the directory of a local run whose servers do not run.
         is_launching: That run's launcher is about to start them.
         run_conflict: Why the servers' run, which does not advance, is not `run`.
@@ -52,6 +53,7 @@ class Observation:
     servers: list[ServerHealth]
     leader_name: str | None = None
     leader: LeaderStatus | None = None
+    is_history_contradicted: bool = False
     is_stored: bool = False
     is_launching: bool = False
     run_conflict: str | None = None
@@ -70,7 +72,7 @@ class Observation:
         """Whether the final round is committed."""
         if self.leader:
             return self.leader.phase is Phase.FINISHED
-        return self.history.has_finished(self.run.rounds.count)
+        return not self.is_history_contradicted and self.history.has_finished(self.run.rounds.count)
 
     @property
     def committed_rounds(self) -> int:

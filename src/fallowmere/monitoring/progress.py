@@ -67,6 +67,12 @@ def _describe_end(observation: Observation) -> Progress:
         explanation = "Training reached its round limit"
     if history.rounds:
         explanation += f" at {format_time(history.rounds[-1].time)}"
+    is_confirmed = any(
+        server.role is Role.COORDINATOR and server.round == history.committed_rounds
+        for server in observation.servers
+    )
+    if not (is_confirmed or observation.leader or observation.is_stored):
+        explanation += ". This was observed earlier; no coordinator confirms it now"
     headline = f"Finished after {format_count(observation.committed_rounds, 'round')}"
     return Progress(RunState.FINISHED, headline, f"{explanation}.")
 
@@ -76,6 +82,10 @@ def _describe_outage(observation: Observation) -> Progress:
     if observation.history.rounds:
         age = format_duration(observation.seconds_since_commit)
         last_commit = f" The latest known round, {observation.committed_rounds:,}, was committed {age} ago."
+        if observation.is_history_contradicted:
+            last_commit += (
+                " The coordinators that answered last lack it: they lag, or were restored from a backup."
+            )
     if not any(server.is_reachable for server in observation.servers):
         cause = "The servers are stopped, or this machine cannot reach them."
         return Progress(RunState.UNREACHABLE, "No server answers", cause + last_commit)
@@ -108,12 +118,7 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
             f"rounds. Restart those: {', '.join(names)}.",
         )
     elif shortage and observation.declined_banks:
-        shortage = (
-            "banks decline their work",
-            f"Round {leader.round:,} needs {format_count(leader.quorum, 'bank')}, and got no usable "
-            f"update from {format_count(len(observation.declined_banks), 'connected bank')}. Their event "
-            "logs have the cause; `update_not_finite` at many banks means that training has diverged.",
-        )
+        shortage = _add_declined_banks(shortage, observation, leader)
     elif not shortage:
         open_seconds -= leader.idle_seconds
     cause, explanation = shortage or _describe_work(leader)
@@ -165,6 +170,23 @@ def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> 
             f"{explanation} The leader does not use the aggregator of {counts}.",
         )
     return "too few banks", f"{explanation} It continues by itself once enough banks connect."
+
+
+def _add_declined_banks(
+    shortage: tuple[str, str], observation: Observation, leader: LeaderStatus
+) -> tuple[str, str]:
+    """They replace the cause in `shortage` only if they are a quorum, or if there is none without them."""
+    declined_count = len(observation.declined_banks)
+    other_count = len({*observation.run.banks, *leader.banks} - observation.declined_banks)
+    detail = (
+        f"got no usable update from {format_count(declined_count, 'connected bank')}. Their event "
+        "logs have the cause; `update_not_finite` at many banks means that training has diverged."
+    )
+    if declined_count < leader.quorum <= other_count:
+        cause, explanation = shortage
+        return cause, f"{explanation} It also {detail}"
+    quorum = format_count(leader.quorum, "bank")
+    return "banks decline their work", f"Round {leader.round:,} needs {quorum}, and {detail}"
 
 
 def _list_aggregators_ahead(observation: Observation, leader: LeaderStatus) -> list[str]:
