@@ -325,6 +325,26 @@ def test_earlier_round_after_a_restart_is_not_excused_by_a_lost_disk(run, stored
     assert_audit(run, 1, "round 1 after round 3")
 
 
+def test_earlier_round_that_a_bank_refused_is_a_loss_at_the_coordinators(run):
+    events = load_events(run / BANK)
+    refusal = events[-1] | {"event": "leader_behind", "round": 2, "highest_round": ROUND_COUNT}
+    catch_up = events[-1] | {"event": "caught_up", "round": 2}
+    store_events(run / BANK / "events.jsonl", [*events, refusal, catch_up, refusal, catch_up])
+    status, output = audit(run)
+    (violation,) = (line for line in output.splitlines() if line.startswith("VIOLATION"))
+    assert status == 1
+    assert "durability: the coordinators went back to round 2 after bank-0000 had seen round 6" in violation
+    store_events(run / BANK / "events.jsonl", [*events, refusal, catch_up, catch_up])
+    assert_audit(run, 1, "committed_reads: bank-0000 received round 2 after round 6")
+
+
+def test_lost_round_that_only_banks_have_seen_leaves_durability_open(run):
+    events = load_events(run / BANK)
+    catch_up = events[-1] | {"event": "caught_up", "round": ROUND_COUNT + 2}
+    store_events(run / BANK / "events.jsonl", [*events, catch_up])
+    assert_audit(run, 1, "durability       inconclusive", "lost or never committed: bank-0000")
+
+
 def test_uncommitted_blob(run):
     change_event(run / BANK, "blob_received", {}, digest="0" * 64)
     assert_audit(run, 1, "of no committed round")

@@ -165,6 +165,7 @@ class _Audit:
             log = read_node_log(clients_directory / bank)
             self._note_log_gaps(bank, log, has_contributed=bank in contributors)
             if log.processes:
+                durability.check_seen_rounds(chain, bank, log, findings[Promise.DURABILITY])
                 reads.check_bank(bank, log, receipts)
                 contributions.check_bank(bank, log)
                 peak_bytes = max(

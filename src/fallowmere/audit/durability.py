@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from fallowmere.audit.chain import Chain
+from fallowmere.audit.event_logs import LeaderBehind, NodeLog, Notice, get_committed_round
 from fallowmere.audit.files import BLOB_DIRECTORY_NAME, STAGED_FILE_NAME, read_verified
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
@@ -47,6 +48,24 @@ def check_commits(
             )
         elif chain.records[commit.round].state != commit.state:
             findings.add_violation(f"round {commit.round} was committed with another state, {commit.state}")
+
+
+def check_seen_rounds(chain: Chain, bank: str, log: NodeLog, findings: Findings) -> None:
+    """Check that the rounds in the `log` of `bank` still exist. A restore rolls back all leader logs."""
+    events = [event for process in log.processes for event in process.events]
+    if loss := next((event for event in events if isinstance(event, LeaderBehind)), None):
+        findings.add_violation(
+            f"the coordinators went back to round {loss.round} after {bank} had seen round "
+            f"{loss.highest_round}, as after a restore or a forced recovery"
+        )
+    if any(
+        isinstance(event, Notice) and get_committed_round(event) >= len(chain.records) for event in events
+    ):
+        findings.add_gap(
+            "whether the rounds that only these banks have seen were lost or never committed",
+            bank,
+            is_essential=True,
+        )
 
 
 def check_blobs(

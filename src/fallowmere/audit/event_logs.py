@@ -79,6 +79,13 @@ class CaughtUp(_Event, tag="caught_up"):
     round: int
 
 
+class LeaderBehind(_Event, tag="leader_behind"):
+    """A bank keeps its `highest_round`, although the `CaughtUp` that follows has the earlier `round`."""
+
+    round: int
+    highest_round: int
+
+
 class UploadAccepted(_Event, tag="upload_accepted"):
     """An aggregator accepted the payload `digest` of `bank`, computed in `attempt` of `round`."""
 
@@ -170,6 +177,7 @@ Event = (
     | OutcomeReceived
     | ViewPrefetched
     | CaughtUp
+    | LeaderBehind
     | UploadAccepted
     | BlobReceived
     | PayloadComputed

@@ -1,10 +1,13 @@
 """Promise 3: banks receive only committed states, with round numbers that never decrease."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 from fallowmere.audit.event_logs import (
     BlobReceived,
+    CaughtUp,
     Event,
+    LeaderBehind,
     NodeLog,
     Notice,
     OutcomeReceived,
@@ -44,7 +47,7 @@ class ReadChecker:
                     "no clock in common with the leaders, to time reads after commits", bank
                 )
             highest_round = max(highest_round, receipts.get_round_before(bank, process))
-            for event in process.events:
+            for previous, event in pairwise([process.events[0], *process.events]):
                 if not isinstance(event, Notice):
                     self._check_download(bank, event)
                     continue
@@ -52,7 +55,9 @@ class ReadChecker:
                 self._check_notice(bank, event, round_number, shares_clock)
                 # A catch-up settles the payload on an old disk, together with the latest round.
                 is_recovered = isinstance(event, OutcomeReceived) and event.is_recovered
-                if round_number < highest_round and not is_recovered:
+                # The bank did not go back; `check_seen_rounds` reports that the coordinators did.
+                is_refused = isinstance(event, CaughtUp) and isinstance(previous, LeaderBehind)
+                if round_number < highest_round and not (is_recovered or is_refused):
                     self._findings.add_violation(
                         f"{bank} received round {round_number} after round {highest_round}"
                     )
