@@ -173,6 +173,7 @@ async def test_bank_in_a_server_role(open_round):
         ("GET", COORDINATOR, routes.LINK_PATH, None),
         ("GET", COORDINATOR, f"{routes.BLOBS_PATH}/{parent.state}", None),
         ("GET", COORDINATOR, f"{routes.COMMITS_PATH}/0", None),
+        ("GET", COORDINATOR, REVOCATIONS_PATH, None),
         ("POST", COORDINATOR, REVOCATIONS_PATH, msgspec.json.encode(Revocation((1,)))),
     ]:
         request = open_round.bank.send_request(method, server, path, data=body)

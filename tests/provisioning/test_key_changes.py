@@ -210,6 +210,19 @@ def test_revocation_covers_a_readmission_that_only_the_holder_knows(output, tmp_
 
 
 @pytest.mark.parametrize("name", ["bank-a", "coordinator-0"])
+def test_repeated_revocation_covers_a_readmission_that_the_backup_lacks(output, tmp_path, name):
+    revoke_members(output, [name, "bank-b"])
+    backup = shutil.copytree(output, tmp_path / "backup")
+    for member in (name, "bank-b"):
+        replace_key(output, member, None)
+    renew_certificates(output, [])
+    serials = revoke_members(backup, [name])
+    paths = get_bundle_directory(output, name).glob("*certificate.pem")
+    assert {load_certificate(path).serial_number in serials for path in paths} == {True}
+    assert get_certificate(output, "bank-b").serial_number not in serials
+
+
+@pytest.mark.parametrize("name", ["bank-a", "coordinator-0"])
 def test_each_readmission_gets_serial_numbers_that_are_not_revoked(output, name):
     for _ in range(3):
         renew_certificates(output, [name])

@@ -42,6 +42,27 @@ async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_back
     assert revoked not in {entry.bank for entry in cluster.list_contributions(first_round)}
 
 
+async def test_revoke_covers_a_readmission_that_neither_the_backup_nor_a_server_has_seen(cluster, tmp_path):
+    bank = cluster.banks[0]
+    backup = await asyncio.to_thread(shutil.copytree, cluster.output_directory, tmp_path / "backup")
+    await cluster.kill_members(bank)
+    await cluster.revoke_member(bank)
+    replace_key(cluster.output_directory, bank, None)
+    certificate = load_certificate(get_bundle_directory(cluster.output_directory, bank) / "certificate.pem")
+    cluster.output_directory = backup
+    await cluster.revoke_member(bank)
+    assert any(
+        certificate.serial_number in event["serials"]
+        for name in cluster.coordinator_names
+        for event in cluster.list_events(name, "certificates_revoked")
+    )
+    replace_key(backup, bank, None)
+    cluster.copy_bundle(bank, "*.pem")
+    await cluster.wait_for_rounds(2)
+    cluster.start_members(bank)
+    await cluster.wait_for_contribution(bank)
+
+
 async def restore_before_revocation(cluster, tmp_path, revoked, informed_role):
     coordinators = cluster.coordinator_names
     await cluster.kill_members(*cluster.banks, *cluster.server_roles)

@@ -115,6 +115,12 @@ async def handle_revocation(election: Election, replica: Replica, request: web.R
     return web.Response(status=web.HTTPNoContent.status_code)
 
 
+async def handle_revocations_request(election: Election, request: web.Request) -> web.Response:
+    """Answer with the revoked serial numbers that this replica knows."""
+    get_peer(request, Role.OPERATOR)
+    return web.json_response(body=msgspec.json.encode(Revocation(tuple(election.node.revocations.serials))))
+
+
 def _decode_serials(body: bytearray, sender_role: Role, credentials: Credentials) -> frozenset[int]:
     """Return the serials in `body`. An aggregator can only return a proof that a coordinator has signed."""
     try:

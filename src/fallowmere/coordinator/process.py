@@ -15,6 +15,7 @@ from fallowmere.coordinator.handlers import (
     handle_commit_request,
     handle_link,
     handle_revocation,
+    handle_revocations_request,
 )
 from fallowmere.coordinator.proofs import add_proof_route
 from fallowmere.coordinator.replica_set import bind_replica_set
@@ -71,6 +72,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         app.router.add_get(LINK_PATH, partial(handle_link, election))
         app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, replica))
         app.router.add_get(COMMIT_ROUTE, partial(handle_commit_request, replica))
+        app.router.add_get(REVOCATIONS_PATH, partial(handle_revocations_request, election))
         app.router.add_post(REVOCATIONS_PATH, partial(handle_revocation, election, replica))
         await stack.enter_async_context(
             serve(

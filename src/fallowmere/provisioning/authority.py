@@ -1,5 +1,6 @@
 """The operator's certificate authorities and the registry of all that they issued."""
 
+import secrets
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import timedelta
@@ -13,12 +14,16 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 from fallowmere.config import OPERATOR_NAME, RunConfig
 from fallowmere.errors import InputError
 from fallowmere.files import lock_directory, write_atomically
-from fallowmere.provisioning.certificates import PEM, Signer, get_renewal_serial
+from fallowmere.hashing import compute_digest
+from fallowmere.provisioning.certificates import MAX_SERIAL, PEM, Signer, get_renewal_serial
 from fallowmere.transport.identity import Role
 
 REGISTRY_FILE_NAME = "registry.json"
 # A revocation also covers this many renewals or new keys, which a registry from a backup may lack.
 UNREGISTERED_RENEWAL_COUNT = 4
+# Each revocation includes a marker: a random serial number whose remainder identifies the member. A
+# readmission gets the number after it, so any copy of the revocation list suffices to revoke that too.
+_MARKER_MODULUS = 2**39
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -111,8 +116,7 @@ class Authority:
         if any(past.is_revoked and past.parse_certificate().public_key() == key for past in history):
             raise InputError(f"this key of {member.name} was revoked; a new certificate needs a new key")
         hosts = (member.host,) if member.host else ()
-        is_continued = history and not history[-1].is_revoked
-        serials = map(get_renewal_serial, history[-1].list_serials() if is_continued else ())
+        serials = iter(self._choose_serials(member.name))
         certificate = self.signer.issue_certificate(
             key, member.role, member.name, hosts, lifetime, next(serials, None)
         )
@@ -140,6 +144,16 @@ class Authority:
             for renewal_count in range(UNREGISTERED_RENEWAL_COUNT + 1)
         )
 
+    def revoke_readmissions(self, name: str, revoked_serials: Iterable[int]) -> None:
+        """Revoke every certificate of `name`, and those that follow its markers in `revoked_serials`."""
+        self.revoke_certificates(name, _list_readmission_serials(name, revoked_serials))
+
+    def revoke_member(self, name: str) -> None:
+        """Revoke every certificate that `name` may have, and add a marker for its next readmission."""
+        self.revoke_readmissions(name, self._other_revoked_serials)
+        quotient = 1 + secrets.randbelow(MAX_SERIAL // _MARKER_MODULUS)
+        self.revoke_serials([quotient * _MARKER_MODULUS + _compute_marker_remainder(name)])
+
     def revoke_serials(self, serials: Iterable[int]) -> None:
         """Mark the certificates `serials` as revoked, whether or not the registry has them."""
         serials = self._other_revoked_serials.union(serials)
@@ -161,10 +175,30 @@ class Authority:
             self._path, msgspec.json.format(msgspec.json.encode(registry, order="deterministic"))
         )
 
+    def _choose_serials(self, name: str) -> list[int]:
+        """Return the serial numbers for the next certificates of `name`, or none if they must be random."""
+        history = self.get_issuances(name)
+        if history and not history[-1].is_revoked:
+            return list(map(get_renewal_serial, history[-1].list_serials()))
+        # The two authorities may both use one number.
+        for serial in _list_readmission_serials(name, self._other_revoked_serials):
+            if serial not in self.list_revoked_serials():
+                return [serial, serial]
+        return []
+
     def _list_registered_revoked_serials(self) -> list[int]:
         return [
             serial for entry in self.list_issuances() if entry.is_revoked for serial in entry.list_serials()
         ]
+
+
+def _compute_marker_remainder(name: str) -> int:
+    return int(compute_digest(name.encode()), 16) % _MARKER_MODULUS
+
+
+def _list_readmission_serials(name: str, revoked_serials: Iterable[int]) -> list[int]:
+    remainder = _compute_marker_remainder(name)
+    return [get_renewal_serial(serial) for serial in revoked_serials if serial % _MARKER_MODULUS == remainder]
 
 
 @contextmanager

@@ -56,7 +56,7 @@ from fallowmere.provisioning.provision import (
 from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
 from fallowmere.transport.identity import Role
 from fallowmere.transport.revocation_requests import send_revocations
-from fallowmere.transport.routes import CERTIFICATES_PATH
+from fallowmere.transport.routes import CERTIFICATES_PATH, REVOCATIONS_PATH
 
 REQUEST_SUFFIX = ".csr"
 QUERY_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
@@ -135,7 +135,7 @@ def revoke_members(output_directory: Path, names: Sequence[str]) -> list[int]:
     """Record that all certificates of `names` are revoked, and return every revoked serial number."""
     with _update_authority(output_directory, names) as (authority, _):
         for name in names:
-            authority.revoke_certificates(name)
+            authority.revoke_member(name)
         return authority.list_revoked_serials()
 
 
@@ -160,7 +160,7 @@ async def publish_revocations(operator: NodeConfig, serials: Sequence[int], time
 def revoke_running_members(output_directory: Path, names: Sequence[str], timeout_seconds: float) -> str:
     """Revoke `names` in the registry and in the running cluster, and return the leader that recorded it.
 
-    This includes certificates that they have presented to a server and that a restored registry lacks.
+    This includes certificates that a restored registry lacks, if a server knows of them.
     """
     serials = revoke_members(output_directory, names)
     operator = load_operator(output_directory)
@@ -194,9 +194,9 @@ def _revoke_at_servers(
     serials: list[int],
     timeout_seconds: float,
 ) -> str:
-    """Publish `serials`, and then the unregistered certificates that `names` have presented to a server."""
+    """Publish `serials`, and then the unregistered certificates of `names` of which a server knows."""
     leader = asyncio.run(publish_revocations(operator, serials, timeout_seconds))
-    presented_serials = asyncio.run(_fetch_presented_serials(operator))
+    presented_serials, recorded_serials = asyncio.run(_fetch_serials(operator))
     presented_serials.pop(_SUBSTITUTE_NAME, None)
     with _update_authority(output_directory, names) as (authority, _):
         known_serials = {
@@ -206,6 +206,7 @@ def _revoke_at_servers(
         unknown_serials = {name: entries - known_serials for name, entries in presented_serials.items()}
         for name in names:
             authority.revoke_certificates(name, presented_serials.get(name, ()))
+            authority.revoke_readmissions(name, recorded_serials - known_serials)
         all_serials = authority.list_revoked_serials()
     if all_serials != serials:
         leader = asyncio.run(publish_revocations(operator, all_serials, timeout_seconds))
@@ -219,24 +220,30 @@ def _revoke_at_servers(
     return leader
 
 
-async def _fetch_presented_serials(operator: NodeConfig) -> dict[str, set[int]]:
-    """Return the certificates that each member has presented to one of the servers that answer."""
+async def _fetch_serials(operator: NodeConfig) -> tuple[dict[str, set[int]], set[int]]:
+    """Return the certificates that each member has presented to an answering server, and the revoked ones."""
     serials_by_name: defaultdict[str, set[int]] = defaultdict(set)
+    revoked_serials: set[int] = set()
 
     async def add_serials(server: ServerConfig) -> None:
         role = Role.COORDINATOR if server in operator.run.coordinators else Role.AGGREGATOR
         with suppress(RefusalError, msgspec.DecodeError, *CONNECTION_ERRORS):
-            async with (
-                create_session(operator.credentials, role, operator.proxy) as session,
-                session.get(server.url + CERTIFICATES_PATH, timeout=QUERY_TIMEOUT) as response,
-            ):
-                await raise_for_refusal(response)
-                answer = msgspec.json.decode(await response.read(), type=dict[str, set[_Serial]])
-            for name, serials in answer.items():
-                serials_by_name[name] |= serials
+            async with create_session(operator.credentials, role, operator.proxy) as session:
+                body = await _fetch_body(session, server.url + CERTIFICATES_PATH)
+                for name, serials in msgspec.json.decode(body, type=dict[str, set[_Serial]]).items():
+                    serials_by_name[name] |= serials
+                if role is Role.COORDINATOR:
+                    body = await _fetch_body(session, server.url + REVOCATIONS_PATH)
+                    revoked_serials.update(msgspec.json.decode(body, type=Revocation).serials)
 
     await asyncio.gather(*map(add_serials, operator.run.servers))
-    return dict(serials_by_name)
+    return dict(serials_by_name), revoked_serials
+
+
+async def _fetch_body(session: aiohttp.ClientSession, url: str) -> bytes:
+    async with session.get(url, timeout=QUERY_TIMEOUT) as response:
+        await raise_for_refusal(response)
+        return await response.read()
 
 
 def _get_member(authority: Authority, run: RunConfig, name: str) -> Member:
