@@ -11,3 +11,9 @@ after 24 rounds` and exited with 0. The tester also saw a revoked bank without t
 unchanged, because no server knows who has stored the model; docs/monitoring.md now says what it means.
 
 **Test.** `test_run_is_not_finished_after_a_restore_that_has_no_leader_yet` in `tests/monitoring/test_live_run.py`.
+
+**Second fix.** With one restored replica at round 4, `status` still said `Finished after 14 rounds`, and again once that was stopped.
+One replica may only lag, so dropping the cache would lose a true result. The cache now records that the last answers contradicted it, and
+the run is not finished until a coordinator has its rounds. An end that only the cache knows is described as observed earlier. Cost: if a
+lagging replica is the last to be seen, a finished run shows as unreachable. Test:
+`test_contradicted_end_is_unknown_until_a_coordinator_confirms_it`.
