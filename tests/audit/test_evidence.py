@@ -419,6 +419,20 @@ def test_majority_of_an_earlier_set_of_coordinators_is_inconclusive(run):
     assert_audit(run, 3, "the leader had other coordinators than run.toml")
 
 
+def test_leader_that_logged_no_coordinators_may_have_had_an_earlier_set(run):
+    for replica in REPLICAS:
+        events = load_events(run / replica)
+        restart = [
+            events[0],
+            events[find_index(events, "settings_loaded")] | {"coordinators": ["coordinator-1"]},
+        ]
+        for event in events:
+            event.pop("coordinators", None)
+            event.update(dict.fromkeys(event.keys() & {"replicas"}, ("coordinator-1",)))
+        store_events(run / replica / "events.jsonl", [*events, *restart])
+    assert_audit(run, 3, "the leader had other coordinators than run.toml")
+
+
 def test_uncollected_blob_directories_are_inconclusive(run):
     for replica in REPLICAS:
         shutil.rmtree(run / replica / "blobs")

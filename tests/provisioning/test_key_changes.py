@@ -2,10 +2,13 @@
 
 import shutil
 
+import numpy as np
 import pytest
 from cryptography import x509
+from safetensors.numpy import save_file
 
 from fallowmere.config import AggregatorConfig, CoordinatorConfig, load_node
+from fallowmere.data.vocabulary import KEY_FINGERPRINT
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import read_category_key
 from fallowmere.protocol.settings import BudgetSettings
@@ -19,6 +22,7 @@ from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.provisioning.systemd import format_unit
 from fallowmere.toml_files import encode_toml
 from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.warm_start import SCALING_PREFIX
 from fallowmere.transport.identity import Role, load_certificate
 from tests.support.bundles import HOST, create_run
 from tests.support.commands import run_command
@@ -264,3 +268,15 @@ def test_damaged_category_key_can_be_replaced(output):
     assert (
         load_member(output, "bank-a").load_category_key() == load_member(output, "bank-b").load_category_key()
     )
+
+
+@pytest.mark.parametrize("fingerprints", [[], [17]])
+def test_new_category_key_is_refused_for_a_warm_start_that_has_a_key(output, tmp_path, fingerprints):
+    path, key = tmp_path / "model.safetensors", load_member(output, "bank-a").load_category_key()
+    save_file({SCALING_PREFIX + KEY_FINGERPRINT: np.array(fingerprints, np.uint32)}, path)
+    run = create_run(banks=("bank-a",), training=TrainingSettings(warm_start=str(path)))
+    (tmp_path / "run.toml").write_bytes(encode_toml(run))
+    arguments = "provision", tmp_path / "run.toml", "--output", output
+    assert "without a coordinator's export" in run_command(*arguments)
+    run_command(*arguments, "--new-category-key", exit_code=1 if fingerprints else 0)
+    assert (load_member(output, "bank-a").load_category_key() == key) == bool(fingerprints)

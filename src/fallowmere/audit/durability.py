@@ -23,8 +23,14 @@ def check_commits(
     acknowledgements += [(commit.round, commit.replicas) for commit in leaders.commits if commit.replicas]
     for round_number, replicas in acknowledgements:
         findings.checked["acknowledged commits"] += 1
-        names = settings.get_coordinators(round_number) or frozenset(chain.lengths)
-        if 2 * len(names.intersection(replicas)) <= len(names):
+        logged_names = settings.get_coordinators(round_number)
+        names = logged_names or frozenset(chain.lengths)
+        # A leader that logged no coordinators may have had those of any other process.
+        candidates = [
+            names,
+            *(logged_names or limits.coordinators or names for limits in settings.candidates),
+        ]
+        if all(2 * len(entry.intersection(replicas)) <= len(entry) for entry in candidates):
             findings.add_violation(
                 f"round {round_number} was committed when only {list(replicas)} "
                 f"of {len(names)} replicas had stored it"

@@ -56,12 +56,14 @@ def create_bundles(
 ) -> None:
     """Create or update a bundle for each node and bank in CONFIG. No member's key is ever replaced."""
     # The import compiles kernels, which must not delay a revocation or a signing request.
-    from fallowmere.provisioning.implicit_settings import complete_run
+    from fallowmere.provisioning.implicit_settings import check_warm_start_needs_no_key, complete_run
     from fallowmere.training.job import create_learner
 
     run = load_run(config)
     # Rejects an unknown model, algorithm or option before any bundle is handed out.
     create_learner(run.training, run.schema)
+    if new_category_key and run.training.warm_start:
+        check_warm_start_needs_no_key(run.training.warm_start)
     signing_requests = lifecycle.find_signing_requests(requests) if requests else None
     completed_run, note, key_fingerprint = complete_run(run, output)
     result = provision(completed_run, output, signing_requests, lifetime, new_category_key, key_fingerprint)
@@ -82,9 +84,11 @@ def create_bundles(
     if result.category_key_holders:
         click.echo(
             f"The category key is unchanged, and {', '.join(result.category_key_holders)} may still hold it. "
-            "For a new run, --new-category-key replaces it.",
+            "For a new run without a coordinator's export as warm_start, --new-category-key replaces it.",
             err=True,
         )
+    if result.has_replaced_category_key and run.training.warm_start:
+        click.echo("If warm_start is a coordinator's export, the banks need its key instead.", err=True)
     for name in result.without_category_key:
         click.echo(f"No bundle has category.key any more; {name} must get it from another bank.", err=True)
     for name in result.revoked:

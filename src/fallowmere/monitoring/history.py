@@ -29,7 +29,8 @@ class History(msgspec.Struct):
         merged_counts: How many rounds have merged a contribution of each bank.
         last_merged_rounds: The latest of those rounds.
         origin, settings: The digest and the settings of the record of round 0.
-        head_digest, head_epoch, has_model: Of the latest record.
+        first_record: That record, if its format is too old to have settings.
+        head_digest, head_epoch, head_job, has_model: Of the latest record.
     """
 
     rounds: list[RoundPoint] = []
@@ -37,6 +38,8 @@ class History(msgspec.Struct):
     last_merged_rounds: dict[str, int] = {}
     origin: str | None = None
     settings: dict[str, str] = {}
+    first_record: CommitRecord | None = None
+    head_job: str = ""
     head_digest: str | None = None
     head_epoch: int | None = None
     has_model: bool = False
@@ -75,6 +78,7 @@ class History(msgspec.Struct):
             self.merged_counts[contribution.bank] = self.merged_counts.get(contribution.bank, 0) + 1
             self.last_merged_rounds[contribution.bank] = record.round
         self.head_digest, self.head_epoch = compute_record_digest(record), record.epoch
-        self.has_model = record.model is not None
+        self.head_job, self.has_model = record.job, record.model is not None
         if record.round == 0:
             self.origin, self.settings = self.head_digest, record.settings
+            self.first_record = record if record.format_version in (1, 2) else None

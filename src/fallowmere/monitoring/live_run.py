@@ -17,6 +17,7 @@ from fallowmere.monitoring.servers import REQUEST_ERRORS, Monitor, ServerHealth,
 from fallowmere.protocol.records import compute_record_digest
 from fallowmere.replication.reports import get_majority
 from fallowmere.training.descriptions import describe_differences, describe_settings
+from fallowmere.training.record_settings import describe_record_differences
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
 
@@ -134,7 +135,12 @@ class LiveRun:
     def _find_run_conflict(self, reports: list[ServerReport]) -> str | None:
         history = self._cache.history
         conflicts = [report.run_conflict for report in reports if report.run_conflict]
-        if history.settings and (differences := describe_differences(history.settings, self._cache.settings)):
+        run, differences = self._monitor.operator.run, ""
+        if history.settings:
+            differences = describe_differences(history.settings, self._cache.settings)
+        elif record := history.first_record:
+            differences = describe_record_differences(record, history.head_job, run.training, run.schema)
+        if differences:
             conflicts.append(
                 f"the run that was last seen, at round {history.committed_rounds}, has other settings than "
                 f"the operator's run.toml: {differences}. The next run has not started"

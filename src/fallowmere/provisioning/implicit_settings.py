@@ -1,12 +1,15 @@
 """Fills in the settings that the operator's file leaves out, and keeps them for as long as the run lasts."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
+from safetensors import SafetensorError, safe_open
 
 from fallowmere.bilevel.registry import complete_options, list_size_dependent_options
 from fallowmere.config import OPERATOR_NAME, RUN_FILE_NAME, RunConfig, load_run
+from fallowmere.data.vocabulary import KEY_FINGERPRINT
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.protocol.settings import DEFAULT_ROUND_COUNT
@@ -15,6 +18,7 @@ from fallowmere.provisioning.provision import AUTHORITY_DIRECTORY_NAME, get_bund
 from fallowmere.provisioning.run_history import ProvisionedRun, read_run_history, record_run
 from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.training.settings import compute_job_digest, list_version_one_variants
+from fallowmere.training.warm_start import SCALING_PREFIX
 
 # In the authority's directory: the job digest of a run that began with the defaults of format version 1.
 VERSION_ONE_JOB_FILE_NAME = "version-1-job.txt"
@@ -84,6 +88,16 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
     ):
         note += " The default of budget.limit_bytes is now 40 MB for every model, also in this run."
     return CompletedRun(same_run, note.lstrip(), matches[0].key_fingerprint)
+
+
+def check_warm_start_needs_no_key(path: str) -> None:
+    """Raise `InputError` if this machine has the export `path`, and it is bound to a category key."""
+    with suppress(OSError, SafetensorError), safe_open(path, framework="numpy") as file:
+        if file.get_tensor(SCALING_PREFIX + KEY_FINGERPRINT).size:
+            raise InputError(
+                f"warm_start {path} is a coordinator's export, which only its own category key can read. "
+                "Omit --new-category-key, or remove training.warm_start"
+            )
 
 
 def _update_history(output_directory: Path) -> list[ProvisionedRun]:

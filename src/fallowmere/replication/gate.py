@@ -32,7 +32,7 @@ from fallowmere.replication.reports import (
     get_majority,
 )
 
-_BACKUP_ADVICE = "restore a backup that has all files of one moment, including mirror.sqlite-wal"
+_BACKUP_ADVICE = "restore a backup that has all files of one moment into an empty directory"
 
 
 class Wait(Struct, frozen=True):
