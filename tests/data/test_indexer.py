@@ -284,6 +284,32 @@ def test_first_index_omits_files_that_are_added_during_its_build(
     assert ("keeps getting files" in caplog.text) != is_ever_stable
 
 
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_growing_table_is_completed_after_a_file_of_its_first_index_is_deleted(
+    location, monkeypatch, is_offline
+):
+    (directory := location[0] / "train").mkdir()
+    (location[0] / "train.parquet").rename(directory / "first.parquet")
+    shutil.copy(directory / "first.parquet", directory / "expired.parquet")
+    file_numbers = iter(range(100))
+
+    def add_file(*_):
+        # File times have the resolution of a kernel tick.
+        threading.Event().wait(0.02)
+        pq.write_table(create_table(10, 0), directory / f"{next(file_numbers)}.parquet")
+
+    monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
+    with BankIndexer(*location) as bank_indexer:
+        assert not bank_indexer.get_index().train.is_complete
+        (directory / "expired.parquet").unlink()
+        monkeypatch.setattr(indexer, "threading", create_threading_stub(add_file))
+        monkeypatch.setattr(bank_indexer.closed, "wait", add_file)
+        monkeypatch.setattr(time, "sleep", add_file)
+        index = open_offline_index(*location) if is_offline else bank_indexer.get_complete_index()
+    assert index.train.is_complete
+    assert index.train.count_rows(1) == FRAUD_COUNT
+
+
 @pytest.mark.parametrize("was_adopted", [False, True])
 def test_withdrawn_file_does_not_return_with_the_previous_rows(location, monkeypatch, was_adopted):
     def poll_tables():

@@ -183,11 +183,24 @@ def complete_latest_index(
     if index is None or index.train.is_complete:
         return index
     with suppress(InputError, TableChangedError, FileNotFoundError):
-        entry = CacheEntry(
-            bank_directory, TRAIN, schema, cache_directory, index.train.path.stat().st_mtime_ns
-        )
-        if entry.find_cache(can_estimate=True):
+        if entry := _find_provisional_entry(bank_directory, index):
             return BankIndex(schema, entry.relocate(output_directory).open_cache(), index.validation)
+    return None
+
+
+def can_complete_latest_index(bank_directory: Path, schema: Schema, cache_directory: Path) -> bool:
+    """Return whether the newest index is complete, or the files that it stands for are unchanged."""
+    index = find_latest_index(schema, cache_directory, can_estimate=True)
+    return bool(index and (index.train.is_complete or _find_provisional_entry(bank_directory, index)))
+
+
+def _find_provisional_entry(bank_directory: Path, index: BankIndex) -> CacheEntry | None:
+    """Return the entry of the files that the provisional `index.train` stands for, if they are unchanged."""
+    path = index.train.path
+    with suppress(InputError, FileNotFoundError):
+        entry = CacheEntry(bank_directory, TRAIN, index.schema, path.parent, path.stat().st_mtime_ns)
+        if entry.find_cache(can_estimate=True):
+            return entry
     return None
 
 

@@ -20,6 +20,7 @@ from fallowmere.data.index import (
     BankIndex,
     CacheEntry,
     TableChangedError,
+    can_complete_latest_index,
     complete_latest_index,
     find_latest_index,
     list_entries,
@@ -138,7 +139,7 @@ class BankIndexer:
         previous = find_latest_index(self._schema, self._cache_directory, can_estimate)
         try:
             entries = _list_stable_entries(
-                self._bank_directory, self._schema, self._cache_directory, self.closed
+                self._bank_directory, self._schema, self._cache_directory, self.closed, can_estimate
             )
             index = BankIndex(
                 self._schema, *(entry.open_cache(can_estimate, keep_others=True) for entry in entries)
@@ -254,15 +255,32 @@ def open_offline_index(bank_directory: Path, schema: Schema, cache_directory: Pa
 
 
 def _list_stable_entries(
-    bank_directory: Path, schema: Schema, cache_directory: Path, stopped: threading.Event
+    bank_directory: Path,
+    schema: Schema,
+    cache_directory: Path,
+    stopped: threading.Event,
+    can_estimate: bool = False,
 ) -> list[CacheEntry]:
-    """Return `list_entries`. Tables that are not indexed must not change for the debounce."""
+    """Return `list_entries`. Tables that are not indexed must not change for the debounce.
+
+    New files are awaited if no earlier index can replace the tables. A provisional one can with
+    `can_estimate`, or if its files are unchanged.
+    """
     entries = list_entries(bank_directory, schema, cache_directory)
     if not all(entry.find_cache(can_estimate=True) for entry in entries):
         if find_latest_index(schema, cache_directory, can_estimate=True) is None:
             return _wait_for_first_entries(bank_directory, schema, cache_directory, stopped)
+        ctime_ns = _find_latest_ctime(bank_directory)
         time.sleep(DEBOUNCE_SECONDS)
         if path := _find_changed_table(entries, list_entries(bank_directory, schema, cache_directory)):
+            if not (
+                can_estimate
+                or can_complete_latest_index(bank_directory, schema, cache_directory)
+                or _find_changed_table(
+                    entries, list_entries(bank_directory, schema, cache_directory, ctime_ns)
+                )
+            ):
+                return _wait_for_first_entries(bank_directory, schema, cache_directory, stopped)
             raise TableChangedError(f"{path} is being written")
     return entries
 
@@ -278,7 +296,7 @@ def _wait_for_first_entries(
     list_tables = partial(list_entries, bank_directory, schema, cache_directory)
     for attempt in count():
         earlier = list_tables()
-        ctime_ns = max(find_table_ctime(bank_directory, name) for name in INDEXED_TABLES)
+        ctime_ns = _find_latest_ctime(bank_directory)
         if stopped.wait(compute_debounce_delay(ctime_ns)):
             break
         entries = list_tables(ctime_ns)
@@ -292,6 +310,10 @@ def _wait_for_first_entries(
         if attempt == 0:
             _logger.warning("waiting for %r, which is being written", str(changed_path or bank_directory))
     raise TableChangedError(f"stopped before the tables in {bank_directory} were read")
+
+
+def _find_latest_ctime(bank_directory: Path) -> int:
+    return max(find_table_ctime(bank_directory, name) for name in INDEXED_TABLES)
 
 
 def _find_changed_table(earlier: list[CacheEntry], later: list[CacheEntry]) -> Path | None:
