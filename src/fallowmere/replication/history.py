@@ -189,19 +189,19 @@ class History:
         await self.storage.append_records([head.encoded])
         self._signal.notify()
 
+    def is_head_confirmed(self) -> bool:
+        """Return whether the log lacks only the mirrored head, which another replica reports as committed."""
+        head = self.position.head
+        return (
+            head is not None
+            and head.record.parent == self.tail.digest
+            and any(report.head_digest == head.digest for report in self._peers.reports.values())
+        )
+
     async def follow_commits(self) -> None:
         """Append the mirrored head to the log whenever another replica reports it as committed."""
-
-        def is_head_confirmed() -> bool:
-            head = self.position.head
-            return (
-                head is not None
-                and head.record.parent == self.tail.digest
-                and any(report.head_digest == head.digest for report in self._peers.reports.values())
-            )
-
         while True:
-            await self._signal.wait_until(is_head_confirmed)
+            await self._signal.wait_until(self.is_head_confirmed)
             assert self.position.head is not None
             await self.log_head(self.position.head)
 

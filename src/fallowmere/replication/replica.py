@@ -74,8 +74,13 @@ class Replica:
                 self._assembly = None
 
     async def wait_for_catch_up(self) -> None:
-        """Return once this replica has caught up, before it acknowledges any write."""
-        await self._signal.wait_until(self._has_caught_up)
+        """Return once this replica has caught up, before it acknowledges any write.
+
+        If a peer reports the mirrored head as committed, also wait until that is `head`.
+        """
+        await self._signal.wait_until(
+            lambda: self._has_caught_up() and not self._get_assembly().history.is_head_confirmed()
+        )
 
     async def wait_for_majority(self, timeout_seconds: float) -> bool:
         """Return whether this replica has, in time, every write that was acknowledged before this call."""
