@@ -34,7 +34,6 @@ async def test_status_compares_the_settings_of_an_earlier_releases_run(tmp_path,
         assert observation.has_finished == (stage.startswith("finished") and not changes), stage
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the job digest omits warm_start")
 @pytest.mark.parametrize("commit", STAGES)
 async def test_coordinator_refuses_an_unfinished_cold_run_for_a_warm_start(tmp_path, commit):
     extract_fixture(f"deployments_{commit}", tmp_path)

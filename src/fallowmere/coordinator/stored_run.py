@@ -15,13 +15,14 @@ from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.settings import apply_version_one_cohort
 from fallowmere.replication.commit_log import has_records
 from fallowmere.replication.replica import Replica
-from fallowmere.training.blobs import JobDigests, describe_model_differences
+from fallowmere.training.blobs import describe_model_differences
 from fallowmere.training.descriptions import (
     WARM_START_DIGEST_KEY,
     compute_warm_start_digest,
     describe_differences,
     describe_settings,
 )
+from fallowmere.training.record_settings import describe_record_differences
 
 # Has the id of the run whose warm start was accepted. Empty until then, if peers supplied the run.
 VERIFIED_RUN_FILE_NAME = "warm-start.verified"
@@ -88,7 +89,7 @@ class StoredRunCheck:
         # Records before format version 3 have only a digest of the settings, without `warm_start`.
         if head.model:
             return describe_model_differences(await self._replica.get_blob(head.model), training, schema)
-        return JobDigests(training, schema).describe_differences(head.job)
+        return describe_record_differences(first_record, head.job, training, schema)
 
     def _compare_warm_start(self, first_record: CommitRecord, head: CommitRecord) -> str:
         """Compare the file only if this state directory has fetched the run, or first meets it after its end.
