@@ -13,3 +13,6 @@ of such a column, and an exact file whose few ids are all even is refused too. R
 look like integers, and are not detected.
 
 **Test.** `test_ids_with_a_zero_fraction_are_refused_only_if_float64_rounded_them`.
+
+**Regression.** An independent tester of the fixes (a model) found that the first version also raised for a stored model's id column, which moved
+its held-out rows. The check now belongs to the current spelling only: `test_float_ids_keep_the_split_of_stored_models`.

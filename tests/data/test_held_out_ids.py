@@ -7,7 +7,7 @@ import pytest
 
 from fallowmere.data import indexer
 from fallowmere.data.held_out import find_held_out_rows
-from fallowmere.data.index import open_index
+from fallowmere.data.index import find_id_column, open_index
 from fallowmere.data.schema import Schema
 
 SCHEMA = Schema(
@@ -74,3 +74,26 @@ def test_added_row_does_not_change_the_id_column(tmp_path, monkeypatch, open_lat
     expected = count_held_out_frauds(open_index(tmp_path, SCHEMA, tmp_path / "cache"))
     write_charges(tmp_path, 501)
     assert count_held_out_frauds(open_later_index(tmp_path, SCHEMA, tmp_path / cache_name)) == expected
+
+
+def test_id_column_is_used_again_after_an_index_without_it(tmp_path):
+    write_charges(tmp_path, 500)
+    open_index(tmp_path, SCHEMA, tmp_path / "cache")
+    assert (expected := find_id_column(SCHEMA, tmp_path / "cache"))
+    path = tmp_path / "validation.parquet"
+    pq.write_table(pq.read_table(path).drop_columns(["rrn", "booked_at"]), path)
+    open_index(tmp_path, SCHEMA, tmp_path / "cache")
+    write_charges(tmp_path, 500)
+    open_index(tmp_path, SCHEMA, tmp_path / "cache")
+    assert find_id_column(SCHEMA, tmp_path / "cache") == expected
+
+
+def test_float_ids_keep_the_split_of_stored_models(tmp_path):
+    write_charges(tmp_path, 500)
+    table = pq.read_table(tmp_path / "validation.parquet").drop_columns(["rrn", "booked_at"])
+    splits = []
+    for index, fraction in enumerate(("", ".0")):
+        ids = pa.array(f"{9276000000168504 + 2 * row}{fraction}" for row in range(500))
+        pq.write_table(table.append_column("rrn", ids), path := tmp_path / f"{index}.parquet")
+        splits.append(find_held_out_rows(path, SCHEMA, version=2))
+    np.testing.assert_array_equal(*splits)

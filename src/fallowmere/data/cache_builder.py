@@ -61,9 +61,11 @@ class CacheBuilder:
         )
         self._groups: dict[tuple[int, int], int] = {}
         self._sources: dict[int, tuple[int, ...]] = {}
-        self._splits, self._id_column = (
+        self._splits, used_column = (
             ([], None) if with_source else list_splits(table_path, schema, id_column, max_ctime_ns)
         )
+        # A column that this table lacks may return.
+        self._id_column = id_column or used_column
         self._is_held_out: NDArray[np.bool_] | None = None
 
     def write_cache(self, file: BinaryIO, scratch_directory: Path, can_estimate: bool) -> Footer:

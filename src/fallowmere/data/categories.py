@@ -28,7 +28,7 @@ _SPREADSHEET_ROUNDING = re.compile(r"\d(\.\d{1,5})?E\+(1[1-9]|[2-9]\d)")
 # What `%g` and `%e` write. A short form of a small number, such as 2.5e+07, is a round value and no id.
 _PRINTF_FORM = re.compile(r"-?\d\.(\d{5,}[eE]\+\d\d|\d+[eE]\+(1[1-9]|[2-9]\d))", re.ASCII)
 _MAX_EXACT_FLOAT = 2**53
-_LONG_WHOLE_NUMBER = re.compile(r"-?[1-9]\d{15,}\.0+", re.ASCII)
+_LONG_WHOLE_NUMBER = r"^ *-?[1-9]\d{15,}[.,]0+ *$"
 _ABOVE_MAX_EXACT_FLOAT = "|".join(
     rf"{str(_MAX_EXACT_FLOAT)[:index]}[{int(digit) + 1}-9]\d{{{14 - index}}}"
     for index, digit in enumerate(str(_MAX_EXACT_FLOAT)[:-1])
@@ -113,8 +113,6 @@ def _normalize_text(index: int, text: str, name: str, marks: DecimalMarks | None
             raise TextValueError(index, "an id with all its digits, not one that a spreadsheet has rounded")
         if _PRINTF_FORM.fullmatch(text):
             _check_digit_count(index, Decimal(text), name, marks)
-        if _LONG_WHOLE_NUMBER.fullmatch(text):
-            _check_float_text(index, Decimal(text), name, marks)
     if _SCIENTIFIC.fullmatch(text):
         if abs(Decimal(text)) > _MAX_EXACT_FLOAT:
             raise TextValueError(
@@ -130,6 +128,14 @@ def _check_digit_count(index: int, value: Decimal, name: str, marks: DecimalMark
     longer_value = rf"^-?(\d{{{count + 1},}}([.,]0*)?|\d[.,]\d{{{count},}}[eE][-+]?\d+)$"
     if count <= value.adjusted() and not marks.has_value(name, longer_value):
         raise TextValueError(index, f"an id with all its digits, not one that is rounded to {count}")
+
+
+def check_float_texts(values: pa.Array, name: str, marks: DecimalMarks) -> None:
+    """Raise `TextValueError` if `values` of the column `name` are the texts of rounded float64 ids."""
+    if is_text_type(values.type):
+        texts = values.cast(pa.string()).fill_null("")
+        for index in pc.indices_nonzero(pc.match_substring_regex(texts, _LONG_WHOLE_NUMBER)).to_pylist():
+            _check_float_text(index, Decimal(texts[index].as_py().replace(",", ".")), name, marks)
 
 
 def _check_float_text(index: int, value: Decimal, name: str, marks: DecimalMarks) -> None:

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fallowmere.data.categories import format_categories, is_uuid_type
+from fallowmere.data.categories import check_float_texts, format_categories, is_uuid_type
 from fallowmere.data.rows import ROUNDED_NULL_CODES, Spelling, hash_category
 from fallowmere.data.spellings import convert_times_to_utc, remove_format_characters, unify_spellings
 from fallowmere.data.tables import Batch
@@ -152,6 +152,8 @@ def _list_spellings(batch: Batch, name: str, values: pa.Array) -> Iterator[list[
         return
     yield (texts := format_categories(values, name, marks))
     yield (texts := unify_spellings(texts, values, name, marks, is_uuid_type(batch.columns[name].type)))
+    # An error in an earlier spelling would change the id column of a stored model.
+    check_float_texts(values, name, marks)
     yield convert_times_to_utc(remove_format_characters(texts))
 
 
