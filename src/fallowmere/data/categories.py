@@ -132,7 +132,7 @@ def _check_digit_count(index: int, value: Decimal, name: str, marks: DecimalMark
 
 def check_float_texts(values: pa.Array, name: str, marks: DecimalMarks) -> None:
     """Raise `TextValueError` if `values` of the column `name` are the texts of rounded float64 ids."""
-    if is_text_type(values.type):
+    if is_text_type(values.type) and not is_binary_type(values.type):
         texts = values.cast(pa.string()).fill_null("")
         for index in pc.indices_nonzero(pc.match_substring_regex(texts, _LONG_WHOLE_NUMBER)).to_pylist():
             _check_float_text(index, Decimal(texts[index].as_py().replace(",", ".")), name, marks)
