@@ -32,7 +32,9 @@ from fallowmere.replication.reports import (
     get_majority,
 )
 
-_BACKUP_ADVICE = "restore all files of one moment, including any mirror.sqlite-wal, into an empty directory"
+_BACKUP_ADVICE = (
+    "restore a backup that has all files of one moment, including mirror.sqlite-wal, into an empty directory"
+)
 
 
 class Wait(Struct, frozen=True):
