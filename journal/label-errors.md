@@ -26,5 +26,5 @@ trusted rows decide within the bound.
 ## Limits
 
 A source's false-positive rate is taken as constant, unless the source has clearly more fraud labels than its scores admit
-([bug-explain-clears-rule-source.md](bug-explain-clears-rule-source.md)). The noise here is injected; real chargeback errors were not
+([bugs/explain-clears-rule-source.md](bugs/explain-clears-rule-source.md)). The noise here is injected; real chargeback errors were not
 available.

@@ -81,7 +81,7 @@ rounds, and falls as AP on the 19 trusted frauds reaches 1. With FedBiO's `embed
 `tests/models/test_known_issues.py` and `test_table_prior.py` show two defects. An independent tester (a model) found the first.
 
 - With 300 trusted rows, a baseline predicts 0.2 to 2.6 times a bank's frauds. It has no other unfitted rows to calibrate on.
-- The late overfitting of tables in [bug-source-weights-ignore-noise.md](bug-source-weights-ignore-noise.md).
+- The late overfitting of tables in [bugs/source-weights-ignore-noise.md](bugs/source-weights-ignore-noise.md).
 
 In round 25 of 67, a bank without trusted rows predicted 1.26 times its frauds, where 9d71605 gave 1.12 with other BLAS kernels. That case of
 `test_calibrated_scores_sum_to_the_number_of_frauds` was expected to fail until 2a39a50.

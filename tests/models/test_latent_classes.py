@@ -26,7 +26,7 @@ def test_fraud_sources_that_split_by_amount_are_both_believed(tmp_path):
     assert_groups_are_calibrated(write_assigned_consortium(tmp_path / "data", 0, compute_sources), 0, 0.977)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-latent-classes-confused.md")
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/latent-classes-confused.md")
 @pytest.mark.parametrize("has_swapped_sources", [False, True])
 def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_swapped_sources):
     bank_indices = itertools.count()
@@ -70,7 +70,7 @@ def add_equal_random_errors(columns, uniform_values):
     return {"label": columns["label"] | (uniform_values < 0.1), "source": np.arange(len(uniform_values)) % 2}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-latent-classes-confused.md")
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/latent-classes-confused.md")
 @pytest.mark.parametrize(
     ("compute_columns", "trusted_row_count"),
     [

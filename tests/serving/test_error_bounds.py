@@ -106,7 +106,7 @@ def test_undeclared_downsampling_blames_no_exact_source(layout, kept_share):
 
 
 _MISSED_DOWNSAMPLING = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bug-explain-undeclared-downsampling.md"
+    raises=AssertionError, strict=True, reason="journal/bugs/explain-undeclared-downsampling.md"
 )
 
 

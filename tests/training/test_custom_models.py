@@ -224,7 +224,7 @@ class SegmentVariances(nn.Module):
         return self.layer(transactions.numeric) * self.table(transactions.segment % 2).sqrt()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bug-probe-stops-constrained-model.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/probe-stops-constrained-model.md")
 def test_embedding_table_stays_within_the_domain_of_the_model(create_simulator):
     run_applied_rounds(create_simulator(SegmentVariances), 12)
 

@@ -1,4 +1,4 @@
-"""Dense indices for segments and sources, whose names no server may see (journal/bug-merged-segments.md)."""
+"""Dense indices for segments and sources, whose names no server may see (journal/bugs/merged-segments.md)."""
 
 import numpy as np
 from numpy.typing import NDArray

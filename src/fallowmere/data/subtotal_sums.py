@@ -2,7 +2,7 @@
 
 The subtotals of a report are blank in the same columns, and each is the sum of the rows since the previous
 one, or of those up to the next one. A transaction can be such a sum by chance, but most rows with its blank
-columns then are not (journal/bug-subtotal-variants.md).
+columns then are not (journal/bugs/subtotal-variants.md).
 """
 
 import re

@@ -1,4 +1,4 @@
-"""How far the evidence determines each source's error rate (journal/bug-explain-unidentified-rates.md).
+"""How far the evidence determines each source's error rate (journal/bugs/explain-unidentified-rates.md).
 
 Unlike `label_noise`, this does not take the scores as probabilities. It considers every curve, from the score
 to the fraud probability, that the trusted rows do not reject. Each curve bounds the correct fraud labels:

@@ -1,7 +1,7 @@
 """Detects that a custom model's code no longer computes the function that was trained.
 
 The job digest has only the model's name. A run therefore stores the model's scores for fixed rows under
-fixed parameters (journal/bug-edited-custom-model.md). The constants here are part of that stored format.
+fixed parameters (journal/bugs/edited-custom-model.md). The constants here are part of that stored format.
 The same rows show which values of its encoder's parameters the model accepts.
 """
 

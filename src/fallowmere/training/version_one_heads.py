@@ -1,7 +1,7 @@
 """A bank's parameters for a model of format version 1, by the methods of the release that trained it.
 
 That release stored no fitted head, and its encoders do not suit the present fit
-(journal/bug-stored-run-scores.md).
+(journal/bugs/stored-run-scores.md).
 """
 
 import math

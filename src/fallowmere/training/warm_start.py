@@ -56,7 +56,7 @@ def read_warm_start_dimensions(path: str, settings: TrainingSettings) -> Dimensi
 
 
 def _check_algorithm(path: str, exported_algorithm: str | None, algorithm: str, is_version_one: bool) -> None:
-    """Refuse the changes of algorithm that damage a built-in model (journal/bug-warm-start-algorithm.md)."""
+    """Refuse the changes of algorithm that damage a built-in model (journal/bugs/warm-start-algorithm.md)."""
     if algorithm == "default" and exported_algorithm in _NOISE_FITTING_ALGORITHMS:
         cause = "that export has fitted the label noise, and the default algorithm does not unlearn it"
     elif exported_algorithm == "default" != algorithm and not is_version_one:
