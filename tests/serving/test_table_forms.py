@@ -204,7 +204,10 @@ def test_form_does_not_change_rows_or_scores(tmp_path, monkeypatch, model_path, 
 
 @pytest.mark.parametrize(
     "exit_code",
-    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/assumed-decimal-point.md"))],
+    [
+        0,
+        pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/assumed-decimal-point.md")),
+    ],
 )
 def test_thousands_points_between_commas_are_reported(tmp_path, caplog, exit_code):
     amounts = range(1000, 900_000, 1001)

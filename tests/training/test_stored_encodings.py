@@ -62,7 +62,9 @@ def test_export_of_format_version_one_keeps_its_scores(tmp_path, file_name):
         np.testing.assert_allclose(session.run(["score"], inputs)[0], expected, rtol=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stored-export-loses-categories.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/stored-export-loses-categories.md"
+)
 def test_run_that_an_earlier_release_resumed_keeps_a_padded_category(tmp_path):
     model, merchants = load_export(EXPORT_DIRECTORY), ["100000000011  "]
     resumed = replace(model, scaling=replace(model.scaling, version_one_spellings=None))
@@ -83,7 +85,9 @@ def test_warm_start_from_format_version_one_has_the_categories_of_a_bank_without
     assert known != unknown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stored-export-loses-categories.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/stored-export-loses-categories.md"
+)
 def test_warm_start_from_format_version_one_keeps_a_padded_category(tmp_path):
     merchants, path = ["100000000011  "], str(EXPORT_DIRECTORY / "model.safetensors")
     tables = [create_rows(merchant=merchants)] * 2
