@@ -1,5 +1,6 @@
 import json
 
+import msgspec
 import pytest
 
 from fallowmere.data.schema import load_schema
@@ -26,6 +27,14 @@ def test_byte_order_mark_and_extra_keys_are_ignored(tmp_path):
     assert load_text(tmp_path, "\ufeff" + json.dumps(FIELDS | {"description": "cards"})) == expected
 
 
+def test_optional_fields_are_encoded_only_if_they_are_set(tmp_path):
+    # Job digests hash this text.
+    encoded = b'{"numeric":["a"],"categorical":["b","c"],"label":"y","source":"s","segment":"c"}'
+    assert msgspec.json.encode(load_text(tmp_path, json.dumps(FIELDS))) == encoded
+    fields = FIELDS | {"id": "key", "time": "a", "label_delay_days": 60}
+    assert json.loads(msgspec.json.encode(load_text(tmp_path, json.dumps(fields)))) == fields
+
+
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
@@ -35,6 +44,12 @@ def test_byte_order_mark_and_extra_keys_are_ignored(tmp_path):
         (json.dumps(FIELDS | {"numeric": "a"}), r"\$.numeric"),
         (json.dumps(FIELDS).replace("categorical", "categorial"), "missing required field `categorical`"),
         (json.dumps(FIELDS)[:-1] + ",}", "trailing comma"),
+        (json.dumps(FIELDS | {"id": "Y"}), "'Y' is both label and id"),
+        (json.dumps(FIELDS | {"id": "t", "time": "t"}), "'t' is both id and time"),
+        (json.dumps(FIELDS | {"time": "A"}), "two spellings"),
+        (json.dumps(FIELDS | {"id": " "}), "id must be the name of a column"),
+        (json.dumps(FIELDS | {"label_delay_days": 60}), "label_delay_days needs time"),
+        (json.dumps(FIELDS | {"time": "t", "label_delay_days": -1}), "days from 0, but is -1"),
     ],
 )
 def test_invalid_schema_names_the_cause(tmp_path, text, cause):

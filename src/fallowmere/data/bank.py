@@ -13,7 +13,7 @@ from fallowmere.data.disagreements import find_disagreements
 from fallowmere.data.histograms import count_records
 from fallowmere.data.index import BankIndex, open_index
 from fallowmere.data.layout import TRAIN, VALIDATION
-from fallowmere.data.rows import Records, Rows, Spelling, get_hashes
+from fallowmere.data.rows import AGE_FIELD, Records, Rows, Spelling, get_hashes
 from fallowmere.data.scaling import Scaling, confirm_common_codes, list_bank_codes
 from fallowmere.data.schema import Schema
 
@@ -87,6 +87,13 @@ class StratifiedRows:
         extent_counts = np.zeros(len(self.cache.extents), np.int64)
         extent_counts[np.flatnonzero([extent.record_count for extent in self.cache.extents])] = counts
         return self.cache.sample_extents(rng, extent_counts)
+
+    def get_age_days(self, records: Records) -> NDArray[np.float32]:
+        """Return the days from the time of each of `records` to the newest time of the training table.
+
+        The age is infinite for a validation row, for a null time, and if the schema declares no `time`.
+        """
+        return records[AGE_FIELD].copy() if self.schema.time else np.full(len(records), np.inf, np.float32)
 
     def transform_records(self, records: Records) -> Rows:
         """Return records of `cache` as a model reads them."""

@@ -13,13 +13,21 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fallowmere.data.ages import compute_age_days, convert_times, find_newest_time
 from fallowmere.data.cache import Extent, Footer, encode_footer
 from fallowmere.data.chunks import Chunk, ChunkedTable, select_chunks
 from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_spellings
 from fallowmere.data.fingerprints import compute_table_digest
 from fallowmere.data.held_out import find_stopping_rows, hash_numbers, list_splits
 from fallowmere.data.reader import encode_batch
-from fallowmere.data.rows import HASH_BUCKET_COUNT, SOURCE_HASH_SEED, Records, Spelling, create_record_dtype
+from fallowmere.data.rows import (
+    AGE_FIELD,
+    HASH_BUCKET_COUNT,
+    SOURCE_HASH_SEED,
+    Records,
+    Spelling,
+    create_record_dtype,
+)
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch
 from fallowmere.errors import InputError
@@ -54,7 +62,11 @@ class CacheBuilder:
         self._table_path, self._schema, self._max_ctime_ns = table_path, schema, max_ctime_ns
         self._strata_names = [schema.label, *([schema.source] if with_source else [])]
         self._names = [*schema.feature_columns, *self._strata_names]
+        self._time_name = schema.time if with_source else None
+        if self._time_name and self._time_name not in self._names:
+            self._names.append(self._time_name)
         self._table = ChunkedTable(table_path, schema, self._names, max_ctime_ns)
+        self._newest_time = self._find_newest_time(self._time_name) if self._time_name else math.nan
         # A CSV file has no statistics, so only reading it shows which values it holds.
         self._can_skip_chunks = with_source and all(
             chunk.row_group is not None for chunk in self._table.chunks
@@ -198,7 +210,18 @@ class CacheBuilder:
             positions = rng.random(len(strata)) / (chunk.weight * rates)[strata // HASH_BUCKET_COUNT]
             kept = np.flatnonzero(positions < 1)
             if len(kept):
-                yield encode_batch(batch.take_rows(kept), self._schema), strata[kept], positions[kept]
+                yield self._encode_batch(batch.take_rows(kept)), strata[kept], positions[kept]
+
+    def _encode_batch(self, batch: Batch) -> Records:
+        records = encode_batch(batch, self._schema)
+        if self._time_name:
+            records[AGE_FIELD] = compute_age_days(convert_times(batch, self._time_name), self._newest_time)
+        return records
+
+    def _find_newest_time(self, name: str) -> float:
+        """A provisional cache reads the whole column too, because a table is usually sorted by it."""
+        batches = self._table.read_chunks(self._table.chunks, [name])
+        return find_newest_time(convert_times(batch, name) for _, batch in batches)
 
     def _apply_declared_counts(self, row_counts: Vector) -> Vector:
         """Scale each class to the row count that the footer of a down-sampled table declares."""

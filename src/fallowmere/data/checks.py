@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
+from fallowmere.data.ages import convert_times
 from fallowmere.data.columns import ColumnError, convert_labels, convert_precise_numbers, hash_categories
 from fallowmere.data.comparison import find_foreign_codes, find_merged_groups, fit_reference
 from fallowmere.data.disagreements import ALL_NULL, MIN_ROW_COUNT, find_disagreements
@@ -135,6 +136,7 @@ class _TableChecker:
         self._path, self._kind, self._schema, self._train = path, kind, schema, train
         self._category_names = (*schema.categorical, *([schema.source] if kind == TRAIN else []))
         self._bitmaps = {name: np.zeros(_BITMAP_SIZE // 8, np.uint8) for name in self._category_names}
+        self._time_name = schema.time if kind == TRAIN else None
         self._report = TableReport(str(path))
         self._failed_columns: set[str] = set()
         self._reservoir = Reservoir(schema, capacity_bytes)
@@ -150,6 +152,8 @@ class _TableChecker:
             if self._kind != TEST or has_labels(self._path, self._schema):
                 names.append(self._schema.label)
                 self._report.fraud_count = 0
+            if self._time_name and self._time_name not in names:
+                names.append(self._time_name)
             for batch in read_batches(self._path, names, schema=self._schema):
                 self._check_batch(batch)
                 if self.is_valid:
@@ -169,11 +173,13 @@ class _TableChecker:
             if name in self._failed_columns:
                 continue
             try:
+                if name == self._time_name:
+                    convert_times(batch, name)
                 if name in self._bitmaps:
                     self._count_categories(batch, name)
                 elif name in self._schema.numeric:
                     self._count_numbers(batch, name)
-                else:
+                elif name == self._schema.label:
                     fraud_count = int(convert_labels(batch, name).sum())
                     self._report.fraud_count = (self._report.fraud_count or 0) + fraud_count
             except ColumnError as error:

@@ -18,7 +18,7 @@ from fallowmere.data.columns import (
     hash_spellings,
 )
 from fallowmere.data.csv_output import format_csv_column
-from fallowmere.data.rows import SOURCE_HASH_SEED, Records, Rows, Spelling, create_record_dtype
+from fallowmere.data.rows import AGE_FIELD, SOURCE_HASH_SEED, Records, Rows, Spelling, create_record_dtype
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, read_batches
@@ -55,6 +55,8 @@ def encode_batch(batch: Batch, schema: Schema, is_version_one: bool = False) -> 
         records["source"], records["source_mask"] = hash_column(schema.source, SOURCE_HASH_SEED)
     if schema.label in batch.columns.column_names:
         records["label"] = convert_labels(batch, schema.label)
+    if schema.time:
+        records[AGE_FIELD] = np.inf
     return records
 
 

@@ -12,6 +12,7 @@ from fallowmere.data.schema import Schema
 
 Records = NDArray[np.void]
 
+AGE_FIELD = "age_days"
 SOURCE_HASH_SEED = 0
 # Sources and segments are identified by their hash modulo FINE_BUCKET_COUNT, or modulo HASH_BUCKET_COUNT in
 # a scaling that has no fine buckets.
@@ -38,7 +39,8 @@ def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
     """Return the fixed-size form of one transaction: raw numbers (NaN for null) and hashed categories.
 
     Each hash XOR its mask at the index of an earlier `Spelling` is the hash of that one. Only a cache sets
-    `is_stopping_row`; see `fallowmere.data.held_out.find_stopping_rows`.
+    `is_stopping_row`; see `fallowmere.data.held_out.find_stopping_rows`. If the schema declares `time`,
+    a record also has AGE_FIELD, which is infinite except in the cache of a training table.
     """
     return np.dtype(
         [
@@ -49,6 +51,7 @@ def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
             ("categorical_mask", "<u4", (len(Spelling) - 1, len(schema.categorical))),
             ("source_mask", "<u4", (len(Spelling) - 1,)),
             ("is_stopping_row", "<u4"),
+            *([(AGE_FIELD, "<f4")] if schema.time else []),
         ]
     )
 

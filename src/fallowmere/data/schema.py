@@ -1,5 +1,6 @@
 """The column roles that all banks share, as declared in `schema.json`."""
 
+import math
 import re
 import unicodedata
 from collections import Counter
@@ -18,11 +19,18 @@ def normalize_column_name(name: str) -> str:
     return re.sub(r"[\s_-]+", "_", unicodedata.normalize("NFC", name).strip().casefold())
 
 
-class Schema(msgspec.Struct, frozen=True, kw_only=True):
+class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Column names by role.
 
     `segment` is always a categorical feature and `source` never is, whether or not `categorical` lists
     them: label provenance can leak the label and is absent when scoring.
+
+    Job digests hash the encoded schema, so a field that has its default value is not encoded.
+
+    Attributes:
+        id: The column that identifies a transaction.
+        time: The column with the time of a transaction. It is a feature only if `numeric` lists it.
+        label_delay_days: The age from which the label of a training row is final.
     """
 
     numeric: tuple[str, ...]
@@ -30,6 +38,9 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     label: str
     source: str
     segment: str
+    id: str | None = None
+    time: str | None = None
+    label_delay_days: float | None = None
 
     def __post_init__(self) -> None:
         categorical = [name for name in self.categorical if name != self.source]
@@ -39,9 +50,29 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         for name, count in Counter((*self.feature_columns, self.label, self.source)).items():
             if count > 1:
                 raise ValueError(f"column {name!r} is listed {count} times; a column has one role")
-        for name, other in product((self.label, self.source, self.segment), self.feature_columns):
+        for name, other in product(
+            (self.label, self.source, self.segment, *filter(None, (self.id, self.time))), self.feature_columns
+        ):
             if name != other and normalize_column_name(name) == normalize_column_name(other):
                 raise ValueError(f"{name!r} and {other!r} are two spellings of one column")
+        self._check_metadata_columns()
+
+    def _check_metadata_columns(self) -> None:
+        roles = {normalize_column_name(getattr(self, role)): role for role in ("label", "source", "segment")}
+        for role, name in (("id", self.id), ("time", self.time)):
+            if name is None:
+                continue
+            if not name.strip():
+                raise ValueError(f"{role} must be the name of a column, but is {name!r}")
+            if (other := roles.setdefault(normalize_column_name(name), role)) != role:
+                raise ValueError(f"column {name!r} is both {other} and {role}; a column has one role")
+        if (days := self.label_delay_days) is not None:
+            if not 0 <= days < math.inf:
+                raise ValueError(f"label_delay_days must be a number of days from 0, but is {days}")
+            if self.time is None:
+                raise ValueError("label_delay_days needs time, the column with the time of a transaction")
+            # 60 and 60.0 must have one encoding.
+            msgspec.structs.force_setattr(self, "label_delay_days", float(days))
 
     @property
     def feature_columns(self) -> tuple[str, ...]:
