@@ -1,6 +1,7 @@
 """The structured event log of a process: one JSON object per line."""
 
 import logging
+import os
 import socket
 import sys
 import time
@@ -38,9 +39,10 @@ class _EventFileHandler(RotatingFileHandler):
 def open_event_log(directory: Path) -> None:
     """Append this process's events to a rotating file in `directory`."""
     path = directory / EVENT_FILE_NAME
-    with path.open("a") as file:
+    with path.open("ab+") as file:
         # Terminates a line that a crash cut short.
-        file.write("\n")
+        if (size := file.tell()) and os.pread(file.fileno(), 1, size - 1) != b"\n":
+            file.write(b"\n")
     _logger.addHandler(
         _EventFileHandler(path, maxBytes=MAX_FILE_BYTES, backupCount=BACKUP_COUNT, encoding="utf-8")
     )

@@ -4,8 +4,8 @@ import errno
 import fcntl
 import os
 import resource
+import secrets
 import stat
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -49,16 +49,22 @@ def resolve_output_path(path: Path) -> Path:
 
 
 @contextmanager
-def open_atomically(path: Path) -> Iterator[BinaryIO]:
-    """Yield a file with mode 0600 that durably replaces `path` if the block ends without an error.
+def open_atomically(path: Path, *, is_private: bool = True) -> Iterator[BinaryIO]:
+    """Yield a file that durably replaces `path` if the block ends without an error.
 
     After a crash, `path` has either its old or its new content. If it is a link, its target is replaced.
+    With `is_private` the mode is 0600. Otherwise the file gets the permissions that a plain write would give:
+    those of the file that it replaces, or else what the umask allows.
     """
     path = resolve_output_path(path)
-    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
-    temporary_path = Path(temporary_name)
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
+    replaced_status = None if is_private or not path.exists() else path.stat()
+    mode = 0o600 if is_private or replaced_status else 0o666
+    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
         with os.fdopen(descriptor, "wb") as file:
+            if replaced_status:
+                _copy_permissions(replaced_status, descriptor)
             yield file
             file.flush()
             os.fsync(descriptor)
@@ -68,10 +74,30 @@ def open_atomically(path: Path) -> Iterator[BinaryIO]:
     sync_directory(path.parent)
 
 
-def write_atomically(path: Path, *parts: Buffer) -> None:
+def _copy_permissions(status: os.stat_result, descriptor: int) -> None:
+    """Give `descriptor` the group and mode in `status`. No other group gets the permissions of that group."""
+    mode = status.st_mode & 0o777
+    try:
+        os.fchown(descriptor, -1, status.st_gid)
+    except OSError:
+        mode &= ~stat.S_IRWXG
+    # Some file systems have one fixed mode.
+    with suppress(PermissionError):
+        os.fchmod(descriptor, mode)
+
+
+def write_atomically(path: Path, *parts: Buffer, is_private: bool = True) -> None:
     """Replace `path` by the concatenation of `parts`, as `open_atomically` does."""
-    with open_atomically(path) as file:
+    with open_atomically(path, is_private=is_private) as file:
         file.writelines(parts)
+
+
+@contextmanager
+def wait_for_lock(path: Path) -> Iterator[None]:
+    """Hold an exclusive lock on the file `path`, which is created if necessary, once it is free."""
+    with path.open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
 
 
 def is_directory_locked(directory: Path) -> bool:

@@ -61,4 +61,5 @@ def write_report(target: Path, output_path: Path) -> None:
         observation = StoredRun(layout).read_observation()
     else:
         observation = asyncio.run(fetch_observation(target))
-    write_atomically(output_path, render_page(observation, draw_plots(observation)).encode())
+    page = render_page(observation, draw_plots(observation))
+    write_atomically(output_path, page.encode(), is_private=False)
