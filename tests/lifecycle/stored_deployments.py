@@ -2,8 +2,10 @@
 
     python -m tests.lifecycle.stored_deployments COMMIT PATH_OF_ITS_FALLOWMERE_COMMAND
 
-Each stage has the `run.toml` and the state directory of each member, and no keys, caches or etcd directories.
+Each stage has the `run.toml` and the state directory of each member, and no TLS keys or etcd directories.
 A finished one also has the export of bank-a and its scores. The data is that of fixtures/run_v1.tar.xz.
+The stages of bf1bf5d have three coordinators, the banks' caches, the operator's `runs.json` and, when
+finished, a coordinator's export. Its stage `warm_started` is in mid-run, and began from that of `finished`.
 """
 
 import asyncio
@@ -20,6 +22,7 @@ import tomli_w
 
 from fallowmere.privacy.keys import CategoryKey, encode_category_key
 from fallowmere.provisioning.category_keys import discard_category_key
+from fallowmere.replication.commit_log import read_commits
 from fallowmere.toml_files import read_toml
 from tests.support.consortium import Consortium
 from tests.support.deployment import run_command
@@ -29,9 +32,15 @@ STAGES = {
     "8a9433c": ("before_round_one", "mid_run", "small_budget", "finished", "finished_with_private_heads"),
     "9d71605": ("before_round_one", "mid_run", "finished"),
 }
+REPLICATED_STAGES = {
+    "bf1bf5d": ("before_round_one", "mid_run", "finished", "finished_with_private_heads", "warm_started"),
+}
 STORED_BANKS = ("bank-a", "bank-b")
 STORED_ROUND_COUNT = 3
-OMITTED_NAMES = ("etcd*", "cache", "probe.bin", "snapshots", "*lock")
+OMITTED_NAMES = ("etcd*", "probe.bin", "snapshots", "*lock")
+COORDINATOR_EXPORT_NAME = "coordinator-export"
+# The records hold this path, so it is relative to the directory of the stages.
+WARM_START_PATH = f"finished/{COORDINATOR_EXPORT_NAME}/model.safetensors"
 
 
 class StoredDeployment(Consortium):
@@ -39,7 +48,7 @@ class StoredDeployment(Consortium):
 
     def __init__(self, directory, commit, stage):
         extract_fixture("run_v1", directory)
-        super().__init__(directory, directory / "data")
+        super().__init__(directory, directory / "data", 3 if commit in REPLICATED_STAGES else 1)
         self.banks = STORED_BANKS
         self.commit, self.stage = commit, stage
         self.round_count = STORED_ROUND_COUNT
@@ -53,6 +62,8 @@ class StoredDeployment(Consortium):
             "retention": {"payloads": True},
             "training": {"head": "local"} if self.stage.endswith("private_heads") else {},
         }
+        if self.stage == "warm_started":
+            table["training"]["warm_start"] = WARM_START_PATH
         if self.stage == "small_budget":
             table["budget"] = {"limit_bytes": 60_000, "window_seconds": 0.5}
             # The grants that were open at the stop stay charged for this long.
@@ -72,6 +83,8 @@ class StoredDeployment(Consortium):
         (self.output_directory / "authority" / "runs.json").unlink(missing_ok=True)
         extract_fixture(f"deployments_{self.commit}", self.directory / "stored")
         stored, bundles = self.directory / "stored" / self.stage, self.output_directory / "bundles"
+        if (stored / "runs.json").exists():
+            shutil.copy(stored / "runs.json", self.output_directory / "authority")
         for path in stored.glob("*/run.toml"):
             name, table = path.parent.name, read_toml(path)
             table |= {key: servers for key, servers in self._list_servers().items() if table.get(key)}
@@ -93,10 +106,12 @@ class StoredDeployment(Consortium):
         target.mkdir(parents=True)
         if self.stage.startswith("finished"):
             await self.finish_run(*self.banks)
+            await self.wait_until(self._has_equal_logs)
             data = self.data_directory / "bank-a"
             for arguments in (
                 ("export", self.get_bundle("bank-a"), "--data", data, "--output", target),
                 ("predict", target, data / "test.parquet", "--output", target / "scores.parquet"),
+                ("export", self.get_bundle("coordinator-0"), "--output", target / COORDINATOR_EXPORT_NAME),
             ):
                 self._run_program(*arguments)
             (target / "model.onnx").unlink()
@@ -106,6 +121,8 @@ class StoredDeployment(Consortium):
             await self.wait_until(lambda: len(self.list_commits()) >= record_count, poll_seconds=0.002)
         await self.stop_members(*self.processes)
         assert bool(self.list_commits()[-1].model) == self.stage.startswith("finished")
+        if (runs_path := self.output_directory / "authority" / "runs.json").exists():
+            shutil.copy(runs_path, target)
         for bundle in (self.output_directory / "bundles").iterdir():
             (target / bundle.name).mkdir()
             shutil.copy(bundle / "run.toml", target / bundle.name)
@@ -113,6 +130,10 @@ class StoredDeployment(Consortium):
                 shutil.copytree(
                     state, target / bundle.name / "state", ignore=shutil.ignore_patterns(*OMITTED_NAMES)
                 )
+
+    def _has_equal_logs(self):
+        directories = (self.get_state_directory(replica.name) for replica in self.coordinators)
+        return len({len(read_commits(directory)[0]) for directory in directories}) == 1
 
     def _run_program(self, *arguments):
         subprocess.run([*self.program, *arguments], check=True)
@@ -134,12 +155,13 @@ class StoredDeployment(Consortium):
 
 
 async def write_fixture(commit, program):
+    stages = (STAGES | REPLICATED_STAGES)[commit]
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
-        for stage in STAGES[commit]:
+        for stage in stages:
             with StoredDeployment(Path("runs", stage), commit, stage) as deployment:
                 await deployment.store_stage(program, Path(stage))
         with tarfile.open(FIXTURE_DIRECTORY / f"deployments_{commit}.tar.xz", "w:xz", preset=9) as archive:
-            for stage in STAGES[commit]:
+            for stage in stages:
                 archive.add(stage)
 
 
