@@ -20,7 +20,7 @@ def read_ages(tmp_path, times, schema=TIMED_SCHEMA):
     """Return the age of each training row in the table's order, and the ages of the trusted rows."""
     train = create_table(len(times)).append_column("Booked At", [times])
     index = open_index(write_bank(tmp_path / "bank", train), schema, tmp_path / "cache")
-    bank = BankData.from_index(index, fit_scaling(compute_index_histograms(index), schema))
+    bank = BankData.from_index(index, fit_scaling(compute_index_histograms(index)))
     records = bank.train.cache.read_records(len(times))
     ages = bank.train.get_age_days(records)[records["numeric"][:, 1].argsort()]
     return ages, bank.trusted.get_age_days(bank.trusted.cache.read_records(10))
