@@ -6,17 +6,22 @@ summary = simulate("data", "run", settings)
 
 import asyncio
 import os
+from pathlib import Path
 
-from fallowmere.audit.checker import audit_run
+from fallowmere.audit import checker
 from fallowmere.audit.report import AuditReport, Verdict
-from fallowmere.cluster.faults.schedule import FaultSchedule, load_schedule
+from fallowmere.cluster import simulation
+from fallowmere.cluster.faults import schedule
+from fallowmere.cluster.faults.schedule import FaultSchedule
 from fallowmere.cluster.progress import ProgressListener
 from fallowmere.cluster.settings import ClusterSettings, SimulationSettings
-from fallowmere.cluster.simulation import run_simulation
 from fallowmere.cluster.summary import Summary
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.data import generator
+from fallowmere.data.generator import GeneratorSettings
+from fallowmere.data.generator.truth import Truth
 from fallowmere.errors import FallowmereError, InputError
-from fallowmere.protocol.settings import BudgetSettings, RetentionSettings, RoundSettings
+from fallowmere.protocol.settings import BudgetSettings, PositiveInt, RetentionSettings, RoundSettings
+from fallowmere.struct_fields import convert_argument
 from fallowmere.training.settings import TrainingSettings
 
 __all__ = [
@@ -42,6 +47,45 @@ __all__ = [
 ]
 
 
+def generate_data(
+    directory: str | os.PathLike[str], settings: GeneratorSettings, worker_count: int = 1
+) -> Truth:
+    """Write a generated consortium to the new or empty `directory`, with `worker_count` processes."""
+    return generator.generate_data(
+        _convert_path(directory, "directory"),
+        convert_argument(settings, GeneratorSettings, "settings"),
+        convert_argument(worker_count, PositiveInt, "worker_count"),
+    )
+
+
+def load_schedule(path: str | os.PathLike[str]) -> FaultSchedule:
+    """Read the fault schedule in the JSON file `path`."""
+    return schedule.load_schedule(_convert_path(path, "path"))
+
+
+def audit_run(run_directory: str | os.PathLike[str]) -> AuditReport:
+    """Check the five promises in `run_directory`, whose processes must have stopped. Writes nothing."""
+    return checker.audit_run(_convert_path(run_directory, "run_directory"))
+
+
+async def run_simulation(
+    data_directory: str | os.PathLike[str],
+    output_directory: str | os.PathLike[str],
+    settings: SimulationSettings | None = None,
+    *,
+    faults: FaultSchedule | None = None,
+    listener: ProgressListener | None = None,
+) -> Summary:
+    """The coroutine behind `simulate`. Cancelling it ends all processes."""
+    return await simulation.run_simulation(
+        _convert_path(data_directory, "data_directory"),
+        _convert_path(output_directory, "output_directory"),
+        None if settings is None else convert_argument(settings, SimulationSettings, "settings"),
+        faults=None if faults is None else convert_argument(faults, FaultSchedule, "faults"),
+        listener=listener,
+    )
+
+
 def simulate(
     data_directory: str | os.PathLike[str],
     output_directory: str | os.PathLike[str],
@@ -62,3 +106,7 @@ def simulate(
     return asyncio.run(
         run_simulation(data_directory, output_directory, settings, faults=faults, listener=listener)
     )
+
+
+def _convert_path(value: object, name: str) -> Path:
+    return Path(convert_argument(value, str, name))

@@ -10,3 +10,7 @@ class FallowmereError(Exception):
 
 class InputError(FallowmereError):
     """A data file, configuration value or argument is invalid."""
+
+
+class SettingError(InputError, ValueError):
+    """A field of a struct is invalid. msgspec adds the field's path to a `ValueError` while it decodes."""

@@ -7,6 +7,7 @@ from typing import Any, Literal
 import msgspec
 
 from fallowmere.protocol.settings import BudgetSettings, PositiveInt, RetentionSettings, RoundSettings
+from fallowmere.struct_fields import convert_fields
 from fallowmere.toml_files import convert_table, read_toml
 from fallowmere.training.settings import TrainingSettings
 
@@ -38,6 +39,9 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     budget: BudgetSettings = BudgetSettings(window_seconds=SHORT_WINDOW_SECONDS)
     retention: RetentionSettings = RetentionSettings()
     cluster: ClusterSettings = ClusterSettings()
+
+    def __post_init__(self) -> None:
+        convert_fields(self)
 
 
 def override_settings(
