@@ -36,5 +36,20 @@ the average precision in six of eight runs: a mean of 0.444 against 0.451.
 **Tests.** `test_parameters_that_must_be_positive_survive_the_prior`, `test_steps_stay_within_the_domain_of_the_model` and
 `test_warm_start_keeps_values_near_the_boundary_of_the_domain`.
 
-**Open.** The `Model` protocol does not divide the head or the embedding block into tensors, so they have no bounds:
-`test_embedding_table_stays_within_the_domain_of_the_model` is expected to fail. Nor do baselines, or runs that earlier releases began.
+## The head, the tables and the baselines had no bounds
+
+**Cause.** The bounds lived in one algorithm's steps, and the `Model` protocol divides only the encoder into tensors.
+
+**Fix.** The PyTorch adapter knows every tensor, so it now keeps what the modules read inside their domain, whatever the algorithm stores.
+`bounds` declares intervals. Without a declaration, a failed forward pass is repeated with those tensors reflected at zero that began
+positive and whose negation fails. Reflection keeps a gradient; after clamping, the prior would hold the value outside for good.
+
+**Rejected.** Reflecting such tensors always: a tensor with the domain x > -1, or one that packs means and variances, would silently
+change the scores of stored models. After a failure there is no score to change. The probe reads the model without this rule, because
+stored probes depend on which random parameters were rejected.
+
+**Cost.** One NaN test for each forward pass of a model with a positive tensor. While a value is negative, each forward pass runs twice,
+and once more for each positive tensor.
+
+**Tests.** `test_embedding_table_stays_within_the_domain_of_the_model`, `test_baseline_stays_within_the_domain_of_the_model`, and the
+tests of `MixtureHead` in `tests/models/test_pytorch_adapter.py`.

@@ -127,15 +127,76 @@ def test_wrong_shapes_are_explained(rows, options, message):
         create_sample(model, rows).compute_directions(draw_point(model, 1), 0)
 
 
-@pytest.mark.parametrize("apply_dropout", [nn.functional.dropout, nn.functional.dropout1d])
+def attend_to_tokens(features, rate):
+    tokens = features.view(-1, 2, 2)
+    return nn.functional.scaled_dot_product_attention(tokens, tokens, tokens, None, rate).flatten(1)
+
+
+def attend_with_heads(features, rate):
+    tokens, identity = features.view(-1, 2, 2).transpose(0, 1), torch.eye(2)
+    weights = identity.repeat(3, 1), None, None, None, False, rate, identity, None
+    outputs, _ = nn.functional.multi_head_attention_forward(tokens, tokens, tokens, 2, 1, *weights)
+    return outputs.transpose(0, 1).flatten(1)
+
+
+@pytest.mark.parametrize(
+    "apply_dropout",
+    [
+        nn.functional.dropout,
+        nn.functional.dropout1d,
+        lambda features, rate: torch.dropout(features, rate, True),
+        lambda features, rate: nn.functional.rrelu(features, training=rate > 0),
+        attend_to_tokens,
+        attend_with_heads,
+    ],
+)
 def test_functional_dropout_has_no_effect(rows, monkeypatch, apply_dropout):
     model, forward = create_model(), Encoder.forward
     point = draw_point(model, 0)
 
-    def compute_outputs():
+    def compute_outputs(rate):
+        monkeypatch.setattr(Encoder, "forward", lambda *inputs: apply_dropout(forward(*inputs), rate))
         directions = create_sample(model, rows).compute_directions(point, 0)
         return np.concatenate([model.score(point, rows), *directions.values()])
 
-    expected = compute_outputs()
-    monkeypatch.setattr(Encoder, "forward", lambda *inputs: apply_dropout(forward(*inputs)))
-    np.testing.assert_allclose(compute_outputs(), expected, rtol=1e-5, atol=1e-6)
+    np.testing.assert_allclose(compute_outputs(0.5), compute_outputs(0.0), rtol=1e-5, atol=1e-6)
+
+
+class MixtureHead(nn.Module):
+    """Its parameters are a gain of any sign, a positive variance and a probability."""
+
+    def __init__(self):
+        super().__init__()
+        self.gain, self.variance, self.share = (nn.Parameter(torch.tensor([0.5])) for _ in range(3))
+
+    def forward(self, features):
+        return self.gain * features[:, 0] + self.variance.sqrt() * features[:, 1] + self.share.logit()
+
+
+def create_head_point(model, *values):
+    return draw_point(model, 0) | {HEAD: np.array([*values, 0], np.float32)}
+
+
+def test_only_a_parameter_that_must_be_positive_is_reflected(rows):
+    model = TorchModel(Encoder, MixtureHead)
+    invalid, valid = (create_head_point(model, -2, variance, 0.5) for variance in (-0.3, 0.3))
+    np.testing.assert_allclose(model.score(invalid, rows), model.score(valid, rows), rtol=1e-5)
+    assert np.isnan(model.remove_inferred_bounds().score(invalid, rows)).all()
+
+
+@pytest.mark.parametrize(("share", "expected_share"), [(0.4, 0.4), (1.1, 0.7), (-0.2, 0.4), (50, 0.1)])
+def test_declared_bounds_hold_in_the_head(rows, share, expected_share):
+    model = TorchModel(Encoder, MixtureHead, bounds={"head.share": (0.1, 0.9)})
+    point, expected = (create_head_point(model, 1, 1, value) for value in (share, expected_share))
+    unbounded = TorchModel(Encoder, MixtureHead)
+    np.testing.assert_allclose(model.score(point, rows), unbounded.score(expected, rows), rtol=1e-5)
+    assert np.isfinite(create_sample(model, rows).compute_directions(point, 0)[HEAD]).all()
+
+
+@pytest.mark.parametrize(
+    ("bounds", "message"),
+    [({"share": (0, 1)}, "head.share"), ({"head.share": (0.6, 1)}, "initial values of 'head.share'")],
+)
+def test_invalid_bounds_are_refused(bounds, message):
+    with pytest.raises(InputError, match=message):
+        TorchModel(Encoder, MixtureHead, bounds=bounds)

@@ -1,9 +1,13 @@
 """Stored parameters of a custom model are read as they were trained, or refused."""
 
+import sys
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 import torch
+from msgspec import UNSET
+from msgspec.structs import replace
 from torch import nn
 
 from fallowmere.bilevel.default.bounds import ENCODER_BOUNDS
@@ -28,6 +32,12 @@ EXPORT_DIRECTORY = FIXTURE_DIRECTORY / "custom_export_v1"
 def data_directory(tmp_path):
     extract_fixture("run_v1", tmp_path)
     return tmp_path / "data"
+
+
+@pytest.fixture
+def released_export(monkeypatch):
+    monkeypatch.setitem(sys.modules, "table_model", table_model)
+    return load_export(EXPORT_DIRECTORY)
 
 
 def test_warm_start_from_format_version_one_keeps_the_embedding_table(data_directory, tmp_path):
@@ -224,29 +234,69 @@ class SegmentVariances(nn.Module):
         return self.layer(transactions.numeric) * self.table(transactions.segment % 2).sqrt()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/probe-stops-constrained-model.md")
 def test_embedding_table_stays_within_the_domain_of_the_model(create_simulator):
     run_applied_rounds(create_simulator(SegmentVariances), 12)
+
+
+@pytest.mark.parametrize("algorithm", ["fedadam", "simfbo"])
+def test_baseline_stays_within_the_domain_of_the_model(create_simulator, algorithm):
+    simulator = create_simulator(RestrictedGain, 1e-4, torch.sqrt, algorithm=algorithm)
+    run_applied_rounds(simulator, 12)
+    assert simulator.get_model().parameters[ENCODER][:32].min() < 0
+    assert simulator.evaluate().mean_average_precision > 0
+
+
+def test_run_without_a_probe_gets_one_in_its_next_round(data_directory, tmp_path, monkeypatch):
+    simulator = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache")
+    simulator.state.header = replace(simulator.state.header, probe_scores=UNSET)
+    run_applied_rounds(simulator, 2)
+    model, forward = simulator.get_model(), table_model.Encoder.forward
+    monkeypatch.setattr(table_model.Encoder, "forward", lambda *arguments: forward(*arguments).relu())
+    with pytest.raises(InputError, match="computes other scores"):
+        export_model(model, None, tmp_path / "export")
+
+
+def test_export_without_a_probe_gets_one_when_it_is_exported(released_export, tmp_path, monkeypatch):
+    export_model(released_export, None, tmp_path / "export")
+    forward = table_model.Encoder.forward
+    monkeypatch.setattr(table_model.Encoder, "forward", lambda *arguments: forward(*arguments).relu())
+    with pytest.raises(InputError, match="computes other scores"):
+        Scorer(load_export(tmp_path / "export"))
 
 
 def add_noise(features):
     return features + 0.1 * torch.randn_like(features)
 
 
-@pytest.mark.parametrize("perturb_features", [nn.functional.dropout, add_noise])
-def test_unedited_model_that_draws_random_numbers_is_accepted(
-    data_directory, tmp_path, monkeypatch, perturb_features
-):
+def add_numpy_noise(features):
+    return features + torch.tensor(np.random.default_rng().normal(size=features.shape), dtype=torch.float32)
+
+
+def test_unedited_model_with_functional_dropout_is_accepted(data_directory, tmp_path, monkeypatch):
     forward = table_model.Encoder.forward
-    monkeypatch.setattr(table_model.Encoder, "forward", lambda *inputs: perturb_features(forward(*inputs)))
+    monkeypatch.setattr(
+        table_model.Encoder, "forward", lambda *inputs: nn.functional.dropout(forward(*inputs))
+    )
     simulator = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache")
     run_applied_rounds(simulator, 2)
     export_model(simulator.get_model(), None, tmp_path / "export")
+
+
+@pytest.mark.parametrize("perturb_features", [add_noise, add_numpy_noise])
+def test_random_model_neither_trains_nor_scores(
+    released_export, data_directory, tmp_path, monkeypatch, perturb_features
+):
+    forward = table_model.Encoder.forward
+    monkeypatch.setattr(table_model.Encoder, "forward", lambda *inputs: perturb_features(forward(*inputs)))
+    with pytest.raises(InputError, match="is random"):
+        Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache")
+    with pytest.raises(InputError, match="is random"):
+        Scorer(released_export)
 
 
 def test_edit_that_adds_random_numbers_is_refused(data_directory, tmp_path, monkeypatch):
     model = Simulator(TrainingSettings(model=MODEL_NAME), data_directory, tmp_path / "cache").get_model()
     forward = table_model.Encoder.forward
     monkeypatch.setattr(table_model.Encoder, "forward", lambda *inputs: add_noise(forward(*inputs)))
-    with pytest.raises(InputError, match="computes other scores"):
+    with pytest.raises(InputError, match="is random"):
         export_model(model, None, tmp_path / "export")

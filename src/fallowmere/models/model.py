@@ -1,12 +1,15 @@
 """What training and serving need from a model."""
 
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 import numpy as np
 
 from fallowmere.bilevel.problem import Arrays, BilevelProblem, Vector
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows
+
+DOMAIN_ERRORS = (ValueError, RuntimeError, ArithmeticError, AssertionError, IndexError)
+"""What a model's code may raise for parameters that it does not accept."""
 
 
 class Model(Protocol):
@@ -28,3 +31,11 @@ class Model(Protocol):
 
     def score(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the fraud probability of each row. `parameters` holds the SCORED_BLOCKS."""
+
+
+@runtime_checkable
+class InferredBounds(Protocol):
+    """A model that replaces parameters which its code rejects by valid ones."""
+
+    def remove_inferred_bounds(self) -> Model:
+        """Return the model without that replacement."""

@@ -21,10 +21,10 @@ from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.fraud import FraudModel
-from fallowmere.models.model import Model
+from fallowmere.models.model import DOMAIN_ERRORS, InferredBounds, Model
 
 ProbeScores: TypeAlias = tuple[float, ...] | UnsetType
-"""UNSET, which is not encoded, for a built-in or random model and for a run that began without a probe."""
+"""UNSET, which is not encoded, for a built-in model and for a run that began without a probe."""
 
 _ROW_COUNT, _CATEGORY_COUNT, _SEGMENT_COUNT = 16, 256, 2
 # Small parameters hide the nonlinearities of a narrow model, and large ones saturate a wide model's scores.
@@ -32,6 +32,7 @@ _PARAMETER_SCALES = (0.03, 0.15, 0.75)
 # Processors round differently, and cancellation may amplify that in a single score.
 _TOLERANCE, _MAX_OUTLIER_COUNT = 1e-3, 1
 _REPEAT_TOLERANCE = 1e-5  # Between two evaluations in one process.
+_REPEAT_COUNT = 16  # A model may be random only now and then, as with stochastic depth.
 _SEARCH_RADIUS, _BISECTION_COUNT = 2.0, 30  # The radius is a multiple of 1 plus the initial magnitude.
 _BOUND_SHARE = (
     0.95  # Of the distance from an initial value to the domain's boundary, where gradients diverge.
@@ -42,19 +43,28 @@ class ModelProbe:
     """The probe of `model`, whose value of `training.model` is `name`."""
 
     def __init__(self, name: str, model: Model, schema: Schema) -> None:
-        self._name, self._model, self._schema = name, model, schema
+        self._name, self._schema = name, schema
+        self._model = model.remove_inferred_bounds() if isinstance(model, InferredBounds) else model
 
     @cached_property
     def scores(self) -> ProbeScores:
-        """What a new run stores. A model whose scores do not repeat cannot be recognized by them."""
-        if isinstance(self._model, FraudModel):
-            return UNSET
-        is_repeatable = np.allclose(self._present_scores, self._compute_scores(), 0, _REPEAT_TOLERANCE)
-        return self._present_scores if is_repeatable else UNSET
+        """What a run stores. Raises `InputError` if the model's scores do not repeat."""
+        return UNSET if isinstance(self._model, FraudModel) else self._present_scores
+
+    def complete_scores(self, stored: ProbeScores) -> ProbeScores:
+        """Return `stored`, or `scores` for a run or an export that has none yet."""
+        return self.scores if stored is UNSET else stored
 
     @cached_property
     def _present_scores(self) -> tuple[float, ...]:
-        return self._compute_scores()
+        scores = self._compute_scores()
+        for _ in range(_REPEAT_COUNT):
+            if not np.allclose(scores, self._compute_scores(), 0, _REPEAT_TOLERANCE):
+                raise InputError(
+                    f"model {self._name!r} is random: it computes other scores each time from equal rows and "
+                    "parameters. Draw random numbers only `if self.training`, or in a constructor"
+                )
+        return scores
 
     def _compute_scores(self) -> tuple[float, ...]:
         # Unlike that of a Generator, this stream is the same in all versions of NumPy.
@@ -77,7 +87,7 @@ class ModelProbe:
 
     def _try_scoring(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the scores of `rows`, which are NaN if the model raises an error for `parameters`."""
-        with suppress(ValueError, RuntimeError, ArithmeticError, AssertionError, IndexError):
+        with suppress(*DOMAIN_ERRORS):
             return self._model.score(parameters, rows)
         return np.full(_ROW_COUNT, np.nan, np.float32)
 
@@ -109,11 +119,11 @@ class ModelProbe:
         return {ENCODER_BOUNDS: bounds.ravel()}
 
     def check_scores(self, stored: ProbeScores) -> None:
-        """Raise `InputError` if the code that gave `stored` computed another function."""
-        if stored is UNSET or isinstance(self._model, FraudModel):
+        """Raise `InputError` if the model is random, or differs from the one that gave `stored`."""
+        if (present := self.scores) is UNSET or stored is UNSET:
             return
         # A stored zero may stand for NaN.
-        differences = np.abs(np.subtract(self._present_scores, stored))[np.array(stored) != 0]
+        differences = np.abs(np.subtract(present, stored))[np.array(stored) != 0]
         if np.count_nonzero(differences > _TOLERANCE) > _MAX_OUTLIER_COUNT:
             raise InputError(
                 f"model {self._name!r} computes other scores from equal parameters than when its run began; "

@@ -9,13 +9,14 @@ Batches, coefficients and calibration are those of the built-in model. `bias` is
 block; the adapter adds it so that calibration can shift the logits of any head.
 """
 
-from collections.abc import Callable
-from typing import Any, NamedTuple, TypeAlias
+import copy
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.overrides import TorchFunctionMode
 
 from fallowmere.bilevel.problem import (
     AUXILIARY,
@@ -33,6 +34,8 @@ from fallowmere.data.rows import Rows
 from fallowmere.errors import InputError
 from fallowmere.models.fraud.weights import WEIGHTING_ROWS, get_weighting_indices
 from fallowmere.models.pytorch.autograd import AutogradSample, Tensors, convert_blocks
+from fallowmere.models.pytorch.bounds import Interval, reflect_parameters, resolve_bounds, run_within_domain
+from fallowmere.models.pytorch.dropout import NoDropoutMode
 from fallowmere.models.stratified import BatchLayout, StratifiedProblem, apply_sigmoid
 
 RowLoss: TypeAlias = Callable[[Tensor, Tensor], Tensor]
@@ -58,25 +61,6 @@ def compute_cross_entropy(logits: Tensor, labels: Tensor) -> Tensor:
     return nn.functional.binary_cross_entropy_with_logits(logits, labels, reduction="none")
 
 
-_DROPOUT_FUNCTIONS = (
-    nn.functional.dropout,
-    nn.functional.dropout1d,
-    nn.functional.dropout2d,
-    nn.functional.dropout3d,
-    nn.functional.alpha_dropout,
-    nn.functional.feature_alpha_dropout,
-)
-
-
-class _NoDropoutMode(TorchFunctionMode):
-    """Makes `_DROPOUT_FUNCTIONS` the identity. Unlike the modules, they ignore evaluation mode."""
-
-    def __torch_function__(
-        self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
-    ) -> Any:
-        return args[0].clone() if func in _DROPOUT_FUNCTIONS else func(*args, **(kwargs or {}))
-
-
 class TorchModel:
     """Trains any differentiable encoder and head with any algorithm, in both head modes.
 
@@ -90,6 +74,8 @@ class TorchModel:
         train_loss: The loss of a noisy row. It must be twice differentiable.
         trusted_loss: The loss of a trusted row.
         ridge: The coefficient of the penalty on the head.
+        bounds: The minimum and the maximum of parameters by name, such as `encoder.widths` or `head.weight`.
+            The modules get only values within them.
     """
 
     def __init__(
@@ -99,6 +85,7 @@ class TorchModel:
         train_loss: RowLoss = compute_cross_entropy,
         trusted_loss: RowLoss = compute_cross_entropy,
         ridge: float = 1e-3,
+        bounds: Mapping[str, Interval] | None = None,
     ) -> None:
         self._constructors = (create_encoder, create_head)
         self._train_loss, self._trusted_loss, self._ridge = train_loss, trusted_loss, ridge
@@ -107,6 +94,23 @@ class TorchModel:
             block: {name: parameter.shape for name, parameter in parameters.items()}
             for block, parameters in group_parameters(self._network).items()
         }
+        initial = {
+            name: parameter.detach()
+            for name, parameter in self._network.named_parameters()
+            if parameter.requires_grad
+        }
+        self._bounds = resolve_bounds(bounds or {}, initial)
+        self._positive_parameters = {
+            name: values
+            for name, values in initial.items()
+            if name not in self._bounds and values.numel() and (values > 0).all()
+        }
+
+    def remove_inferred_bounds(self) -> "TorchModel":
+        """Return this model as its code defines it: a negative value may give an error or NaN."""
+        model = copy.copy(self)
+        model._positive_parameters = {}
+        return model
 
     @property
     def block_sizes(self) -> dict[str, int]:
@@ -188,16 +192,24 @@ class TorchModel:
             torch.tensor(rows.categorical.astype(np.int64)),
             torch.tensor(rows.segment),
         )
-        rng_state = torch.get_rng_state()
-        logits: Tensor = torch.func.functional_call(self._network, parameters, (transactions,))
-        if not rng_state.equal(torch.get_rng_state()):  # The mode would slow down all other models.
-            with _NoDropoutMode():
-                logits = torch.func.functional_call(self._network, parameters, (transactions,))
+        logits = run_within_domain(
+            partial(self._call_modules, transactions),
+            reflect_parameters(parameters, self._bounds),
+            self._positive_parameters,
+        )
         if logits.shape not in ((len(rows),), (len(rows), 1)):
             raise InputError(
                 f"the head must return one logit for each of {len(rows)} rows, not {tuple(logits.shape)}"
             )
         return logits.ravel() + blocks[HEAD][-1]
+
+    def _call_modules(self, transactions: Transactions, parameters: Tensors) -> Tensor:
+        rng_state = torch.get_rng_state()
+        logits: Tensor = torch.func.functional_call(self._network, parameters, (transactions,))
+        if not rng_state.equal(torch.get_rng_state()):  # The mode would slow down all other models.
+            with NoDropoutMode():
+                logits = torch.func.functional_call(self._network, parameters, (transactions,))
+        return logits
 
     def _compute_losses(self, compute_loss: RowLoss, blocks: Tensors, rows: Rows) -> Tensor:
         losses = compute_loss(self._run_network(blocks, rows), torch.tensor(rows.label))
