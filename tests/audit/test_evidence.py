@@ -430,7 +430,37 @@ def test_leader_that_logged_no_coordinators_may_have_had_an_earlier_set(run):
             event.pop("coordinators", None)
             event.update(dict.fromkeys(event.keys() & {"replicas"}, ("coordinator-1",)))
         store_events(run / replica / "events.jsonl", [*events, *restart])
-    assert_audit(run, 3, "the leader had other coordinators than run.toml")
+    assert_audit(run, 3, "the leader logged no coordinators")
+
+
+@pytest.mark.parametrize(
+    ("other_replicas", "evidence", "expected_status", "expected_text"),
+    [
+        ((1, 2), None, 0, "had any that no file names: round"),
+        (
+            (3, 4, 5),
+            None,
+            1,
+            "round 5 was committed when only ['coordinator-1', 'coordinator-2'] of at least 5",
+        ),
+        ((1, 2), "directories", 3, "a minority of those that files name: round"),
+        ((1, 2), "override", 3, "an override may have changed them since: round"),
+    ],
+)
+def test_unlogged_set_of_coordinators_is_not_assumed(
+    run, other_replicas, evidence, expected_status, expected_text
+):
+    for replica in REPLICAS:
+        events = [event for event in load_events(run / replica) if event["event"] != "settings_loaded"]
+        for event in (event for event in events if event["event"] == "round_committed"):
+            numbers = (1, 2) if event["round"] == 5 else other_replicas
+            event["replicas"] = [f"coordinator-{number}" for number in numbers]
+        if evidence == "override":
+            events.append(events[-1] | {"event": "recovery_forced"})
+        store_events(run / replica / "events.jsonl", events)
+    for number in (4, 5) if evidence == "directories" else ():
+        (run / "coordinators" / f"coordinator-{number}").mkdir()
+    assert_audit(run, expected_status, expected_text)
 
 
 def test_uncollected_blob_directories_are_inconclusive(run):

@@ -1,79 +1,144 @@
-"""A stored run keeps its set of coordinators."""
+"""A stored run keeps its set of coordinators, and no set is assumed for a directory that names none."""
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.coordinator.replica_set import REPLICA_SET_FILE_NAME, bind_replica_set
+from fallowmere.coordinator.replica_set import REPLICA_SET_FILE_NAME, ReplicaSetBinding, ReplicaSetReport
 from fallowmere.errors import InputError
 from fallowmere.events import EVENT_FILE_NAME
+from fallowmere.protocol.records import compute_record_digest, encode_record
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
 from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.reports import PeerIncarnation
 from fallowmere.replication.witness import Witness, get_witness_path
 from tests.monitoring.observations import create_records
 
+HEAD_ROUND = 3
+
+
+def bind_names(directory, names, is_forced=False):
+    return ReplicaSetBinding(directory, "a", names, is_forced)
+
+
+def write_records(directory, **changes):
+    lines, parent = [], None
+    for record in create_records(HEAD_ROUND):
+        record = replace(record, parent=parent, **changes)
+        lines.append(encode_record(record) + b"\n")
+        parent = compute_record_digest(record)
+    (directory / COMMIT_FILE_NAME).write_bytes(b"".join(lines))
+
+
+def write_events(directory, events):
+    lines = b"".join(msgspec.json.encode(event) + b"\n" for event in events)
+    (directory / EVENT_FILE_NAME).write_bytes(b"17\n" + lines + b'{"eve')
+
+
+def create_commit_event(round_number, replicas):
+    return {"event": "round_committed", "round": round_number, "replicas": list(replicas)}
+
+
+def create_report(names, has_records=True, is_stored=False):
+    return ReplicaSetReport(tuple(names), has_records, is_stored)
+
 
 @pytest.mark.parametrize("names", ["a", "abd", "abcde"])
 def test_set_changes_only_before_the_first_round_or_under_the_override(tmp_path, names):
-    bind_replica_set(tmp_path, names, is_forced=False)
-    bind_replica_set(tmp_path, "abc", is_forced=False)
-    (tmp_path / COMMIT_FILE_NAME).write_text("record\n")
-    bind_replica_set(tmp_path, "cba", is_forced=False)
+    bind_names(tmp_path, names)
+    bind_names(tmp_path, "abc")
+    write_records(tmp_path)
+    assert bind_names(tmp_path, "cba").wait_reason is None
     with pytest.raises(InputError, match="coordinators include a, b, c, but"):
-        bind_replica_set(tmp_path, names, is_forced=False)
-    bind_replica_set(tmp_path, names, is_forced=True)
+        bind_names(tmp_path, names)
+    bind_names(tmp_path, names, is_forced=True)
     with pytest.raises(InputError, match="lists a, b, c"):
-        bind_replica_set(tmp_path, "abc", is_forced=False)
+        bind_names(tmp_path, "abc")
 
 
-NO_WITNESS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names the peers")
-
-
-@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=NO_WITNESS)])
-def test_directory_of_an_earlier_release_loses_no_peer(tmp_path, monkeypatch, is_rebooted):
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_witnessed_peer_is_never_dropped(tmp_path, monkeypatch, names):
     monkeypatch.setattr("fallowmere.replication.witness.WITNESS_DIRECTORY", tmp_path)
-    (tmp_path / COMMIT_FILE_NAME).write_text("record\n")
+    write_records(tmp_path)
     witness = Witness(get_witness_path(tmp_path), MirrorState())
-    witness.record_lineage(replace(witness.lineage, peers=dict.fromkeys("bc", PeerIncarnation("1", True))))
+    witness.record_lineage(replace(witness.lineage, peers=dict.fromkeys("de", PeerIncarnation("1", True))))
     witness.start_recording()
     witness.close()
-    if is_rebooted:
-        get_witness_path(tmp_path).unlink()
-    with pytest.raises(InputError, match="coordinators include b, c, but"):
-        bind_replica_set(tmp_path, "a", is_forced=False)
-    bind_replica_set(tmp_path, "abc", is_forced=False)
+    with pytest.raises(InputError, match="coordinators include d, e, but"):
+        bind_names(tmp_path, names)
 
 
 @pytest.mark.parametrize(
-    ("event", "record_replicas", "expected_names"),
+    ("events", "record_replicas"),
     [
-        ({"event": "replica_phase"}, (), "another replica that led it"),
-        ({"event": "round_committed", "replicas": ["a", "b"]}, (), "a, b"),
-        ({"event": "round_committed"}, ("a", "c"), "a, c"),
-        ({"event": "round_committed", "replicas": ["a"]}, (), None),
-        ({"event": "round_committed"}, ("a",), None),
-        ({"event": "term_started"}, (), None),
+        (None, ""),
+        ([], ""),
+        ([{"event": "term_started"}], ""),
+        ([create_commit_event(HEAD_ROUND, "ab")], ""),
+        ([create_commit_event(HEAD_ROUND, "b")], ""),
+        ([create_commit_event(HEAD_ROUND - 2, "a")], ""),
+        ([create_commit_event(HEAD_ROUND - 1, "a"), create_commit_event(HEAD_ROUND, "ab")], ""),
+        ([{"event": "round_committed", "round": HEAD_ROUND}], "ac"),
     ],
 )
-def test_logs_of_an_earlier_release_show_whether_the_replica_had_peers(
-    tmp_path, event, record_replicas, expected_names
+def test_replica_with_an_unknown_set_leads_alone_only_under_the_override(tmp_path, events, record_replicas):
+    write_records(tmp_path, replicas=tuple(record_replicas))
+    if events is not None:
+        write_events(tmp_path, events)
+    for _ in range(2):
+        with pytest.raises(InputError, match="start it once with --force-recovery"):
+            bind_names(tmp_path, "a")
+    bind_names(tmp_path, "a", is_forced=True)
+    assert bind_names(tmp_path, "a").wait_reason is None
+
+
+@pytest.mark.parametrize(
+    ("events", "record_replicas"),
+    [
+        ([create_commit_event(HEAD_ROUND, "a")], ""),
+        ([create_commit_event(HEAD_ROUND - 1, "a")], ""),
+        ([], "a"),
+    ],
+)
+def test_replica_that_was_a_majority_by_itself_continues(tmp_path, events, record_replicas):
+    write_records(tmp_path, replicas=tuple(record_replicas))
+    write_events(tmp_path, events)
+    assert bind_names(tmp_path, "a").wait_reason is None
+    with pytest.raises(InputError, match="coordinators include a, but"):
+        bind_names(tmp_path, "abc")
+
+
+@pytest.mark.parametrize(
+    ("names", "reports", "is_accepted"),
+    [
+        ("abc", {}, False),
+        ("abc", {"b": create_report("abc")}, False),
+        ("abc", {"b": create_report("abc"), "c": create_report("abc", False, is_stored=True)}, False),
+        ("abc", {"b": create_report("abc"), "c": create_report("acd", is_stored=True)}, False),
+        ("abc", {"b": create_report("abc"), "c": create_report("abc")}, True),
+        ("abc", {"b": create_report("abc", is_stored=True)}, True),
+        ("abcde", {"b": create_report("abcde"), "e": create_report("abcde")}, True),
+    ],
+)
+def test_unknown_set_needs_three_directories_with_rounds_or_one_that_stores_it(
+    tmp_path, names, reports, is_accepted
 ):
-    record = replace(create_records(1)[0], replicas=record_replicas)
-    (tmp_path / COMMIT_FILE_NAME).write_bytes(msgspec.json.encode(record) + b"\n")
-    (tmp_path / EVENT_FILE_NAME).write_bytes(b"17\n" + msgspec.json.encode(event) + b'\n{"eve')
-    if expected_names:
-        with pytest.raises(InputError, match=f"coordinators include {expected_names}, but"):
-            bind_replica_set(tmp_path, "a", is_forced=False)
-    bind_replica_set(tmp_path, "abc" if expected_names else "a", is_forced=False)
+    write_records(tmp_path)
+    binding = bind_names(tmp_path, names)
+    assert binding.get_report() == create_report(names)
+    binding.accept_reports(reports)
+    assert binding.get_report().is_stored == is_accepted
+    assert (bind_names(tmp_path, names).wait_reason is None) == is_accepted
 
 
-def test_damaged_file_is_replaced(tmp_path):
-    (tmp_path / COMMIT_FILE_NAME).write_text("record\n")
-    bind_replica_set(tmp_path, "abc", is_forced=False)
+def test_damaged_file_is_restored_from_a_peer(tmp_path):
+    bind_names(tmp_path, "abc")
+    write_records(tmp_path)
     path = tmp_path / REPLICA_SET_FILE_NAME
     expected = path.read_bytes()
     for content in (bytes(len(expected)), expected.replace(b'"a"', b'"x"'), expected.replace(b"a", b"\xff")):
         path.write_bytes(content)
-        bind_replica_set(tmp_path, "abc", is_forced=False)
+        binding = bind_names(tmp_path, "abc")
+        assert "waiting for b, c" in binding.wait_reason
+        binding.accept_reports({"c": create_report("abc", is_stored=True)})
         assert path.read_bytes() == expected

@@ -6,7 +6,9 @@ import shutil
 from msgspec.structs import replace
 
 from fallowmere.config import RUN_FILE_NAME, load_run
+from fallowmere.coordinator.replica_set import REPLICA_SET_FILE_NAME
 from fallowmere.toml_files import encode_toml
+from tests.support.deployment import run_command
 
 
 def edit_coordinators(cluster, name, coordinators):
@@ -39,3 +41,32 @@ async def test_emptied_replica_with_another_list_does_not_join(cluster):
     first_round = len(cluster.list_commits())
     await cluster.wait_for_rounds(3)
     assert cluster.list_acknowledgers(first_round) == {second.name, third.name}
+
+
+async def test_replicas_without_a_stored_set_do_not_continue_with_an_empty_one(cluster):
+    first, second, third = cluster.coordinator_names
+    await cluster.kill_members(first, second, third)
+    for name in cluster.coordinator_names:
+        (cluster.get_state_directory(name) / REPLICA_SET_FILE_NAME).unlink()
+    backup_directory = cluster.get_state_directory(third).rename(cluster.directory / "backup")
+    cluster.start_members(first, second, third)
+    await cluster.wait_until(
+        lambda: (
+            all(
+                any(
+                    f"waiting for {third} to start" in event["reason"]
+                    for event in cluster.list_events(name, "gate_waiting")
+                )
+                for name in (first, second)
+            )
+            and cluster.list_events(third, "gate_waiting")
+        )
+    )
+    assert f"no intact {REPLICA_SET_FILE_NAME}" in (await run_command("status", cluster.output_directory))[1]
+    assert not (cluster.get_state_directory(first) / REPLICA_SET_FILE_NAME).exists()
+
+    await cluster.kill_members(third)
+    await asyncio.to_thread(shutil.rmtree, cluster.get_state_directory(third))
+    backup_directory.rename(cluster.get_state_directory(third))
+    cluster.start_members(third)
+    await cluster.wait_for_rounds(2)

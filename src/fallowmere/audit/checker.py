@@ -16,6 +16,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fallowmere.audit import budget, durability, rounds
+from fallowmere.audit.acknowledgements import check_acknowledgements
 from fallowmere.audit.chain import Chain, read_chain
 from fallowmere.audit.contributions import ContributionChecker
 from fallowmere.audit.event_logs import NodeLog, read_node_log
@@ -76,7 +77,9 @@ class _Audit:
         self._resolve_training_settings(chain.records)
         self._check_replica_count(chain, logs)
         self._check_configured_limits(settings)
-        durability.check_commits(chain, leaders, settings, findings[Promise.DURABILITY])
+        directory_names = [path.name for path in self._layout.get_role_directory(Role.COORDINATOR).glob("*/")]
+        check_acknowledgements(chain, logs.values(), directory_names, findings[Promise.DURABILITY])
+        durability.check_commits(chain, leaders, findings[Promise.DURABILITY])
         durability.check_blobs(chain, self._replicas, settings, findings[Promise.DURABILITY])
         rounds.check_contribution_lists(chain.records, settings, findings[Promise.AT_MOST_ONCE])
         rounds.check_quorum(chain.records, leaders, self._run, settings, findings[Promise.QUORUM])

@@ -9,42 +9,10 @@ from fallowmere.audit.files import BLOB_DIRECTORY_NAME, STAGED_FILE_NAME, read_v
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
 from fallowmere.audit.settings_history import SettingsHistory
-from fallowmere.config import RUN_FILE_NAME
 
 
-def check_commits(
-    chain: Chain, leaders: LeaderEvidence, settings: SettingsHistory, findings: Findings
-) -> None:
-    """Check that every commit had a majority, and that every acknowledged commit is in the history."""
-    # A leader that dies during a commit logs no event. Its successor's claim puts that round on a majority.
-    acknowledgements = [
-        (record.round, record.replicas) for record in chain.records if record.format_version == 1
-    ]
-    acknowledgements += [(commit.round, commit.replicas) for commit in leaders.commits if commit.replicas]
-    for round_number, replicas in acknowledgements:
-        findings.checked["acknowledged commits"] += 1
-        logged_names = settings.get_coordinators(round_number)
-        names = logged_names or frozenset(chain.lengths)
-        # A leader that logged no coordinators may have had those of any other process.
-        candidates = [
-            names,
-            *(logged_names or limits.coordinators or names for limits in settings.candidates),
-        ]
-        if all(2 * len(entry.intersection(replicas)) <= len(entry) for entry in candidates):
-            findings.add_violation(
-                f"round {round_number} was committed when only {list(replicas)} "
-                f"of {len(names)} replicas had stored it"
-            )
-        elif 2 * len(chain.lengths.keys() & replicas) <= len(chain.lengths):
-            findings.add_gap(
-                f"the leader had other coordinators than {RUN_FILE_NAME}, and used a majority only of those",
-                f"round {round_number}",
-                is_essential=True,
-            )
-    for round_number in sorted(
-        set(range(1, len(chain.records))) - {number for number, _ in acknowledgements}
-    ):
-        findings.add_gap("no leader's log names the replicas that acknowledged", f"round {round_number}")
+def check_commits(chain: Chain, leaders: LeaderEvidence, findings: Findings) -> None:
+    """Check that every acknowledged commit is in the history."""
     findings.checked["merged rounds"] += len(chain.records[1:])
     for commit in leaders.commits:
         if commit.round >= len(chain.records):

@@ -34,6 +34,10 @@ class SettingsLoaded(_Event, tag="settings_loaded"):
     coordinators: frozenset[str] | None = None
 
 
+class RecoveryForced(_Event, tag="recovery_forced"):
+    """A coordinator started with the operator's override."""
+
+
 class RevocationsLearned(_Event, tag="revocations_learned"):
     """From now on, a process refuses the certificates `serials`."""
 
@@ -171,6 +175,7 @@ class RoundCommitted(_Event, tag="round_committed"):
 Event = (
     ProcessStarted
     | SettingsLoaded
+    | RecoveryForced
     | RevocationsLearned
     | ProgressLoaded
     | WorkReceived

@@ -21,7 +21,6 @@ class RoundLimits(NamedTuple):
     staleness_limit: int
     retention: RetentionSettings
     bank_count: int | None = None
-    coordinators: frozenset[str] | None = None
 
 
 class SettingsHistory:
@@ -41,9 +40,7 @@ class SettingsHistory:
             for event in process.events:
                 if isinstance(event, SettingsLoaded):
                     budget = Budget(event.budget_bytes, event.window_seconds)
-                    limits = RoundLimits(
-                        budget, event.staleness_limit, event.retention, event.bank_count, event.coordinators
-                    )
+                    limits = RoundLimits(budget, event.staleness_limit, event.retention, event.bank_count)
                 elif isinstance(event, RoundCommitted) and limits:
                     self._limits_by_round[event.round] = limits
             self.candidates.add(limits or configured)
@@ -64,10 +61,6 @@ class SettingsHistory:
     def has_bank_count(self, round_number: int) -> bool:
         """Return whether every process that may have committed `round_number` logged its number of banks."""
         return all(limits.bank_count for limits in self._list_limits(round_number))
-
-    def get_coordinators(self, round_number: int) -> frozenset[str] | None:
-        """Return the coordinators of the process that committed `round_number`, if it logged them."""
-        return self._limits_by_round.get(round_number, self.configured).coordinators
 
     def get_budget(self, round_number: int) -> Budget | None:
         """Return the budget while `round_number` was open, or None if it may have changed in that time."""

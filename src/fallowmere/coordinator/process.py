@@ -5,6 +5,7 @@ from functools import partial
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from fallowmere.arithmetic import describe_arithmetic
 from fallowmere.concurrency import open_task_group
@@ -18,8 +19,8 @@ from fallowmere.coordinator.handlers import (
     handle_revocations_request,
 )
 from fallowmere.coordinator.proofs import add_proof_route
-from fallowmere.coordinator.replica_set import bind_replica_set
-from fallowmere.coordinator.status import list_coordinator_metrics
+from fallowmere.coordinator.replica_set import ReplicaSetBinding, add_replica_set_route, wait_for_replica_set
+from fallowmere.coordinator.status import CoordinatorStatus, list_coordinator_metrics
 from fallowmere.events import log_event, open_event_log
 from fallowmere.files import lock_directory
 from fallowmere.memory import tune_server_memory
@@ -48,7 +49,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(node.state_directory))
         names = sorted(coordinator.name for coordinator in node.run.coordinators)
-        bind_replica_set(node.state_directory, names, force_recovery)
+        replica_set = ReplicaSetBinding(node.state_directory, node.name, names, force_recovery)
         open_event_log(node.state_directory)
         log_event(
             "settings_loaded",
@@ -62,11 +63,12 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = create_replica(node, compact_chain, force_recovery)
         election = Election(node, policy, replica, session)
-        telemetry = Telemetry(election.get_status, list_coordinator_metrics)
+        telemetry = Telemetry(partial(_get_status, election, replica_set), list_coordinator_metrics)
 
         app = web.Application()
         add_hello_route(app, node.role, node.name, policy.job)
         add_peer_routes(app, replica)
+        add_replica_set_route(app, replica_set)
         add_proof_route(app, node.credentials, replica, policy.job)
         telemetry.add_routes(app)
         app.router.add_get(LINK_PATH, partial(handle_link, election))
@@ -83,12 +85,19 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
                 on_refusal=telemetry.count_refusal,
             )
         )
+        await wait_for_replica_set(node, replica_set)
         async with open_task_group() as group:
             group.create_task(replica.run())
             group.create_task(election.run())
             group.create_task(election.stored_run.check_when_serving())
             group.create_task(telemetry.watch_event_loop())
             group.create_task(_report_revocations(node))
+
+
+def _get_status(election: Election, replica_set: ReplicaSetBinding) -> CoordinatorStatus:
+    status = election.get_status()
+    wait_reason = replica_set.wait_reason or status.replica.wait_reason
+    return replace(status, replica=replace(status.replica, wait_reason=wait_reason))
 
 
 async def _report_revocations(node: NodeConfig) -> None:

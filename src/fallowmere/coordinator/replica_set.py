@@ -1,69 +1,149 @@
-"""Binds a state directory to its run's coordinators. A majority of another set may lack committed rounds."""
+"""Binds a state directory to its run's coordinators. A majority of another set may lack committed rounds.
 
-from collections.abc import Iterable
+A directory with rounds but without an intact `replicas.json` has an unknown set. Its replica does not start
+until there is proof that the configured set has every committed round (docs/recovery.md).
+"""
+
+import asyncio
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+import aiohttp
 import msgspec
+from aiohttp import web
 
-from fallowmere.config import RUN_FILE_NAME
-from fallowmere.errors import FallowmereError, InputError
-from fallowmere.events import read_events
+from fallowmere.config import RUN_FILE_NAME, NodeConfig
+from fallowmere.coordinator.migration import has_committed_alone, list_witnessed_peers
+from fallowmere.errors import InputError
+from fallowmere.events import log_event
 from fallowmere.files import write_atomically
 from fallowmere.hashing import compute_digest
-from fallowmere.replication.commit_log import has_records, read_commits
-from fallowmere.replication.witness import get_witness_path, read_peer_names
+from fallowmere.protocol.refusals import RefusalError
+from fallowmere.replication.commit_log import has_records
+from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
+from fallowmere.transport.identity import Role
+from fallowmere.transport.server import get_peer
 
 REPLICA_SET_FILE_NAME = "replicas.json"
+REPLICA_SET_PATH = "/v1/replica-set"
+# Any three replicas of a set of at most five include a member of each of its majorities.
+SUFFICIENT_DIRECTORY_COUNT = 3
+POLL_SECONDS = 0.2
+REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10.0)
+
+_CHANGE_ADVICE = 'follow "Change the set of coordinators" in docs/recovery.md'
 
 
-def bind_replica_set(state_directory: Path, names: Iterable[str], is_forced: bool) -> None:
-    """Record `names` in `state_directory`. Unless `is_forced`, refuse rounds that another set committed."""
-    path, configured = state_directory / REPLICA_SET_FILE_NAME, sorted(names)
-    stored = _read_names(path)
-    if stored == configured:
-        return
-    # Without a witness, all configured replicas must meet, and any three of five have every round.
-    stored = stored or sorted(read_peer_names(get_witness_path(state_directory)).difference(configured))
-    if not stored and len(configured) == 1:
-        # A damaged event log must not prevent a start.
-        with suppress(OSError, UnicodeDecodeError):
-            stored = _read_logged_replicas(state_directory)
-    if stored and has_records(state_directory) and not is_forced:
-        raise InputError(
-            f"{state_directory}: the stored run's coordinators include {', '.join(stored)}, but "
-            f"{RUN_FILE_NAME} lists {', '.join(configured)}. That change could lose committed rounds. "
-            'Restore the list, or follow "Change the set of coordinators" in docs/recovery.md. '
-            "A new run needs an empty state directory"
+class ReplicaSetReport(msgspec.Struct, frozen=True):
+    """A coordinator's configured `names`, and what its state directory holds."""
+
+    names: tuple[str, ...]
+    has_records: bool
+    is_stored: bool
+
+
+class ReplicaSetBinding:
+    """The configured coordinators `names`, of which the one called `own_name` has `state_directory`.
+
+    Attributes:
+        wait_reason: Why the replica may not start yet, or None once `names` is stored.
+    """
+
+    def __init__(self, state_directory: Path, own_name: str, names: Iterable[str], is_forced: bool) -> None:
+        """Store `names` if that is safe or `is_forced`. Raise `InputError` if no peer could make it safe."""
+        self.names = tuple(sorted(names))
+        self.wait_reason: str | None = None
+        self._directory, self._own_name = state_directory, own_name
+        stored_names = _read_names(state_directory / REPLICA_SET_FILE_NAME)
+        if stored_names == self.names:
+            return
+        if is_forced or not has_records(state_directory):
+            self._store_names()
+        elif known_names := stored_names or sorted(list_witnessed_peers(state_directory) - set(self.names)):
+            raise InputError(
+                f"{state_directory}: the stored run's coordinators include {', '.join(known_names)}, but "
+                f"{RUN_FILE_NAME} lists {', '.join(self.names)}. That change could lose committed rounds. "
+                f"Restore the list, or {_CHANGE_ADVICE}. A new run needs an empty state directory"
+            )
+        elif len(self.names) > 1:
+            self.accept_reports({})
+        elif has_committed_alone(state_directory, own_name):
+            self._store_names()
+        else:
+            raise InputError(
+                f"{state_directory} has committed rounds but no intact {REPLICA_SET_FILE_NAME}, and nothing "
+                f"shows that {own_name} was the run's only coordinator. Leading alone could lose committed "
+                "rounds. If it was the only one, start it once with --force-recovery. Otherwise restore the "
+                f"list of coordinators in {RUN_FILE_NAME}, or {_CHANGE_ADVICE}"
+            )
+
+    def get_report(self) -> ReplicaSetReport:
+        """Return what the peers need to know in `accept_reports`."""
+        return ReplicaSetReport(self.names, has_records(self._directory), is_stored=self.wait_reason is None)
+
+    def accept_reports(self, reports: Mapping[str, ReplicaSetReport]) -> None:
+        """Store `names` if the peers' `reports` prove them safe, and otherwise update `wait_reason`."""
+        holders = {
+            name: report
+            for name, report in reports.items()
+            if report.has_records and report.names == self.names
+        }
+        if 1 + len(holders) >= SUFFICIENT_DIRECTORY_COUNT or any(item.is_stored for item in holders.values()):
+            self._store_names()
+            return
+        missing_names = [name for name in self.names if name not in (self._own_name, *holders)]
+        self.wait_reason = (
+            f"no intact {REPLICA_SET_FILE_NAME} names the stored run's coordinators; waiting for "
+            f"{', '.join(missing_names)} to start with the same list and with the run's rounds. If "
+            "the list has not changed and a disk was lost, restart this replica once with --force-recovery"
         )
-    write_atomically(path, _encode_names(configured))
+
+    def _store_names(self) -> None:
+        write_atomically(self._directory / REPLICA_SET_FILE_NAME, _encode_names(self.names))
+        self.wait_reason = None
 
 
-def _read_logged_replicas(state_directory: Path) -> list[str]:
-    """Return replicas of the stored run, or nothing unless its logs show that it had more than one."""
-    last_events = {
-        event.get("event"): event for event in read_events(state_directory) if isinstance(event, dict)
-    }
-    names = last_events.get("round_committed", {}).get("replicas", ())
-    if not names:
-        # Format version 1 has them in the record, and not in the event.
-        with suppress(FallowmereError, msgspec.DecodeError, UnicodeDecodeError, IndexError):
-            names = read_commits(state_directory)[0][-1].replicas
-    # An only replica has led every round.
-    if not names and last_events and last_events.keys().isdisjoint(("term_started", "round_committed")):
-        return ["another replica that led it"]
-    return sorted(names) if len(names) > 1 else []
+def add_replica_set_route(app: web.Application, binding: ReplicaSetBinding) -> None:
+    """Serve the report of `binding` to the other coordinators."""
+
+    async def send_report(request: web.Request) -> web.Response:
+        get_peer(request, Role.COORDINATOR)
+        return web.json_response(body=msgspec.json.encode(binding.get_report()))
+
+    app.router.add_get(REPLICA_SET_PATH, send_report)
 
 
-def _encode_names(names: list[str]) -> bytes:
+async def wait_for_replica_set(node: NodeConfig, binding: ReplicaSetBinding) -> None:
+    """Poll the peers of the coordinator `node` until `binding` is stored."""
+    peers = [peer for peer in node.run.coordinators if peer.name != node.name]
+    reports: dict[str, ReplicaSetReport] = {}
+    logged_reason = None
+
+    async def fetch_report(session: aiohttp.ClientSession, name: str, url: str) -> None:
+        with suppress(RefusalError, msgspec.DecodeError, *CONNECTION_ERRORS):
+            async with session.get(url + REPLICA_SET_PATH, timeout=REQUEST_TIMEOUT) as response:
+                await raise_for_refusal(response)
+                reports[name] = msgspec.json.decode(await response.read(), type=ReplicaSetReport)
+
+    while binding.wait_reason is not None:
+        if binding.wait_reason != logged_reason:
+            log_event("gate_waiting", reason=(logged_reason := binding.wait_reason))
+        async with create_session(node.credentials, Role.COORDINATOR) as session:
+            await asyncio.gather(*(fetch_report(session, peer.name, peer.url) for peer in peers))
+        binding.accept_reports(reports)
+        await asyncio.sleep(POLL_SECONDS)
+
+
+def _encode_names(names: tuple[str, ...]) -> bytes:
     return msgspec.json.encode((names, compute_digest(msgspec.json.encode(names))))
 
 
-def _read_names(path: Path) -> list[str] | None:
+def _read_names(path: Path) -> tuple[str, ...] | None:
     """Return None if the file is damaged, or if an earlier release wrote the directory."""
     try:
         content = path.read_bytes()
-        names, _ = msgspec.json.decode(content, type=tuple[list[str], str])
+        names, _ = msgspec.json.decode(content, type=tuple[tuple[str, ...], str])
     except (OSError, msgspec.DecodeError, UnicodeDecodeError):
         return None
     return names if content == _encode_names(names) else None
