@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import msgspec
 
 from fallowmere.errors import InputError
+from fallowmere.struct_fields import convert_fields
 
 BANK_SIZE_RATIO = 40
 MIN_FRAUD_RATE, MAX_FRAUD_RATE = 0.001, 0.04
@@ -70,6 +71,7 @@ class GeneratorSettings(msgspec.Struct, frozen=True, kw_only=True):
     test_frauds: int = 30
 
     def __post_init__(self) -> None:
+        convert_fields(self)
         if self.regime not in REGIMES:
             raise InputError(f"regime must be one of {list(REGIMES)}, not {self.regime!r}")
         if self.seed < 0:
