@@ -91,3 +91,10 @@ def test_relative_path_with_a_colon(tmp_path, monkeypatch, name):
         [batch] = read_batches(Path(name, bank, "test.parquet"), [SCHEMA.label])
         write_scores(Path(name, f"{bank}.parquet"), [batch.columns[0].to_numpy()])
     assert evaluate_predictions(Path(name), Path(name)).mean_average_precision == 1
+
+
+def test_lost_and_found_is_neither_a_bank_nor_a_part_of_a_table(tmp_path, caplog):
+    create_files(tmp_path, "bank/train/a.csv", "bank/train/lost+found/#12", "lost+found/train.csv")
+    assert list_banks(tmp_path) == ["bank"]
+    assert list_files(tmp_path / "bank" / "train") == [tmp_path / "bank" / "train" / "a.csv"]
+    assert not caplog.text

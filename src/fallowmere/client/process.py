@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fallowmere.checked_files import write_with_digest_file
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.meter import open_client_meter
@@ -123,7 +124,7 @@ async def _finish_run(
     directory = worker.node.state_directory
     worker.progress_file.flush()
     check_final_model(worker.node, worker.progress, model_blob)
-    write_atomically(directory / MODEL_FILE_NAME, model_blob)
+    write_with_digest_file(directory / MODEL_FILE_NAME, model_blob)
     round_number = worker.progress.highest_round
     await evaluate_failpoint(ClientPhase.PREDICT, round_number)
     model = read_model_blob(model_blob).decrypt_vocabulary(worker.node.load_category_key())

@@ -66,13 +66,14 @@ async def run_simulation(
         save_manifest()
         directory.summary_path.unlink(missing_ok=True)
         (directory.path / REPORT_FILE_NAME).unlink(missing_ok=True)
-        write_atomically(directory.config_path, encode_toml(run))
+        write_atomically(directory.config_path, encode_toml(run), is_private=False)
         result = await _run_launcher(launcher, save_manifest)
         # A large table has its digest only now that its bank has indexed all of it.
         manifest = directory.add_data_versions(manifest)
         save_manifest()
         summary = create_summary(run, directory, Path(data_directory), result, time.monotonic() - started_at)
-        write_atomically(directory.summary_path, msgspec.json.format(msgspec.json.encode(summary)), b"\n")
+        encoded_summary = msgspec.json.format(msgspec.json.encode(summary))
+        write_atomically(directory.summary_path, encoded_summary, b"\n", is_private=False)
         write_report(directory.path, directory.path / REPORT_FILE_NAME)
         return summary
 

@@ -98,7 +98,7 @@ def scan_data_directory(data_directory: Path) -> tuple[list[str], list[Path]]:
     """Return the sorted names of the banks, and the other subdirectories, except for `.NAME` and `_NAME`."""
     bank_ids, skipped_paths = [], []
     for path in sorted(data_directory.iterdir()):
-        if path.name.startswith("."):
+        if _is_hidden(path):
             continue
         if any(list_table_paths(path, name) for name in (TRAIN, VALIDATION)):
             bank_ids.append(path.name)
@@ -110,6 +110,11 @@ def scan_data_directory(data_directory: Path) -> tuple[list[str], list[Path]]:
     if not bank_ids:
         raise InputError(f"{data_directory} has no bank: expected <bank_id>/{TRAIN}.parquet")
     return bank_ids, skipped_paths
+
+
+def _is_hidden(path: Path) -> bool:
+    # The root of an ext4 volume has `lost+found`, which only root may read.
+    return path.name.startswith(".") or path.name == "lost+found"
 
 
 def list_files(table_path: Path, max_ctime_ns: int | None = None) -> list[Path]:
@@ -174,7 +179,7 @@ def _walk_directory(
     for path in directory.iterdir():
         # `_SUCCESS` and `day=1_$folder$` are markers, but `_month=3` is a partition.
         is_marker = (path.name.startswith("_") and "=" not in path.name) or path.name.endswith("_$folder$")
-        if is_marker or path.name.startswith("."):
+        if is_marker or _is_hidden(path):
             continue
         status = path.stat()
         is_hard_link = stat.S_ISREG(status.st_mode) and status.st_nlink > 1 and status.st_size > 0

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -107,8 +108,8 @@ def write_batches(path: Path, input_schema: pa.Schema, batches: Iterable[list[pa
                 [pa.array(file_schema.names), *(pa.nulls(0, type) for type in file_schema.types)]
             )
             file_schema = pa.record_batch(empty_columns, names.to_pylist()).schema
-        writer_type = pyarrow.csv.CSVWriter if is_csv else pq.ParquetWriter
-        with open_atomically(path) as file, writer_type(file, file_schema) as writer:
+        writer_type = pyarrow.csv.CSVWriter if is_csv else partial(pq.ParquetWriter, write_page_checksum=True)
+        with open_atomically(path, is_private=False) as file, writer_type(file, file_schema) as writer:
             for columns in batches:
                 arrays = pa.record_batch(columns, schema=input_schema).columns
                 writer.write_batch(
