@@ -1,3 +1,6 @@
+import errno
+import os
+import stat
 from dataclasses import replace
 
 import msgspec
@@ -15,6 +18,7 @@ from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.tables import BATCH_ROW_COUNT
 from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.onnx_file import read_onnx_model
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
 from fallowmere.serving.predict import predict_table
 from fallowmere.training.blobs import ModelHeader, SharedModel
@@ -30,7 +34,7 @@ def predict_scores(export_directory, table_path):
 
 def run_onnx(export_directory, table_path):
     onnx.checker.check_model(export_directory / "model.onnx", full_check=True)
-    session = onnxruntime.InferenceSession(export_directory / "model.onnx")
+    session = onnxruntime.InferenceSession(read_onnx_model(export_directory))
     batches = read_onnx_inputs(table_path, session.get_modelmeta().custom_metadata_map)
     return np.concatenate([session.run(["score"], inputs)[0] for inputs in batches])
 
@@ -129,6 +133,32 @@ def test_other_files_are_refused_as_a_model(tmp_path):
     export_model(create_random_model(), None, tmp_path)
     with pytest.raises(InputError, match=r"cannot read .*model\.onnx"):
         load_export(tmp_path / "model.onnx")
-    save_file({"weights": np.zeros(1)}, tmp_path / "model.safetensors", {"format_version": "4"})
-    with pytest.raises(InputError, match="format version 4"):
+    save_file({"weights": np.zeros(1)}, tmp_path / "model.safetensors", {"format_version": "99"})
+    with pytest.raises(InputError, match="format version 99"):
+        load_export(tmp_path)
+
+
+def test_onnx_nodes_have_distinct_names(tmp_path):
+    export_model(create_random_model(), None, tmp_path)
+    names = [node.name for node in onnx.load(tmp_path / "model.onnx").graph.node]
+    assert all(names)
+    assert len(set(names)) == len(names)
+
+
+def test_export_follows_the_umask_and_keeps_the_mode_of_replaced_files(tmp_path):
+    previous_umask = os.umask(0o027)
+    try:
+        paths = export_model(create_random_model(), None, tmp_path)
+        assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o640}
+        for path in paths:
+            path.chmod(0o604)
+        export_model(create_random_model(), None, tmp_path)
+    finally:
+        os.umask(previous_umask)
+    assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o604}
+
+
+def test_error_of_an_unreadable_export_has_the_cause(tmp_path):
+    (tmp_path / "model.safetensors").symlink_to("model.safetensors")
+    with pytest.raises(InputError, match=os.strerror(errno.ELOOP)):
         load_export(tmp_path)

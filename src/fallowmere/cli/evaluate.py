@@ -13,7 +13,7 @@ from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.comparison import Comparison, Difference, compare_scores
 from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
-from fallowmere.serving.export import list_export_files, load_export, read_id_column
+from fallowmere.serving.export import list_export_files, read_export
 from fallowmere.serving.paired_bootstrap import Scores
 from fallowmere.training.blobs import SharedModel
 
@@ -76,11 +76,13 @@ def command(
     if held_out_path:
         model_files = (file for path in model_paths for file in list_export_files(path))
         check_output_path(held_out_path, [*model_files, *score_paths])
-    models = {path: load_export(path) for path in model_paths}
+    exports = {path: read_export(path) for path in model_paths}
+    models = {path: export.model for path, export in exports.items()}
     schemas = [model.header.schema for model in models.values()]
     if bank_directory:
         _check_held_out_split(models)
-        rows = select_held_out_rows(bank_directory, list(models.values()), list(map(read_id_column, models)))
+        id_columns = [export.id_column for export in exports.values()]
+        rows = select_held_out_rows(bank_directory, list(models.values()), id_columns)
     else:
         assert table_path is not None
         rows = EvaluationRows(table_path, schemas[0])

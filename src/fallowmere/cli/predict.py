@@ -8,7 +8,7 @@ from fallowmere.cli._options import EXISTING_PATH, OUTPUT_FILE
 from fallowmere.cli._tables import escape_text
 from fallowmere.data.output_paths import check_output_path
 from fallowmere.plurals import format_count
-from fallowmere.serving.export import is_calibrated, list_export_files, load_export
+from fallowmere.serving.export import list_export_files, read_export
 from fallowmere.serving.predict import predict_table
 
 
@@ -35,9 +35,10 @@ def command(model_path: Path, table_path: Path, output_path: Path, key_names: tu
     MODEL is the output of `export`. TABLE is Parquet, CSV or a partitioned directory of any size.
     """
     check_output_path(output_path, list_export_files(model_path))
-    report = predict_table(load_export(model_path), table_path, output_path, key_names)
+    export = read_export(model_path)
+    report = predict_table(export.model, table_path, output_path, key_names)
     warnings = [f"column {name!r} {description}" for name, description in report.disagreements.items()]
-    if not is_calibrated(model_path):
+    if export.bank is None:
         warnings.append(
             "this export has the shared head and is uncalibrated, so its scores rank rows but are not "
             "probabilities; export a bank's model for those"

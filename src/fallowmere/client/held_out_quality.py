@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from fallowmere.bilevel.problem import Arrays
+from fallowmere.checked_files import DamagedFileError, add_json_digest, read_checked_json
 from fallowmere.data.bank import BankData
 from fallowmere.data.index import BankIndex
 from fallowmere.files import write_atomically
@@ -20,6 +21,7 @@ from fallowmere.training.quality import (
 
 QUALITY_FILE_NAME = "held-out-quality.json"
 MAX_ROW_COUNT = 10_000
+_LEGACY_PREFIXES = (b'{"average_precision":', b"null")
 
 
 def write_held_out_quality(
@@ -31,7 +33,7 @@ def write_held_out_quality(
     if has_both_classes(labels := rows.label > 0):
         scores = model.restore_architecture().score(parameters, rows)
         quality = compute_bank_quality(labels, scores)
-    write_atomically(state_directory / QUALITY_FILE_NAME, msgspec.json.encode(quality))
+    write_atomically(state_directory / QUALITY_FILE_NAME, add_json_digest(msgspec.json.encode(quality)))
 
 
 def read_held_out_quality(state_directories: Mapping[str, Path]) -> Quality:
@@ -39,6 +41,16 @@ def read_held_out_quality(state_directories: Mapping[str, Path]) -> Quality:
     banks = {}
     for bank, directory in state_directories.items():
         path = directory / QUALITY_FILE_NAME
-        if path.exists() and (quality := msgspec.json.decode(path.read_bytes(), type=BankQuality | None)):
+        if path.exists() and (quality := _read_quality_file(path)):
             banks[bank] = quality
     return summarize_quality(banks)
+
+
+def _read_quality_file(path: Path) -> BankQuality | None:
+    try:
+        quality: BankQuality | None = msgspec.json.decode(
+            read_checked_json(path, _LEGACY_PREFIXES), type=BankQuality | None
+        )
+    except (DamagedFileError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise DamagedFileError(path, "delete it, or start that bank's client to compute it again") from error
+    return quality

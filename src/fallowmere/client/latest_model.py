@@ -3,7 +3,9 @@
 import asyncio
 import logging
 from contextlib import suppress
+from pathlib import Path
 
+from fallowmere.checked_files import DamagedFileError, read_with_digest_file
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel, get_signed_blob
 from fallowmere.client.meter import open_export_meter
 from fallowmere.client.own_run import (
@@ -14,6 +16,7 @@ from fallowmere.client.own_run import (
 )
 from fallowmere.client.router import open_router
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
+from fallowmere.codec.container import ContainerError
 from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.hashing import Buffer
@@ -38,7 +41,10 @@ def load_latest_model(node: NodeConfig, round_number: int | None = None) -> Shar
     If the stored model has `round_number`, it is returned whatever run the servers and the bundle have now.
     """
     path = node.state_directory / MODEL_FILE_NAME
-    blob = path.read_bytes() if path.exists() else None
+    try:
+        blob = _read_stored_model(path)
+    except DamagedFileError as error:
+        return _download_damaged_model(node, error)
     stored_round = None if blob is None else read_model_header(blob).round
     if blob and stored_round == round_number:
         return read_model_blob(blob)
@@ -61,6 +67,33 @@ def load_latest_model(node: NodeConfig, round_number: int | None = None) -> Shar
             stored_round,
             error,
         )
+    return read_model_blob(blob)
+
+
+def _read_stored_model(path: Path) -> bytes | None:
+    try:
+        blob = read_with_digest_file(path)
+        read_model_header(blob)
+    except FileNotFoundError:
+        return None
+    except ContainerError as error:
+        raise DamagedFileError(path, str(error)) from error
+    return blob
+
+
+def _download_damaged_model(node: NodeConfig, damage: DamagedFileError) -> SharedModel:
+    """Return the servers' latest model. Only the client writes the stored one."""
+    try:
+        asyncio.run(_check_reachable(node))
+        progress = read_own_progress(node) or Progress(job="")
+        blob = asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS))
+    except (FallowmereError, OSError) as error:
+        raise DamagedFileError(
+            damage.path,
+            f"{damage.advice}, and the download failed ({error}). "
+            "Restore it, or start the client while the servers have this run",
+        ) from error
+    _logger.warning("%s. The model was downloaded again; start the client to repair that file", damage)
     return read_model_blob(blob)
 
 

@@ -1,29 +1,32 @@
 """The parameters that a bank fits to a committed model. They are fitted once, and stored.
 
 Predictions and exports of one round therefore stay the same when the bank's tables change later.
+The client and an `export` may fit at the same time: the head that is stored first is the one that both use.
 """
 
 import logging
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
 from fallowmere.bilevel.problem import Arrays
-from fallowmere.client.storage import CACHE_DIRECTORY_NAME
-from fallowmere.codec.container import ContainerError, pack_container, unpack_container
+from fallowmere.checked_files import DamagedFileError, add_digest, read_checked
+from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
+from fallowmere.codec.container import CONTAINER_MAGIC, ContainerError, pack_container, unpack_container
 from fallowmere.data.index import find_id_column
 from fallowmere.data.indexer import OFFLINE_DIRECTORY_NAME
 from fallowmere.data.versions import DataVersion, has_changed, identify_indexed_data
 from fallowmere.errors import InputError
-from fallowmere.files import write_atomically
+from fallowmere.files import wait_for_lock, write_atomically
 from fallowmere.hashing import compute_digest
-from fallowmere.training.blobs import SharedModel
+from fallowmere.training.blobs import SharedModel, is_finite
 
 HEADS_DIRECTORY_NAME = "heads"
+_LOCK_FILE_NAME = "heads.lock"
 
 _logger = logging.getLogger(__name__)
 
@@ -37,41 +40,103 @@ class _Header(msgspec.Struct, frozen=True):
     id_column: str | None = None
 
 
+class _StoredHead(NamedTuple):
+    path: Path
+    header: _Header
+    arrays: Arrays
+
+
 def load_own_parameters(
     model: SharedModel, state_directory: Path, data_directory: Path, fit_parameters: Callable[[], Arrays]
 ) -> Arrays:
-    """Return what `fit_parameters` returned when this was first called for `model`."""
-    path = _get_head_path(model, state_directory)
-    shared = model.parameters
-    digest = compute_digest(*(shared[name].ravel().view(np.uint8).data for name in sorted(shared)))
-    with suppress(FileNotFoundError):
-        try:
-            header, groups = unpack_container(path.read_bytes(), _Header)
-        except ContainerError as error:
-            raise InputError(f"{path} is damaged: restore it, or delete it to fit a new head") from error
-        if header.model == digest:
-            _report_changed_data(path, data_directory, header.data_version)
-            return shared | groups["own"]
-    parameters = fit_parameters()
-    own = {
-        name: array for name, array in parameters.items() if not np.array_equal(array, shared.get(name, ()))
-    }
-    schema, cache_directory = model.header.schema, state_directory / CACHE_DIRECTORY_NAME
-    version = identify_indexed_data(data_directory, schema, cache_directory)
-    id_column = find_id_column(schema, cache_directory, cache_directory / OFFLINE_DIRECTORY_NAME)
-    path.parent.mkdir(parents=True, exist_ok=True)
-    write_atomically(path, pack_container(_Header(digest, version, id_column=id_column), own=own))
-    return parameters
+    """Return what `fit_parameters` returned when this was first called for `model`.
+
+    A damaged head is fitted again. No lock is held during the fit, so a paused process delays no other.
+    """
+    shared, digest = model.parameters, _compute_model_digest(model)
+    paths = _list_head_paths(model, digest, state_directory)
+    if (head := _find_head(paths, digest)) is None:
+        parameters = fit_parameters()
+        own = {
+            name: array
+            for name, array in parameters.items()
+            if not np.array_equal(array, shared.get(name, ()))
+        }
+        schema, cache_directory = model.header.schema, state_directory / CACHE_DIRECTORY_NAME
+        version = identify_indexed_data(data_directory, schema, cache_directory)
+        id_column = find_id_column(schema, cache_directory, cache_directory / OFFLINE_DIRECTORY_NAME)
+        paths[0].parent.mkdir(parents=True, exist_ok=True)
+        with wait_for_lock(state_directory / _LOCK_FILE_NAME):
+            if (head := _find_head(paths, digest)) is None:
+                content = pack_container(_Header(digest, version, id_column=id_column), own=own)
+                write_atomically(_free_head_path(paths), *add_digest(content))
+                return parameters
+    _report_changed_data(head.path, data_directory, head.header.data_version)
+    return shared | head.arrays
 
 
 def read_head_id_column(model: SharedModel, state_directory: Path) -> str | None:
     """Return the `TableCache.id_column` under which `load_own_parameters` has fitted `model`."""
-    header, _ = unpack_container(_get_head_path(model, state_directory).read_bytes(), _Header)
-    return header.id_column
+    digest = _compute_model_digest(model)
+    paths = _list_head_paths(model, digest, state_directory)
+    if (head := _find_head(paths, digest)) is None:
+        raise InputError(f"{paths[0]} was deleted or damaged during this command; repeat the command")
+    return head.header.id_column
 
 
-def _get_head_path(model: SharedModel, state_directory: Path) -> Path:
-    return state_directory / HEADS_DIRECTORY_NAME / f"round-{model.header.round}.bin"
+def _compute_model_digest(model: SharedModel) -> str:
+    return compute_digest(
+        *(array.ravel().view(np.uint8).data for _, array in sorted(model.parameters.items()))
+    )
+
+
+def _list_head_paths(model: SharedModel, digest: str, state_directory: Path) -> tuple[Path, Path]:
+    """Return the path of the head of `model`, and the one to use if another model of its round has that."""
+    path = state_directory / HEADS_DIRECTORY_NAME / f"round-{model.header.round}.bin"
+    return path, path.with_stem(f"{path.stem}-{digest[:16]}")
+
+
+def _find_head(paths: tuple[Path, Path], digest: str) -> _StoredHead | None:
+    for path in paths:
+        with suppress(FileNotFoundError, DamagedFileError):
+            if (head := _read_head(path)).header.model == digest:
+                return head
+    return None
+
+
+def _read_head(path: Path) -> _StoredHead:
+    try:
+        header, groups = unpack_container(read_checked(path, (CONTAINER_MAGIC,)), _Header)
+    except ContainerError as error:
+        raise DamagedFileError(path) from error
+    if "own" not in groups or not is_finite(groups["own"]):
+        raise DamagedFileError(path)
+    return _StoredHead(path, header, groups["own"])
+
+
+def _free_head_path(paths: tuple[Path, Path]) -> Path:
+    """Return the first of `paths` that holds no intact head. A damaged file there is renamed."""
+    for path in paths:
+        try:
+            _read_head(path)
+        except FileNotFoundError:
+            return path
+        except DamagedFileError:
+            damaged_path = path.replace(path.with_name(f"{path.name}.damaged"))
+            _logger.warning(
+                "%r was damaged, so the head was fitted again to the present tables. If they have changed, "
+                "so do the scores. The damaged file is now %r.",
+                str(path),
+                damaged_path.name,
+            )
+            return path
+        _logger.warning(
+            "%r is the head of another model of this round, and is kept. Unless a restore or a new run "
+            "explains that, %r is damaged: delete it to download the model again.",
+            str(path),
+            MODEL_FILE_NAME,
+        )
+    raise InputError(f"{paths[-1]} is the head of another model than its name says; move it away")
 
 
 def _report_changed_data(path: Path, data_directory: Path, version: DataVersion | None) -> None:

@@ -6,10 +6,11 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from fallowmere.checked_files import DamagedFileError, add_digest, read_checked
 from fallowmere.client.write_behind import WriteBehindFile, read_latest
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
-from fallowmere.hashing import DIGEST_LENGTH, compute_digest
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.participant import PROGRESS_FORMAT_VERSION, Pending, Progress
 
 PROGRESS_FILE_NAME = "progress.bin"
@@ -38,8 +39,7 @@ class ProgressFile(WriteBehindFile):
 
     def write_progress(self, progress: Progress) -> None:
         """Make `read_progress` return `progress`. The file holds a digest and the MessagePack form."""
-        encoded = msgspec.msgpack.encode(progress)
-        self.write(compute_digest(encoded).encode(), encoded)
+        self.write(*add_digest(msgspec.msgpack.encode(progress)))
 
 
 def read_progress(state_directory: Path) -> Progress | None:
@@ -75,15 +75,15 @@ def _migrate_version_1(progress: Progress, digest: str, delta_path: Path) -> Pro
 
 
 def _read_record(path: Path, record_type: type[_Record]) -> tuple[str, _Record]:
-    content = memoryview(path.read_bytes())
-    encoded = content[DIGEST_LENGTH:]
-    digest = compute_digest(encoded)
-    if content[:DIGEST_LENGTH] != digest.encode():
-        raise InputError(
-            f"{path} is damaged: restore it, or delete it and start the client again. "
-            f"Without {PROGRESS_FILE_NAME}, the client refits its private state."
-        )
-    return digest, msgspec.msgpack.decode(encoded, type=record_type)
+    try:
+        encoded = read_checked(path)
+    except DamagedFileError as error:
+        raise DamagedFileError(
+            path,
+            "restore it, or delete it and start the client again. "
+            f"Without {PROGRESS_FILE_NAME}, the client refits its private state.",
+        ) from error
+    return compute_digest(encoded), msgspec.msgpack.decode(encoded, type=record_type)
 
 
 def retain_payload(state_directory: Path, pending: Pending) -> None:

@@ -13,7 +13,7 @@ from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer
 
 CONTAINER_FORMAT_VERSION = 2
-_MAGIC = b"FMBL"
+CONTAINER_MAGIC = b"FMBL"
 _PREFIX = struct.Struct("<4sIQ")
 _ALIGNMENT = 64
 
@@ -48,7 +48,9 @@ def pack_container(header: msgspec.Struct, **groups: Mapping[str, NDArray[Any]])
     ]
     raw_header = msgspec.Raw(msgspec.msgpack.encode(header))
     index = msgspec.msgpack.encode(_Index(type(header).__name__, raw_header, list(groups), entries))
-    parts = [np.frombuffer(_PREFIX.pack(_MAGIC, CONTAINER_FORMAT_VERSION, len(index)) + index, np.uint8)]
+    parts = [
+        np.frombuffer(_PREFIX.pack(CONTAINER_MAGIC, CONTAINER_FORMAT_VERSION, len(index)) + index, np.uint8)
+    ]
     offset = parts[0].nbytes
     for entry in entries:
         array = groups[entry.group][entry.name]
@@ -69,14 +71,14 @@ def unpack_container(blob: Buffer, header_type: type[_Header]) -> tuple[_Header,
 
 def has_version_one(blob: Buffer) -> bool:
     """Return whether `blob` is a container of format version 1, whose contents need a migration."""
-    return blob[:8] == _PREFIX.pack(_MAGIC, 1, 0)[:8]
+    return blob[:8] == _PREFIX.pack(CONTAINER_MAGIC, 1, 0)[:8]
 
 
 def _parse_container(
     buffer: memoryview, header_type: type[_Header]
 ) -> tuple[_Header, dict[str, NamedArrays]]:
     magic, version, index_size = _PREFIX.unpack_from(buffer)
-    if magic != _MAGIC or not 1 <= version <= CONTAINER_FORMAT_VERSION:
+    if magic != CONTAINER_MAGIC or not 1 <= version <= CONTAINER_FORMAT_VERSION:
         raise ValueError(f"unknown magic {magic!r} or format version {version}")
     offset = _PREFIX.size + index_size
     index = msgspec.msgpack.decode(buffer[_PREFIX.size : offset], type=_Index)

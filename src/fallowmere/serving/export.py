@@ -1,28 +1,51 @@
 """The exported model: a safetensors file for `predict` and warm starts, and an ONNX graph."""
 
+from contextlib import ExitStack
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-import numpy as np
-from safetensors import SafetensorError, safe_open
-from safetensors.numpy import save
 
 from fallowmere.bilevel.problem import EXPORTED_BLOCKS, SCORED_BLOCKS, WEIGHTING
+from fallowmere.checked_files import DamagedFileError
 from fallowmere.client.own_model import read_head_id_column
 from fallowmere.data.output_paths import check_outside_tables
 from fallowmere.data.scaling import Scaling
 from fallowmere.errors import InputError
-from fallowmere.files import resolve_output_path, write_atomically
+from fallowmere.files import open_atomically, resolve_output_path
 from fallowmere.models.fraud import FraudModel
 from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.onnx_file import ONNX_FILE_NAME, encode_onnx_file
 from fallowmere.serving.onnx_graph import build_onnx_model
-from fallowmere.training.blobs import ModelHeader, SharedModel
+from fallowmere.training.blobs import ModelHeader, SharedModel, is_finite
 from fallowmere.training.settings import upgrade_settings
+from fallowmere.training.tensor_files import (
+    DAMAGED_EXPORT_ADVICE,
+    DIGEST_KEY,
+    EXPORT_FORMAT_VERSION,
+    FORMAT_VERSION_KEY,
+    encode_tensor_file,
+    read_tensor_file,
+)
 from fallowmere.training.warm_start import PARAMETERS_PREFIX, SCALING_PREFIX
 
-EXPORT_FORMAT_VERSION = "3"
 SAFETENSORS_FILE_NAME = "model.safetensors"
-ONNX_FILE_NAME = "model.onnx"
+
+
+@dataclass(frozen=True)
+class Export:
+    """An exported model.
+
+    Attributes:
+        bank: The bank whose calibrated head `model` has, or None for the shared head.
+        id_column: That bank's `TableCache.id_column`.
+        digest: Identifies the content.
+    """
+
+    model: SharedModel
+    bank: str | None
+    id_column: str | None
+    digest: str
 
 
 def export_model(model: SharedModel, bank: LocalBank | None, output_directory: Path) -> list[Path]:
@@ -45,56 +68,64 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
     metadata = {
         name: msgspec.json.encode(value).decode() for name, value in msgspec.to_builtins(header).items()
     }
-    metadata |= {"format_version": EXPORT_FORMAT_VERSION, "bank": "" if bank is None else bank.name}
+    metadata |= {FORMAT_VERSION_KEY: EXPORT_FORMAT_VERSION, "bank": "" if bank is None else bank.name}
     if bank is not None and (id_column := read_head_id_column(model, bank.state_directory)) is not None:
         metadata["id_column"] = id_column
-    files = {
-        SAFETENSORS_FILE_NAME: save(
-            {name: np.ascontiguousarray(array) for name, array in tensors.items()}, metadata
-        )
-    }
+    files = {SAFETENSORS_FILE_NAME: encode_tensor_file(tensors, metadata)}
     architecture = model.restore_architecture()
     vocabulary = scaling.vocabulary
     if isinstance(architecture, FraudModel) and not (vocabulary and vocabulary.is_encrypted):
         graph = build_onnx_model(architecture.network, parameters, header.schema, scaling, metadata)
-        files[ONNX_FILE_NAME] = graph.SerializeToString()
-    output_directory.mkdir(parents=True, exist_ok=True)
-    resolve_output_path(output_directory / ONNX_FILE_NAME).unlink(missing_ok=True)
-    for name, content in files.items():
-        write_atomically(output_directory / name, content)
+        files[ONNX_FILE_NAME] = encode_onnx_file(graph)
+    _replace_files(output_directory, files)
     return [output_directory / name for name in files]
 
 
-def load_export(path: Path) -> SharedModel:
-    """Read an exported safetensors file, or the one in the directory `path`."""
-    path = _find_file(path)
+def _replace_files(directory: Path, files: dict[str, bytes]) -> None:
+    """Write all of `files` before the first rename. The directory never holds files of two exports."""
+    directory.mkdir(parents=True, exist_ok=True)
+    with ExitStack() as stack:
+        for name, content in reversed(files.items()):
+            file = stack.enter_context(open_atomically(directory / name, is_private=False))
+            file.write(content)
+            file.flush()
+        resolve_output_path(directory / ONNX_FILE_NAME).unlink(missing_ok=True)
+
+
+def read_export(path: Path) -> Export:
+    """Read and verify an exported safetensors file, or the one in the directory `path`."""
+    path = find_export_file(path)
+    tensors, metadata = file = read_tensor_file(path)
     try:
-        with safe_open(path, "numpy") as file:
-            metadata, names = file.metadata() or {}, file.keys()
-            tensors = {name: file.get_tensor(name) for name in names}
-        if (version := metadata.get("format_version")) not in ("1", "2", EXPORT_FORMAT_VERSION):
-            raise InputError(
-                f"{path} has export format version {version}, expected 1 to {EXPORT_FORMAT_VERSION}"
-            )
+        version = metadata[FORMAT_VERSION_KEY]
         fields = metadata.keys() & ModelHeader.__struct_fields__
         header = msgspec.convert({name: msgspec.json.decode(metadata[name]) for name in fields}, ModelHeader)
         scaling = Scaling.from_arrays(
             {name.removeprefix(SCALING_PREFIX): array for name, array in tensors.items()}
         )
-        if version == "1":
-            scaling = scaling.use_version_one_spellings()
-            header = msgspec.structs.replace(header, settings=upgrade_settings(header.settings))
-        return SharedModel(
-            header,
-            {
-                name: tensors[PARAMETERS_PREFIX + name]
-                for name in EXPORTED_BLOCKS
-                if name in SCORED_BLOCKS or PARAMETERS_PREFIX + name in tensors
-            },
-            scaling,
-        )
-    except (OSError, KeyError, SafetensorError, msgspec.DecodeError) as error:
+        parameters = {
+            name: tensors[PARAMETERS_PREFIX + name]
+            for name in EXPORTED_BLOCKS
+            if name in SCORED_BLOCKS or PARAMETERS_PREFIX + name in tensors
+        }
+    except (KeyError, msgspec.DecodeError) as error:
         raise InputError(f"cannot read {path} as an exported {SAFETENSORS_FILE_NAME}: {error}") from error
+    if DIGEST_KEY not in metadata and not is_finite(parameters):
+        raise DamagedFileError(path, f"its parameters contain NaN or infinity; {DAMAGED_EXPORT_ADVICE}")
+    if version == "1":
+        scaling = scaling.use_version_one_spellings()
+        header = msgspec.structs.replace(header, settings=upgrade_settings(header.settings))
+    return Export(
+        SharedModel(header, parameters, scaling),
+        metadata.get("bank") or None,
+        metadata.get("id_column"),
+        metadata.get(DIGEST_KEY) or file.compute_digest(),
+    )
+
+
+def load_export(path: Path) -> SharedModel:
+    """Return the model of `read_export`."""
+    return read_export(path).model
 
 
 def list_export_files(path: Path) -> list[Path]:
@@ -102,20 +133,6 @@ def list_export_files(path: Path) -> list[Path]:
     return [path / name for name in (SAFETENSORS_FILE_NAME, ONNX_FILE_NAME)] if path.is_dir() else [path]
 
 
-def is_calibrated(path: Path) -> bool:
-    """Return whether the export at `path` has a bank's head, whose scores are probabilities."""
-    return bool(_read_metadata(path).get("bank"))
-
-
-def read_id_column(path: Path) -> str | None:
-    """Return the `TableCache.id_column` of the bank whose export is at `path`."""
-    return _read_metadata(path).get("id_column")
-
-
-def _read_metadata(path: Path) -> dict[str, str]:
-    with safe_open(_find_file(path), "numpy") as file:
-        return dict(file.metadata())
-
-
-def _find_file(path: Path) -> Path:
+def find_export_file(path: Path) -> Path:
+    """Return the safetensors file that `read_export` reads for `path`."""
     return path / SAFETENSORS_FILE_NAME if path.is_dir() else path

@@ -42,7 +42,8 @@ class _GraphBuilder:
     def add_node(self, operator: str, *inputs: str | ArrayLike, output: str = "", **attributes: Any) -> str:
         output = output or f"{operator}_{len(self.nodes)}"
         names = [value if isinstance(value, str) else self._add_constant(value) for value in inputs]
-        self.nodes.append(helper.make_node(operator, names, [output], **attributes))
+        # ONNX Runtime before 1.22 names a fused node after its parts, and refuses equal names.
+        self.nodes.append(helper.make_node(operator, names, [output], name=output, **attributes))
         return output
 
     def _add_constant(self, value: ArrayLike) -> str:
