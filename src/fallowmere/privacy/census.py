@@ -77,7 +77,8 @@ def extend_vocabulary(vocabulary: Vocabulary, sums: Mapping[str, RowValues], ban
     """Append the shared tokens in `sums`, the sum of `bank_count` censuses, to the encrypted `vocabulary`.
 
     The most widely held come first, so they never collide with each other in a table that is too small.
-    The first census also fixes the key's fingerprint, as the one that most banks sent. A tie changes nothing.
+    The first census also fixes the key's fingerprint, if all its banks sent the same one. Otherwise it
+    changes nothing.
     """
     census, fingerprints = sums[TOKEN_SEGMENT], sums[FINGERPRINT_SEGMENT]
     holder_counts = np.rint(census.values.ravel())
@@ -87,10 +88,9 @@ def extend_vocabulary(vocabulary: Vocabulary, sums: Mapping[str, RowValues], ban
     tokens = np.concatenate([vocabulary.values, tokens[~np.isin(tokens, vocabulary.values)]])
     fingerprint = vocabulary.key_fingerprint
     if fingerprint is None and len(fingerprints.indices):
-        vote_counts = np.rint(fingerprints.values.ravel())
-        if np.count_nonzero(vote_counts == vote_counts.max()) > 1:
+        if len(fingerprints.indices) > 1:
             return vocabulary
-        fingerprint = int(fingerprints.indices[vote_counts.argmax()])
+        fingerprint = int(fingerprints.indices[0])
     return replace(vocabulary, values=tokens[:MAX_VOCABULARY_SIZE], key_fingerprint=fingerprint)
 
 
