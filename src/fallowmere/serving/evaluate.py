@@ -96,7 +96,5 @@ def select_held_out_rows(
         (model.header.schema, model.scaling.split_version, id_column)
         for model, id_column in zip(models, id_columns, strict=True)
     }
-    # e486f15 continued the runs of version 1 under version 2.
-    splits |= {(schema, 2, None) for schema, version, _ in splits if version == 1}
     masks = [find_held_out_rows(path, *split) for split in splits]
     return EvaluationRows(path, models[0].header.schema, np.logical_and.reduce(masks))

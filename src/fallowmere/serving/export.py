@@ -18,6 +18,7 @@ from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.onnx_file import ONNX_FILE_NAME, encode_onnx_file
 from fallowmere.serving.onnx_graph import build_onnx_model
 from fallowmere.training.blobs import ModelHeader, SharedModel, is_finite
+from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import upgrade_settings
 from fallowmere.training.tensor_files import (
     DAMAGED_EXPORT_ADVICE,
@@ -57,7 +58,9 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
         resolve_output_path(path)
         if bank is not None:
             check_outside_tables(path, bank.data_directory)
-    header = model.header
+    architecture, header = model.restore_architecture(), model.header
+    probe = ModelProbe(header.settings.model, architecture, header.schema)
+    header = msgspec.structs.replace(header, probe_scores=probe.complete_scores(header.probe_scores))
     parameters = model.parameters if bank is None else bank.personalize_model(model)
     scaling = model.scaling.restore_null_codes(parameters)
     blocks = model.parameters | parameters
@@ -72,7 +75,6 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
     if bank is not None and (id_column := read_head_id_column(model, bank.state_directory)) is not None:
         metadata["id_column"] = id_column
     files = {SAFETENSORS_FILE_NAME: encode_tensor_file(tensors, metadata)}
-    architecture = model.restore_architecture()
     vocabulary = scaling.vocabulary
     if isinstance(architecture, FraudModel) and not (vocabulary and vocabulary.is_encrypted):
         graph = build_onnx_model(architecture.network, parameters, header.schema, scaling, metadata)
