@@ -91,7 +91,7 @@ def test_later_census_keeps_every_id_and_appends_new_values():
 
 
 def test_bank_with_another_key_or_none_is_told_so():
-    vocabulary = run_census([[1, 2]] * 3, keys=[OTHER_KEY, KEY, KEY])
+    vocabulary = run_census([[1, 2]] * 3, keys=[KEY] * 3)
     assert sorted(decrypt_values(vocabulary)) == [1, 2]
     with pytest.raises(
         InputError, match=f"fingerprint {OTHER_KEY.fingerprint:08x}, but the run uses {KEY.fingerprint:08x}"
@@ -103,8 +103,10 @@ def test_bank_with_another_key_or_none_is_told_so():
         vocabulary.encode_hashes(np.ones((1, 1), np.uint32))
 
 
-def test_tie_between_two_keys_binds_the_run_to_neither():
-    assert run_census([[1, 2]] * 2, keys=[OTHER_KEY, KEY]).key_fingerprint is None
+@pytest.mark.parametrize("keys", [[OTHER_KEY, KEY], [OTHER_KEY, KEY, KEY], [OTHER_KEY] * 9 + [KEY]])
+def test_census_with_two_keys_binds_the_run_to_neither(keys):
+    vocabulary = run_census([[1, 2]] * len(keys), keys=keys)
+    assert (vocabulary.key_fingerprint, len(vocabulary.values)) == (None, 0)
 
 
 def test_stored_tokens_keep_their_meaning():
