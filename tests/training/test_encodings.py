@@ -10,7 +10,7 @@ import pytest
 from fallowmere.data.reader import iterate_rows
 from fallowmere.data.rows import FINE_BUCKET_COUNT, SOURCE_HASH_SEED, Spelling
 from fallowmere.models.fraud.model import create_fraud_model
-from fallowmere.training import first_round
+from fallowmere.stages import encoding
 from tests.support.commands import run_command
 from tests.support.encodings import ROW_COUNT, create_rows, find_collision, score_rows, train_banks
 from tests.support.tables import SCHEMA, write_bank
@@ -174,12 +174,12 @@ def test_model_reads_the_spellings_that_it_was_trained_on(
     tmp_path, monkeypatch, trained, other, is_released_scaling
 ):
     if is_released_scaling:
-        fit_scaling, get_hashes = first_round.fit_scaling, first_round.get_hashes
+        fit_scaling, get_hashes = encoding.fit_scaling, encoding.get_hashes
         monkeypatch.setattr(
-            first_round, "fit_scaling", lambda sums: replace(fit_scaling(sums), encoding_version=None)
+            encoding, "fit_scaling", lambda sums: replace(fit_scaling(sums), encoding_version=None)
         )
         monkeypatch.setattr(
-            first_round,
+            encoding,
             "get_hashes",
             lambda records, field, _: get_hashes(records, field, Spelling.FORMATTED),
         )
@@ -195,9 +195,9 @@ def test_model_reads_the_spellings_that_it_was_trained_on(
 
 
 def test_stored_round_0_without_the_fine_histograms_is_merged(tmp_path, monkeypatch):
-    create_segments = first_round.create_histogram_segments
+    create_segments = encoding.create_histogram_segments
     monkeypatch.setattr(
-        first_round,
+        encoding,
         "create_histogram_segments",
         lambda schema: [
             part for part in create_segments(schema) if not part.name.startswith(("fine", "narrow", "exact"))

@@ -10,7 +10,7 @@ from fallowmere.data.histograms import count_records
 from fallowmere.data.rows import create_record_dtype
 from fallowmere.data.scaling import fit_scaling
 from fallowmere.data.schema import Schema
-from fallowmere.training.histograms import create_histogram_segments, join_histograms, split_histograms
+from fallowmere.stages.histograms import create_histogram_segments, join_histograms, split_histograms
 
 ROW_COUNT = 20_000
 

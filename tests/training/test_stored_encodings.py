@@ -17,7 +17,7 @@ from fallowmere.data.rows import SOURCE_HASH_SEED, Spelling
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
 from fallowmere.serving.predict import predict_table
-from fallowmere.training import first_round
+from fallowmere.stages import encoding
 from fallowmere.training.blobs import read_model_blob
 from tests.support.commands import run_command
 from tests.support.encodings import create_rows, find_collision, score_rows, train_banks
@@ -119,11 +119,9 @@ def test_warm_start_from_format_version_one_also_reads_the_trimmed_category(tmp_
     ],
 )
 def test_only_new_models_convert_a_timestamp_to_utc(tmp_path, monkeypatch, spelling, is_warm_start):
-    get_hashes = first_round.get_hashes
+    get_hashes = encoding.get_hashes
     monkeypatch.setattr(scaling, "SPLIT_VERSION", spelling.value)
-    monkeypatch.setattr(
-        first_round, "get_hashes", lambda records, name, _: get_hashes(records, name, spelling)
-    )
+    monkeypatch.setattr(encoding, "get_hashes", lambda records, name, _: get_hashes(records, name, spelling))
     times = pa.array([1_709_289_900_000, None], pa.timestamp("ms", "Europe/Berlin"))
     model = train_banks(tmp_path, *(create_rows(seed=seed, merchant=times) for seed in (0, 1))).get_model()
     monkeypatch.undo()
@@ -154,12 +152,12 @@ def test_held_out_rows_do_not_depend_on_the_text_of_a_timestamp(tmp_path, name):
 
 def export_released_model(directory, is_encrypted=False, **columns):
     """Train two banks on `columns` with the encoding of 9d71605. Return the model and its export's path."""
-    fit_scaling, get_hashes = first_round.fit_scaling, first_round.get_hashes
+    fit_scaling, get_hashes = encoding.fit_scaling, encoding.get_hashes
     absent = dict.fromkeys(["encoding_version", "segment_buckets", "source_buckets"])
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(first_round, "fit_scaling", lambda sums: replace(fit_scaling(sums), **absent))
+        patch.setattr(encoding, "fit_scaling", lambda sums: replace(fit_scaling(sums), **absent))
         patch.setattr(
-            first_round,
+            encoding,
             "get_hashes",
             lambda records, field, _: get_hashes(records, field, Spelling.FORMATTED),
         )

@@ -5,6 +5,7 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fallowmere.arithmetic import describe_arithmetic
@@ -17,12 +18,13 @@ from fallowmere.codec.layout import PayloadError
 from fallowmere.data.scaling import ENCODING_VERSION, VERSION_ONE_SPELLINGS
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.privacy.census import TOKEN_SEGMENT
 from fallowmere.protocol.records import CommitRecord
+from fallowmere.stages.states import ConversionState, EncodingState
 from fallowmere.training.blobs import are_equal_models
-from fallowmere.training.first_round import is_first_round
 from fallowmere.training.server import ServerTrainer
-from fallowmere.training.state import ServerState
-from fallowmere.training.state_deltas import decode_delta
+from fallowmere.training.state import RoundResult, ServerState
+from fallowmere.training.state_deltas import StateHeader, decode_delta
 
 _EARLIER_RELEASE_GAP = "not recomputed, because an earlier release merged it"
 
@@ -56,7 +58,7 @@ class Replayer:
                 self._findings.add_gap(
                     "not recomputed, for lack of the parent state", f"round {record.round}"
                 )
-            elif state.header.needs_conversion and not self._load_conversion_budget(record):
+            elif state.header.needs_conversion and self._read_blob(record.state) is None:
                 self._findings.add_gap("not recomputed, for lack of its state", f"round {record.round}")
             elif total := self._sum_payloads(parent, record):
                 self._compare_merge(state, total, record)
@@ -83,14 +85,13 @@ class Replayer:
         copies = (read_verified(directory, digest) for directory in self._blob_directories)
         return next(filter(None, copies), None)
 
-    def _load_conversion_budget(self, record: CommitRecord) -> bool:
-        """Give the trainer the budget under which `record` converted its parent, if its state exists."""
-        if (blob := self._read_blob(record.state)) is None:
-            return False
+    def _read_header(self, record: CommitRecord) -> StateHeader | None:
+        """Return the header of the state of `record`, which has the settings that its leader had."""
         # A blob that is no state differs from the recomputed one.
         with suppress(ContainerError):
-            self._trainer.conversion_budget_bytes = decode_delta(blob).header.budget_bytes
-        return True
+            if blob := self._read_blob(record.state):
+                return decode_delta(blob).header
+        return None
 
     def _sum_payloads(self, parent: CommitRecord, record: CommitRecord) -> IntegerSum | None:
         total = IntegerSum(parent.layout)
@@ -131,8 +132,9 @@ class Replayer:
 
     def _compare_merge(self, state: ServerState, total: IntegerSum, record: CommitRecord) -> None:
         """Advance `state` if merging `total` into it gives `record`, and otherwise report the difference."""
+        stored_header = self._read_header(record)
         try:
-            result = self._trainer.merge_round(state, total, len(record.contributions))
+            result = self._trainer.merge_round(state, total, len(record.contributions), stored_header)
         except (ValueError, FallowmereError) as error:
             self._findings.add_violation(f"round {record.round} cannot follow from its parent state: {error}")
             return
@@ -152,8 +154,10 @@ class Replayer:
             return
         others = self._leaders.arithmetics.get(record.round, set()) - {describe_arithmetic()}
         # Earlier releases fitted the scaling and converted states by other rules.
-        is_setup_round = state.header.needs_conversion or is_first_round(state.scaling)
-        if others and is_setup_round and self._has_earlier_format(record, result.state):
+        is_setup_round = isinstance(state.stage, ConversionState | EncodingState)
+        # They also marked a round before the encoding stage in its scaling.
+        has_marker = stored_header and stored_header.stage is UNSET and _is_encoding_next(result)
+        if others and is_setup_round and (has_marker or self._has_earlier_format(record, result.state)):
             self._findings.add_gap(_EARLIER_RELEASE_GAP, f"round {record.round}")
         elif others:
             self._findings.add_gap(
@@ -166,3 +170,7 @@ class Replayer:
             self._findings.add_violation(
                 f"round {record.round} is not the merge of the payloads that it names"
             )
+
+
+def _is_encoding_next(result: RoundResult) -> bool:
+    return any(segment.name == TOKEN_SEGMENT for segment in result.layout.segments)

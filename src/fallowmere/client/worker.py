@@ -28,8 +28,8 @@ from fallowmere.protocol.refusals import ProtocolViolationError, Reason, Refusal
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.window import get_request_bound
 from fallowmere.protocol.work_share import WorkShareEstimator
+from fallowmere.stages.states import EncodingState
 from fallowmere.training.client import ClientTrainer
-from fallowmere.training.first_round import list_tied_fingerprints
 from fallowmere.training.views import View, ViewCache, has_all_parts
 from fallowmere.transport.signatures import RoundStatement, RoundVerifier
 
@@ -259,7 +259,8 @@ class Worker:
 
     def _check_key_tie(self, view: View) -> None:
         """Leave a tied census to other banks or corrected keys: the same banks would tie in every round."""
-        if view.header.round == self._merged_round and (fingerprints := list_tied_fingerprints(view.scaling)):
+        fingerprints = stage.tied_fingerprints if isinstance(stage := view.stage, EncodingState) else ()
+        if view.header.round == self._merged_round and fingerprints:
             raise InputError(
                 f"the banks of round {view.header.round} have different category keys, with fingerprints "
                 f"{', '.join(f'{fingerprint:08x}' for fingerprint in fingerprints)}. It was a tie, so the "

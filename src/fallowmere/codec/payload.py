@@ -94,11 +94,6 @@ def encode_payload(layout: UploadLayout, upload: Mapping[str, Floats | RowValues
     return b"".join([*parts, buckets])
 
 
-def encode_zeros(layout: UploadLayout, seed: int) -> bytes:
-    """Return a contribution in which every value is 0."""
-    return _HEADER.pack(_MAGIC, PAYLOAD_FORMAT_VERSION, False, seed).ljust(layout.payload_size, b"\0")
-
-
 def encode_abstention(layout: UploadLayout) -> bytes:
     """Return the payload of a bank that has no finite update. No sum accepts it."""
     return _HEADER.pack(_MAGIC, PAYLOAD_FORMAT_VERSION, True, 0).ljust(layout.payload_size, b"\0")

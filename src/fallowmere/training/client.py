@@ -2,16 +2,15 @@
 
 import logging
 from collections.abc import Callable
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import LOST_STATE, WORK_SHARE, Algorithm, Segments, ViewConversion
-from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.algorithm import Algorithm, ViewConversion
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
-from fallowmere.codec.payload import encode_abstention, encode_payload, encode_zeros
+from fallowmere.codec.payload import encode_abstention, encode_payload
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.data.bank import BankData
 from fallowmere.data.index import BankIndex, open_index
@@ -20,10 +19,13 @@ from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.census import decrypt_scaling
-from fallowmere.privacy.frozen_tables import remove_table_updates
 from fallowmere.privacy.keys import CategoryKey
+from fallowmere.stages.bilevel import BilevelBank
+from fallowmere.stages.conversion import ConversionBank
+from fallowmere.stages.encoding import EncodingBank
+from fallowmere.stages.interface import NUMERICAL_ERRORS, Bank, BankStage, BankTask
+from fallowmere.stages.states import ConversionState, EncodingState, TrainingState
 from fallowmere.training.blobs import (
     JobDigests,
     ModelHeader,
@@ -34,8 +36,7 @@ from fallowmere.training.blobs import (
     read_private_state,
     read_version_one_private_state,
 )
-from fallowmere.training.first_round import compute_first_upload, is_first_round, is_key_optional
-from fallowmere.training.job import NUMERICAL_ERRORS, Learner, check_block_sizes, create_learner, create_rng
+from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
 from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.version_one_heads import personalize_default_model
@@ -94,11 +95,12 @@ class ClientTrainer:
         private = self.read_private_arrays(private_state)
         seed_parts: tuple[int | str, ...] = (self._bank_id, header.round, *([attempt] if attempt else []))
         seed = derive_seed(self._settings.seed, "encode", *seed_parts)
-        if header.needs_conversion:
-            return encode_zeros(header.layout, seed), pack_private_state(self._job, private)
+        rng = create_rng(self._settings.seed, "update", *seed_parts)
+        task = BankTask(header.layout, view.arrays, view.scaling, private, rng, work_share, has_lost_state)
+        stage, bank = self._create_stage(view), Bank(self._get_index, self.open_bank, self._category_key)
         try:
-            rng = create_rng(self._settings.seed, "update", *seed_parts)
-            upload, next_private = self._compute_upload(view, private, rng, work_share, has_lost_state)
+            with self._learner.limit_threads(), np.errstate(all="ignore"):
+                upload, next_private = stage.compute_upload(bank, task)
             if not is_finite(next_private):
                 raise FloatingPointError("the private state contains NaN or infinity")
             return encode_payload(header.layout, upload, seed), pack_private_state(self._job, next_private)
@@ -171,56 +173,27 @@ class ClientTrainer:
         """Return the bank's labelled rows under `scaling`."""
         return BankData.from_index(self._get_index(), decrypt_scaling(scaling, self._category_key))
 
-    def _report_earlier_key(self, scaling: Scaling) -> None:
-        fingerprint = scaling.vocabulary.key_fingerprint if scaling.vocabulary is not None else None
-        if self._category_key and fingerprint not in (None, self._category_key.fingerprint):
-            _warn_once(
-                f"the run uses this bank's earlier category key, {fingerprint:08x}, and not its current one, "
-                f"{self._category_key.fingerprint:08x}. A bank that has left may hold the earlier key."
-            )
+    def _create_stage(self, view: View) -> BankStage:
+        match stage := view.stage:
+            case ConversionState():
+                return ConversionBank()
+            case EncodingState():
+                return EncodingBank(stage)
+            case TrainingState():
+                learner = self._get_checked_learner(view)
+                return BilevelBank(learner.model, learner.algorithm)
 
-    def _compute_upload(
-        self, view: View, private: Arrays, rng: np.random.Generator, work_share: float, has_lost_state: bool
-    ) -> tuple[Segments, Arrays]:
-        if is_first_round(view.scaling):
-            if self._category_key is None and is_key_optional(view.scaling):
-                _warn_once(
-                    "this bank has no category key, so the run learns no category but the segment. For "
-                    "that, run `fallowmere provision`, copy category.key to each bank, and start a new run."
-                )
-            upload = compute_first_upload(self._get_index(), view.scaling, self._category_key)
-            # A round 0 that an earlier release has stored has fewer histograms.
-            return {segment.name: upload[segment.name] for segment in view.header.layout.segments}, private
+    def _get_checked_learner(self, view: View) -> Learner:
+        """Return the learner of `view`, or raise `InputError` if a custom model no longer fits it."""
         learner = self._learner.resize(view.header.dimensions)
-        encrypted_scaling = Scaling.from_arrays(view.scaling)
-        arrays, scaling = decrypt_model(view.arrays, encrypted_scaling, self._category_key)
-        self._report_earlier_key(encrypted_scaling)
         if learner.dimensions is None:
             check_block_sizes(self._settings, learner.model, _get_view_model(learner.algorithm, view.arrays))
             self._probe.check_scores(view.header.probe_scores)
-        problem = learner.model.create_problem(self.open_bank(scaling))
-        if work_share < 1:
-            arrays = arrays | {WORK_SHARE: create_scalar(work_share)}
-        if has_lost_state:
-            arrays = arrays | {LOST_STATE: create_scalar(1)}
-        with learner.limit_threads(), np.errstate(all="ignore"):
-            upload, private = learner.algorithm.update_client(arrays, private, problem, rng)
-        if scaling.vocabulary is None:
-            _warn_once(
-                "this run has no vocabulary, because its model began with release 0.1.0. Its category tables "
-                "are not trained further: their updates would reveal labels. A cold start trains them."
-            )
-            upload = remove_table_updates(upload)
-        return upload, private
+        return learner
 
 
 def _get_view_model(algorithm: Algorithm, arrays: Arrays) -> Arrays:
     return algorithm.get_view_model(arrays) if isinstance(algorithm, ViewConversion) else arrays
-
-
-@cache
-def _warn_once(message: str) -> None:
-    _logger.warning(message)
 
 
 def _rename_outdated_predictions(path: Path) -> None:

@@ -24,9 +24,6 @@ from fallowmere.models.model import Model
 from fallowmere.training.noop import NoopAlgorithm
 from fallowmere.training.settings import TrainingSettings
 
-NUMERICAL_ERRORS = (ArithmeticError, np.linalg.LinAlgError)
-"""What Python floats and LAPACK raise where NumPy would return NaN or infinity."""
-
 
 @dataclass(frozen=True)
 class Learner:

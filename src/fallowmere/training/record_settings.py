@@ -2,8 +2,8 @@
 
 from fallowmere.data.schema import Schema
 from fallowmere.protocol.records import CommitRecord
+from fallowmere.stages.histograms import create_histogram_segments
 from fallowmere.training.blobs import JobDigests
-from fallowmere.training.histograms import create_histogram_segments
 from fallowmere.training.settings import TrainingSettings
 
 

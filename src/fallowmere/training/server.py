@@ -1,40 +1,38 @@
 """Turns the sum of a round's uploads into the changes of the state and of the view."""
 
 import dataclasses
-import math
 from collections.abc import Iterable, Mapping
+from typing import cast
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from fallowmere.bilevel.algorithm import CONVERGED, Algorithm, DownloadDeclarations, VersionOneConversions
+from fallowmere.bilevel.algorithm import CONVERGED, Algorithm
 from fallowmere.bilevel.problem import ENCODER, Arrays
-from fallowmere.bilevel.segments import Changes, Dense, SparseRows
+from fallowmere.bilevel.segments import Changes, SparseRows
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.codec.row_indices import Indices, are_valid_indices
-from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.privacy.census import choose_token_capacity
 from fallowmere.protocol.settings import CONVERGED_METRIC, FULL_BUDGET_BYTES
 from fallowmere.row_values import RowValues
+from fallowmere.stages.bilevel import BilevelServer, list_download_segments
+from fallowmere.stages.conversion import ConversionServer, convert_arrays
+from fallowmere.stages.encoding import EncodingServer, complete_scaling, start_encoding
+from fallowmere.stages.interface import RunState, ServerStage, StageResult
+from fallowmere.stages.states import ConversionState, EncodingState, StageState, TrainingState
+from fallowmere.stages.upload_layouts import UploadBits
 from fallowmere.training.blobs import JobDigests, ModelHeader, is_finite, pack_model
 from fallowmere.training.descriptions import (
     WARM_START_DIGEST_KEY,
     compute_warm_start_digest,
     describe_settings,
 )
-from fallowmere.training.first_round import (
-    complete_scaling,
-    create_first_round_segments,
-    is_first_round,
-    merge_first_round,
-    start_first_round,
-)
-from fallowmere.training.job import NUMERICAL_ERRORS, Learner, check_block_sizes, create_learner, create_rng
+from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
 from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.state import RoundResult, ServerState
@@ -44,7 +42,6 @@ from fallowmere.training.state_deltas import (
     decode_delta,
     encode_delta,
 )
-from fallowmere.training.upload_layouts import assess_sum, create_segments
 from fallowmere.training.views import View, ViewHeader
 from fallowmere.training.warm_start import keeps_plain_table, load_warm_start, read_warm_start_dimensions
 
@@ -57,11 +54,20 @@ class ServerTrainer:
     Attributes:
         conversion_budget_bytes: The budget that uploads must fit after a state of format version 1, which
             has none, is converted.
+        round_count: The run's `rounds.count`.
     """
 
-    def __init__(self, settings: TrainingSettings, schema: Schema, learner: Learner | None = None) -> None:
+    def __init__(
+        self,
+        settings: TrainingSettings,
+        schema: Schema,
+        learner: Learner | None = None,
+        *,
+        round_count: int | None = None,
+    ) -> None:
         """Train `learner`, or by default the model and the algorithm that `settings` names."""
         self.conversion_budget_bytes = FULL_BUDGET_BYTES
+        self.round_count = round_count
         self._settings = settings
         self._schema = schema
         self._job = JobDigests(settings, schema)
@@ -89,17 +95,17 @@ class ServerTrainer:
                 settings[WARM_START_DIGEST_KEY] = compute_warm_start_digest(path)
             if self._settings.algorithm == "default":
                 parameters = parameters | self._probe.find_encoder_bounds(initial, parameters[ENCODER])
+            stage: StageState = TrainingState()
             if not keeps_plain_table(parameters, scaling):
-                scaling = start_first_round(scaling, self._job.current, choose_token_capacity(budget_bytes))
+                stage, scaling = start_encoding(scaling, self._job.current, budget_bytes)
             state = ServerState()
             header = replace(
-                self._create_next_header(state),
+                self._create_next_header(state, stage),
                 dimensions=learner.dimensions,
                 budget_bytes=budget_bytes,
-                probe_scores=self._probe.scores,
             )
             delta = _create_snapshot(header, learner.algorithm.initialize(parameters), scaling)
-            return dataclasses.replace(self._create_result(state, delta, {}), settings=settings)
+            return dataclasses.replace(self._create_result(state, delta, stage, {}), settings=settings)
 
     def load_state(
         self,
@@ -117,11 +123,18 @@ class ServerTrainer:
             self._probe.check_scores(state.header.probe_scores)
         return state
 
-    def merge_round(self, state: ServerState, total: IntegerSum, contributor_count: int) -> RoundResult:
+    def merge_round(
+        self,
+        state: ServerState,
+        total: IntegerSum,
+        contributor_count: int,
+        stored_header: StateHeader | None = None,
+    ) -> RoundResult:
         """Return the round after `state`, given the sum of `contributor_count` uploads.
 
         If the sum is unusable or leads to a non-finite state, only the round number and the layout
-        advance. The result is reproducible bit for bit: BLAS is limited to one thread.
+        advance. The result is reproducible bit for bit: BLAS is limited to one thread. To recompute a
+        committed round, pass its `stored_header`, which has the format and the settings of its leader.
         """
         with state.lock, self._learner.limit_threads(), np.errstate(all="ignore"):
             self._job.check_digest("committed state", state.header.job)
@@ -129,20 +142,19 @@ class ServerTrainer:
                 raise ValueError(
                     f"total is not a sum of {contributor_count} uploads for round {state.round + 1}"
                 )
-            if state.header.needs_conversion:
-                arrays = self._convert_arrays(state.header, state.get_arrays())
-                budget_bytes = self.conversion_budget_bytes
-                header = replace(
-                    self._create_next_header(state), norm_limits={}, row_counts={}, budget_bytes=budget_bytes
-                )
-                if state.scaling:
-                    scaling = Scaling.from_arrays(state.scaling).use_version_one_spellings().to_arrays()
-                else:
-                    token_capacity = choose_token_capacity(budget_bytes)
-                    scaling = start_first_round({}, self._job.current, token_capacity, requires_key=False)
-                return self._create_result(state, _create_snapshot(header, arrays, scaling), {"skipped": 1.0})
-            merge_sum = self._merge_first_round if is_first_round(state.scaling) else self._merge_updates
-            return self._create_result(state, *merge_sum(state, total))
+            budget_bytes = stored_header.budget_bytes if stored_header else self.conversion_budget_bytes
+            run_state = RunState(state.round, state.get_arrays(), state.scaling, state.header.limits)
+            result = self._create_stage(state.stage, state.header, budget_bytes).merge_sum(run_state, total)
+            try:
+                delta = self._create_stage_delta(state, run_state.arrays, result)
+            except FloatingPointError as error:
+                log_event("merge_not_finite", base_round=state.round, cause=repr(error))
+                result = StageResult(state.stage, limits=result.limits, is_applied=False)
+                delta = self._create_stage_delta(state, run_state.arrays, result)
+            if stored_header and stored_header.stage is UNSET:
+                delta = dataclasses.replace(delta, header=replace(delta.header, stage=UNSET))
+            metrics = {"skipped": float(not result.is_applied)} | result.metrics
+            return self._create_result(state, delta, result.next_stage, metrics)
 
     def export_model(self, state: ServerState, result: RoundResult | None = None) -> Buffer:
         """Return the blob for `blobs.read_model_blob` of `state`, or of a `result` merged from it."""
@@ -157,16 +169,23 @@ class ServerTrainer:
         return self._learner.resize(header.dimensions).algorithm
 
     def _convert_arrays(self, header: StateHeader, arrays: Arrays) -> Arrays:
-        algorithm = self._get_algorithm(header)
-        if header.needs_conversion and isinstance(algorithm, VersionOneConversions):
-            return algorithm.convert_state(arrays)
-        return arrays
+        return convert_arrays(self._get_algorithm(header), arrays) if header.needs_conversion else arrays
+
+    def _create_stage(self, stage: StageState, header: StateHeader, budget_bytes: int) -> ServerStage:
+        match stage:
+            case ConversionState():
+                return ConversionServer(self._get_algorithm(header), self._job.current, budget_bytes)
+            case EncodingState():
+                return EncodingServer(stage, self._schema)
+            case TrainingState():
+                bits = UploadBits(self._settings.upload_bits, self._settings.small_upload_bits)
+                return BilevelServer(self._get_algorithm(header), bits)
 
     def _pack_model(self, header: StateHeader, arrays: Arrays, scaling: Arrays) -> Buffer:
         version_one_state = arrays if header.needs_conversion else None
         algorithm, arrays = self._get_algorithm(header), self._convert_arrays(header, arrays)
         # Version 1 gave the banks exact tables, so its rounds are exported exactly.
-        declarations = {} if header.needs_conversion else _get_download_segments(algorithm, arrays)
+        declarations = {} if header.needs_conversion else list_download_segments(algorithm, arrays)
         return pack_model(
             ModelHeader(self._settings, self._schema, header.round, header.dimensions, header.probe_scores),
             algorithm.get_model(arrays),
@@ -175,7 +194,7 @@ class ServerTrainer:
             version_one_state,
         )
 
-    def _create_next_header(self, state: ServerState) -> StateHeader:
+    def _create_next_header(self, state: ServerState, stage: StageState) -> StateHeader:
         return replace(
             state.header,
             job=self._job.current,
@@ -183,41 +202,31 @@ class ServerTrainer:
             is_snapshot=False,
             needs_conversion=False,
             zero_sizes={},
+            probe_scores=self._probe.complete_scores(state.header.probe_scores),
+            stage=stage,
         )
 
-    def _merge_first_round(self, state: ServerState, total: IntegerSum) -> tuple[StateDelta, _Metrics]:
-        header = self._create_next_header(state)
-        scaling = merge_first_round(state.scaling, total.decode(), total.payload_count)
-        if not is_finite(scaling):
-            return StateDelta(header), {"skipped": 1.0}
-        return StateDelta(header, scaling=scaling), {"skipped": 0.0}
+    def _create_stage_delta(self, state: ServerState, arrays: Arrays, result: StageResult) -> StateDelta:
+        """Return the stored form of `result`, or raise `FloatingPointError` if it is not finite."""
+        header = self._create_next_header(state, result.next_stage)
+        if result.limits:
+            header = replace(header, **result.limits._asdict())
+        if result.replaces_arrays:
+            return _create_snapshot(header, cast(Arrays, result.changes), result.scaling)
+        if not is_finite(result.scaling):
+            raise FloatingPointError("the merged scaling contains NaN or infinity")
+        delta = _create_delta(header, arrays, state.scaling, result.changes)
+        return dataclasses.replace(delta, scaling=result.scaling or delta.scaling)
 
-    def _merge_updates(self, state: ServerState, total: IntegerSum) -> tuple[StateDelta, _Metrics]:
-        algorithm, arrays = self._get_algorithm(state.header), state.get_arrays()
-        declarations = algorithm.get_upload_sizes(arrays)
-        header, is_usable, clipped_count = assess_sum(declarations, self._create_next_header(state), total)
-        metrics = {"skipped": 1.0, "clipped_count": float(clipped_count)}
-        if not is_usable or not total.payload_count:
-            return StateDelta(header), metrics
-        try:
-            changes, algorithm_metrics = algorithm.update_server(arrays, total.decode(), total.payload_count)
-            delta = _create_delta(header, arrays, state.scaling, changes)
-        except NUMERICAL_ERRORS as error:
-            log_event("merge_not_finite", base_round=state.round, cause=repr(error))
-            return StateDelta(header), metrics
-        metrics |= {name: float(value) for name, value in algorithm_metrics.items() if math.isfinite(value)}
-        return delta, metrics | {"skipped": 0.0}
-
-    def _create_result(self, state: ServerState, delta: StateDelta, metrics: _Metrics) -> RoundResult:
-        """Complete `delta` with the next round's layout and view."""
+    def _create_result(
+        self, state: ServerState, delta: StateDelta, stage: StageState, metrics: _Metrics
+    ) -> RoundResult:
+        """Complete `delta` with the layout and the view of the next round, which belongs to `stage`."""
         header, scaling = delta.header, delta.scaling or state.scaling
-        algorithm = self._get_algorithm(header)
+        server_stage = self._create_stage(stage, header, header.budget_bytes)
         with state.preview_arrays(delta) as arrays:
-            if is_first_round(scaling):
-                segments, view_arrays = create_first_round_segments(self._schema, scaling), {}
-            else:
-                segments = create_segments(algorithm.get_upload_sizes(arrays), header, self._settings)
-                view_arrays = algorithm.get_view(arrays)
+            run_state = RunState(header.round, arrays, scaling, header.limits)
+            segments, view = server_stage.create_segments(run_state), server_stage.create_view(run_state)
             layout = UploadLayout(segments, derive_seed(self._settings.seed, "rotation", header.round))
             view_header = ViewHeader(
                 header.job,
@@ -226,10 +235,11 @@ class ServerTrainer:
                 header.dimensions,
                 needs_conversion=False,
                 probe_scores=header.probe_scores,
+                stage=header.stage,
             )
             publication = state.publisher.create_publication(
-                View(view_header, view_arrays, scaling),
-                _get_download_segments(algorithm, arrays),
+                View(view_header, view.arrays, scaling),
+                view.declarations,
                 self._settings.download_bits,
                 state.header.view_digests,
                 _list_candidate_rows(state, delta),
@@ -247,10 +257,6 @@ class ServerTrainer:
             layout,
             metrics,
         )
-
-
-def _get_download_segments(algorithm: Algorithm, arrays: Arrays) -> Mapping[str, Dense | SparseRows]:
-    return algorithm.get_download_segments(arrays) if isinstance(algorithm, DownloadDeclarations) else {}
 
 
 def _list_candidate_rows(state: ServerState, delta: StateDelta) -> dict[str, Indices]:

@@ -5,7 +5,9 @@ from typing import TYPE_CHECKING, Literal
 import msgspec
 
 from fallowmere.codec.layout import PAYLOAD_FORMAT_VERSION, SUPPORTED_BITS
+from fallowmere.errors import SettingError
 from fallowmere.hashing import compute_digest
+from fallowmere.struct_fields import convert_fields
 
 if TYPE_CHECKING:
     from fallowmere.data.schema import Schema
@@ -44,13 +46,14 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     warm_start: str | None = None
 
     def __post_init__(self) -> None:
+        convert_fields(self)
         for name in ("upload_bits", "small_upload_bits", "download_bits"):
             if (bits := getattr(self, name)) not in SUPPORTED_BITS:
-                raise ValueError(f"{name} must be 1 to 8 or 32, not {bits}")
+                raise SettingError(f"{name} must be 1 to 8 or 32, not {bits}")
         if self.local_steps is not None and self.local_steps < 1:
-            raise ValueError(f"local_steps must be at least 1, not {self.local_steps}")
+            raise SettingError(f"local_steps must be at least 1, not {self.local_steps}")
         if not 0 <= self.seed < 2**63:
-            raise ValueError(f"seed must be between 0 and 2**63 - 1, not {self.seed}")
+            raise SettingError(f"seed must be between 0 and 2**63 - 1, not {self.seed}")
 
     @property
     def local_step_count(self) -> int:

@@ -11,6 +11,8 @@ from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.view_parts import ViewPart
 from fallowmere.hashing import Buffer
 from fallowmere.row_values import allocate_table, read_rows
+from fallowmere.stages.migration import remove_markers, resolve_stage
+from fallowmere.stages.states import StageState
 from fallowmere.training.publisher import ViewPublisher
 from fallowmere.training.state_deltas import StateDelta, StateHeader, decode_delta
 
@@ -50,15 +52,25 @@ class ServerState:
     def __init__(self) -> None:
         self.lock = threading.RLock()
         self.header = StateHeader("", -1, UploadLayout((), 0), {}, {}, needs_conversion=False)
-        self.scaling: Arrays = {}
         self.backlogs: NamedArrays = {}
         self.publisher = ViewPublisher()
         self._arrays: Arrays = {}
+        self._stored_scaling: Arrays = {}
 
     @property
     def round(self) -> int:
         """The round of this state, or -1."""
         return self.header.round
+
+    @property
+    def stage(self) -> StageState:
+        """The stage of the next round."""
+        return resolve_stage(self.header.stage, self.header.needs_conversion, self._stored_scaling)
+
+    @property
+    def scaling(self) -> Arrays:
+        """The result of `Scaling.to_arrays`, which is incomplete until the encoding stage has ended."""
+        return remove_markers(self._stored_scaling)
 
     @property
     def part_digests(self) -> frozenset[str]:
@@ -115,7 +127,7 @@ class ServerState:
             rows.write_to(self._arrays[name])
         self.header, self.backlogs = delta.header, delta.backlogs
         if delta.scaling or delta.header.is_snapshot:
-            self.scaling = delta.scaling
+            self._stored_scaling = delta.scaling
 
     def _replace_arrays(self, delta: StateDelta) -> Arrays:
         """Return the arrays with those that `delta` replaces. The targets of its rows are writable."""

@@ -20,6 +20,8 @@ from fallowmere.hashing import Buffer
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.protocol.settings import FULL_BUDGET_BYTES
 from fallowmere.row_values import RowValues, overlay_rows
+from fallowmere.stages.states import StageState
+from fallowmere.stages.upload_layouts import UploadLimits
 from fallowmere.training.model_probe import ProbeScores
 
 # Bounds the memory that compacting a long chain takes.
@@ -37,6 +39,7 @@ class StateHeader(msgspec.Struct, frozen=True):
         zero_sizes: The size of each array that this blob sets to zeros.
         view_digests: The digest of each dense array of the view before its compression.
         budget_bytes: A bank's upload budget when the run started.
+        stage: The stage of round `round + 1`. Releases up to bf1bf5d stored none (`stages.migration`).
     """
 
     job: str
@@ -51,6 +54,12 @@ class StateHeader(msgspec.Struct, frozen=True):
     view_digests: dict[str, str] = {}
     budget_bytes: int = FULL_BUDGET_BYTES
     probe_scores: ProbeScores = msgspec.UNSET
+    stage: StageState | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def limits(self) -> UploadLimits:
+        """The fields that decide the next layout."""
+        return UploadLimits(self.norm_limits, self.row_counts, self.budget_bytes)
 
     def check_parent(self, parent_round: int) -> None:
         """Raise `ContainerError` unless this blob applies to the state of `parent_round`, or -1 for none."""

@@ -24,6 +24,8 @@ from fallowmere.codec.view_parts import ViewPart, select_parts
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.row_values import allocate_table, overlay_rows
+from fallowmere.stages.migration import resolve_stage
+from fallowmere.stages.states import StageState
 from fallowmere.training.model_probe import ProbeScores
 
 ALGORITHM_GROUP, SCALING_GROUP = "algorithm", "scaling"
@@ -37,7 +39,8 @@ class ViewHeader(msgspec.Struct, frozen=True):
 
     Attributes:
         layout: The uploads of the next round.
-        needs_conversion: Whether the next round only converts the state, and ignores its uploads.
+        needs_conversion: Whether the blob has format version 1.
+        stage: The stage of the next round. Releases up to bf1bf5d stored none; `View.stage` resolves that.
     """
 
     job: str
@@ -46,6 +49,7 @@ class ViewHeader(msgspec.Struct, frozen=True):
     dimensions: Dimensions | None = None
     needs_conversion: bool = True
     probe_scores: ProbeScores = msgspec.UNSET
+    stage: StageState | msgspec.UnsetType = msgspec.UNSET
 
 
 class ViewChanges(msgspec.Struct, frozen=True):
@@ -68,7 +72,7 @@ class ViewDelta(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class View:
-    """A decoded view. `arrays` is empty until the first round has fitted the scaling.
+    """A decoded view. `arrays` is empty until the encoding stage has ended.
 
     `table_widths` has the row width of each of `arrays` that is sent as rows.
     """
@@ -77,6 +81,11 @@ class View:
     arrays: Arrays
     scaling: Arrays
     table_widths: Mapping[str, int] = field(default_factory=dict)
+
+    @property
+    def stage(self) -> StageState:
+        """The stage of the next round."""
+        return resolve_stage(self.header.stage, self.header.needs_conversion, self.scaling)
 
 
 def decode_view_blob(blob: Buffer, blob_type: type[_Decoded]) -> _Decoded:

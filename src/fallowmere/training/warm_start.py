@@ -1,10 +1,10 @@
 """Starts a run from an exported model."""
 
+from pathlib import Path
 from typing import get_args
 
 import msgspec
 import numpy as np
-from safetensors import SafetensorError, safe_open
 
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, EXPORTED_BLOCKS, SCORED_BLOCKS, WARM_START, Arrays
 from fallowmere.data.scaling import (
@@ -21,6 +21,7 @@ from fallowmere.models.fraud import ModelSize
 from fallowmere.privacy.base_tables import detach_tables
 from fallowmere.training.blobs import is_finite
 from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.tensor_files import TensorFile, read_tensor_file
 
 PARAMETERS_PREFIX = "parameters."
 SCALING_PREFIX = "scaling."
@@ -34,13 +35,12 @@ _NOISE_FITTING_ALGORITHMS = ("fedavg", "fedadam", "fedadam-finetune")
 def read_warm_start_dimensions(path: str, settings: TrainingSettings) -> Dimensions | None:
     """Return the dimensions of the export at `path`, which must be able to start a run with `settings`."""
     model_name = settings.model
+    metadata = _read_export(path).metadata
     try:
-        with safe_open(path, framework="numpy") as file:
-            metadata = file.metadata() or {}
         text = metadata.get(DIMENSIONS_KEY, "null")
         dimensions: Dimensions | None = msgspec.json.decode(text, type=Dimensions | None)
         exported = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict)
-    except (OSError, SafetensorError, msgspec.DecodeError) as error:
+    except msgspec.DecodeError as error:
         raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
     exported_name = exported.get("model", model_name)
     # A custom model may have moved to another module. `load_warm_start` compares its sizes.
@@ -118,15 +118,19 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
     return parameters | blocks, scaling
 
 
-def _read_tensors(path: str, schema: Schema) -> Arrays:
+def _read_export(path: str) -> TensorFile:
     try:
-        with safe_open(path, framework="numpy") as file:
-            metadata = file.metadata() or {}
-            exported = msgspec.json.decode(metadata.get(SCHEMA_KEY, ""), type=Schema)
-            settings = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict)
-            names = file.keys()
-            tensors = {name: file.get_tensor(name) for name in names}
-    except (OSError, SafetensorError, msgspec.DecodeError, TypeError) as error:
+        return read_tensor_file(Path(path))
+    except InputError as error:
+        raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
+
+
+def _read_tensors(path: str, schema: Schema) -> Arrays:
+    tensors, metadata = _read_export(path)
+    try:
+        exported = msgspec.json.decode(metadata.get(SCHEMA_KEY, ""), type=Schema)
+        settings = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict)
+    except msgspec.DecodeError as error:
         raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
     for role in ("numeric", "categorical", "segment"):
         if getattr(exported, role) != getattr(schema, role):

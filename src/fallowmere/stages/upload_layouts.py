@@ -19,16 +19,29 @@ from fallowmere.codec.layout import (
 )
 from fallowmere.codec.norm_limits import INITIAL_LIMIT, assess_segment
 from fallowmere.codec.row_capacities import choose_encoding, estimate_row_count
-from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.state_deltas import StateHeader
 
 Declarations = Mapping[str, int | Dense | SparseRows]
 
 
-class SumAssessment(NamedTuple):
-    """The header with the next limits and row counts, and whether the sum may be applied."""
+class UploadLimits(NamedTuple):
+    """What earlier rounds measured, by segment, and a bank's upload budget when the run started."""
 
-    header: StateHeader
+    norm_limits: dict[str, float]
+    row_counts: dict[str, int]
+    budget_bytes: int
+
+
+class UploadBits(NamedTuple):
+    """The settings `upload_bits` and `small_upload_bits`."""
+
+    large: int
+    small: int
+
+
+class SumAssessment(NamedTuple):
+    """The limits of the next round, and whether the sum may be applied."""
+
+    limits: UploadLimits
     is_usable: bool
     clipped_count: int
 
@@ -45,22 +58,20 @@ def create_segment(name: str, entry: Dense | SparseRows, default_bits: int, limi
 
 
 def create_segments(
-    declarations: Declarations, header: StateHeader, settings: TrainingSettings
+    declarations: Declarations, limits: UploadLimits, bits: UploadBits
 ) -> tuple[Segment, ...]:
-    """Return the segments of the uploads that follow the state with `header`.
+    """Return the segments of the uploads that `declarations` describe.
 
     Declared precisions of large dense segments are lowered until three uploads fit the budget.
     """
     sizes = {name: entry if isinstance(entry, int) else entry.size for name, entry in declarations.items()}
-    widths = choose_bits(sizes, settings.upload_bits, settings.small_upload_bits) | {
-        STATISTICS: UNCOMPRESSED_BITS
-    }
+    widths = choose_bits(sizes, bits.large, bits.small) | {STATISTICS: UNCOMPRESSED_BITS}
     segments = []
     for name, entry in declarations.items():
-        limit = _get_declared_limit(entry) or header.norm_limits.get(name)
+        limit = _get_declared_limit(entry) or limits.norm_limits.get(name)
         segment = create_segment(name, Dense(entry) if isinstance(entry, int) else entry, widths[name], limit)
-        if isinstance(entry, int) and (name in header.row_counts or not name.endswith(ENCODER)):
-            segment = choose_encoding(segment, header.row_counts.get(name), settings.upload_bits)
+        if isinstance(entry, int) and (name in limits.row_counts or not name.endswith(ENCODER)):
+            segment = choose_encoding(segment, limits.row_counts.get(name), bits.large)
         segments.append(segment)
     reducible_names = {
         name
@@ -68,7 +79,7 @@ def create_segments(
         if isinstance(entry, Dense) and entry.bits and entry.size > BLOCK_SIZE
     }
     for max_bits in range(MAX_QUANTIZED_BITS, 0, -1):
-        if 3 * UploadLayout(tuple(segments), 0).payload_size <= header.budget_bytes:
+        if 3 * UploadLayout(tuple(segments), 0).payload_size <= limits.budget_bytes:
             break
         segments = [
             replace(segment, bits=min(segment.bits, max_bits)) if segment.name in reducible_names else segment
@@ -77,9 +88,9 @@ def create_segments(
     return tuple(segments)
 
 
-def assess_sum(declarations: Declarations, header: StateHeader, total: IntegerSum) -> SumAssessment:
+def assess_sum(declarations: Declarations, limits: UploadLimits, total: IntegerSum) -> SumAssessment:
     """Judge `total` by the norms that its banks reported. A declared limit never makes it unusable."""
-    norm_limits, row_counts = dict(header.norm_limits), dict(header.row_counts)
+    norm_limits, row_counts = dict(limits.norm_limits), dict(limits.row_counts)
     norm_histograms, row_histograms = total.get_norm_histograms(), total.get_row_histograms()
     is_usable, clipped_count = True, 0
     for segment in total.layout.segments:
@@ -91,9 +102,7 @@ def assess_sum(declarations: Declarations, header: StateHeader, total: IntegerSu
         is_measured = isinstance(declarations[segment.name], int)
         if is_measured and (row_count := estimate_row_count(row_histograms[segment.name])) is not None:
             row_counts[segment.name] = row_count
-    return SumAssessment(
-        replace(header, norm_limits=norm_limits, row_counts=row_counts), is_usable, clipped_count
-    )
+    return SumAssessment(UploadLimits(norm_limits, row_counts, limits.budget_bytes), is_usable, clipped_count)
 
 
 def _get_declared_limit(entry: int | Dense | SparseRows) -> float | None:

@@ -1,4 +1,4 @@
-"""The uploads of the first round, from whose sum the scaling is fitted (journal/feature-scaling.md).
+"""The uploads of the encoding stage, from whose sum the scaling is fitted (journal/feature-scaling.md).
 
 Most bins are empty, so the segments are sparse. A bank that fills more bins than fit samples them by mass.
 """

@@ -1,0 +1,157 @@
+"""The stage that fixes how all banks encode their rows: the scaling and the vocabulary.
+
+Every `scaling` here is the result of `Scaling.to_arrays`. Until this stage ends, it lacks the numeric part
+unless a warm start supplied that.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.segments import RowValues
+from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.layout import Segment
+from fallowmere.data.bank import compute_index_histograms
+from fallowmere.data.index import BankIndex
+from fallowmere.data.rows import Spelling, get_hashes
+from fallowmere.data.scaling import (
+    ENCODING_VERSION,
+    Scaling,
+    create_identity_scaling,
+    fit_scaling,
+    upgrade_scaling,
+)
+from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import HASHES, Vocabulary, Words, has_encrypted_vocabulary
+from fallowmere.hashing import compute_digest
+from fallowmere.privacy.base_tables import find_exported_hashes
+from fallowmere.privacy.census import (
+    CENSUS_ROW_COUNT,
+    FINGERPRINT_SEGMENT,
+    choose_token_capacity,
+    create_census,
+    create_empty_census,
+    declare_census,
+    extend_vocabulary,
+)
+from fallowmere.privacy.keys import CategoryKey
+from fallowmere.stages.histograms import create_histogram_segments, join_histograms, split_histograms
+from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
+from fallowmere.stages.states import EncodingState, TrainingState
+from fallowmere.stages.upload_layouts import create_segment
+from fallowmere.stages.warnings import warn_once
+
+
+def start_encoding(
+    scaling: Arrays, job: str, budget_bytes: int, is_key_optional: bool = False
+) -> tuple[EncodingState, Arrays]:
+    """Return the stage's state and its initial scaling, given that of a warm start or an empty one.
+
+    A plain vocabulary is discarded, and the salt changes, because the coordinator has seen its values.
+    """
+    stage = EncodingState(
+        ENCODING_VERSION not in scaling, choose_token_capacity(budget_bytes), is_key_optional
+    )
+    if has_encrypted_vocabulary(scaling):
+        return stage, scaling
+    salt = compute_digest(job.encode(), *(scaling[name].tobytes() for name in sorted(scaling)))
+    vocabulary = Vocabulary(np.zeros(0, np.uint32), bytes.fromhex(salt))
+    numeric = {name: array for name, array in scaling.items() if name != HASHES}
+    return stage, numeric | vocabulary.to_arrays()
+
+
+def complete_scaling(schema: Schema, scaling: Arrays) -> Arrays:
+    """Return `scaling` for a model. Before this stage ends, the identity stands in for the numeric part."""
+    return scaling if _has_numeric_part(scaling) else create_identity_scaling(schema).to_arrays() | scaling
+
+
+@dataclass(frozen=True)
+class EncodingServer:
+    """Implements `ServerStage`."""
+
+    stage: EncodingState
+    schema: Schema
+
+    def create_segments(self, state: RunState) -> tuple[Segment, ...]:
+        """Return the segments of the histograms and of the census."""
+        census = (
+            create_segment(name, entry, entry.bits, entry.norm_limit)
+            for name, entry in declare_census(self.stage.token_capacity).items()
+        )
+        return *(create_histogram_segments(self.schema) if self.stage.needs_histograms else ()), *census
+
+    def create_view(self, state: RunState) -> StageView:
+        """Return an empty view: no parameter has a meaning before the encoding is fixed."""
+        return StageView()
+
+    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+        """Fit the scaling and extend the vocabulary. If the banks' keys are tied, the round is repeated."""
+        sums, scaling, bank_count = total.decode(), state.scaling, total.payload_count
+        tables = {name: rows for name, rows in sums.items() if isinstance(rows, RowValues)}
+        if self.stage.is_key_optional and round(float(tables[FINGERPRINT_SEGMENT].values.sum())) < bank_count:
+            tables = create_empty_census()
+        vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count)
+        if vocabulary.key_fingerprint is None and len(fingerprints := tables[FINGERPRINT_SEGMENT].indices):
+            return StageResult(replace(self.stage, tied_fingerprints=tuple(fingerprints.tolist())))
+        if not _has_numeric_part(scaling):
+            scaling = fit_scaling(join_histograms(sums)).to_arrays()
+        elif self.stage.needs_histograms:
+            scaling = upgrade_scaling(Scaling.from_arrays(scaling), join_histograms(sums)).to_arrays()
+        return StageResult(TrainingState(), scaling=scaling | vocabulary.to_arrays())
+
+
+@dataclass(frozen=True)
+class EncodingBank:
+    """Implements `BankStage`."""
+
+    stage: EncodingState
+
+    def compute_upload(self, bank: Bank, task: BankTask) -> tuple[Segments, Arrays]:
+        """Return the bank's census and, unless a warm start makes them needless, its histograms."""
+        index, scaling, key = bank.get_index(), task.scaling, bank.category_key
+        category_hashes = _read_census_hashes(index, self.stage, scaling, key)
+        upload: Segments = dict(create_empty_census())
+        if key is None and self.stage.is_key_optional:
+            warn_once(
+                "this bank has no category key, so the run learns no category but the segment. For "
+                "that, run `fallowmere provision`, copy category.key to each bank, and start a new run."
+            )
+        else:
+            upload |= create_census(category_hashes, _get_vocabulary(scaling), key, self.stage.token_capacity)
+        if self.stage.needs_histograms:
+            spelling = (
+                Scaling.from_arrays(scaling).spelling if _has_numeric_part(scaling) else Spelling.CURRENT
+            )
+            upload |= split_histograms(compute_index_histograms(index, spelling))
+        # A round 0 that an earlier release has stored has fewer histograms.
+        return {segment.name: upload[segment.name] for segment in task.layout.segments}, task.private
+
+
+def _read_census_hashes(
+    index: BankIndex, stage: EncodingState, scaling: Arrays, key: CategoryKey | None
+) -> Words:
+    """Return a sample of unified hashes, except for the spellings that a warm start's export has trained."""
+    records = index.train.read_records(CENSUS_ROW_COUNT)
+    unified_hashes = get_hashes(records, "categorical", Spelling.CURRENT)
+    if not _has_numeric_part(scaling):
+        return unified_hashes
+    exported = Scaling.from_arrays(scaling)
+    hashes = get_hashes(records, "categorical", exported.spelling)
+    if not (exported.is_upgraded or stage.needs_histograms):
+        return hashes
+    is_kept = find_exported_hashes(hashes, exported, key)
+    is_kept[:, index.schema.segment_index] = True  # A segment outside the vocabulary also has a trained head.
+    return np.where(is_kept, hashes, unified_hashes)
+
+
+def _has_numeric_part(scaling: Arrays) -> bool:
+    return "center" in scaling
+
+
+def _get_vocabulary(scaling: Arrays) -> Vocabulary:
+    vocabulary = Vocabulary.from_arrays(scaling)
+    assert vocabulary is not None
+    return vocabulary
