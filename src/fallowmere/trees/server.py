@@ -1,0 +1,165 @@
+"""The server's side: plans each round, and grows the trees from the sum of its uploads.
+
+Trees are pipelined. Every round starts some, splits leaves of all that are growing, and fits the leaf values
+of the oldest. No upload refers to an earlier one, so each round may have another cohort.
+
+For summed gradients G and Hessians H, a leaf's value is `-rate * G / (H + penalty)`, and a split's gain is
+the rise of `G^2 / (H + penalty)` (Chen and Guestrin, 2016).
+"""
+
+from dataclasses import dataclass, replace
+
+import msgspec
+import numpy as np
+
+from fallowmere.trees.binning import BIN_COUNT, Binning
+from fallowmere.trees.kernels import Floats, Integers, compute_gains, split_column
+from fallowmere.trees.plan import Plan, Query
+from fallowmere.trees.tree import Tree
+
+_MIN_HESSIAN = 0.5
+_MAX_NEWTON_STEP = 2.0
+# The factor on the priority of a leaf whose histograms showed no split.
+_FAILURE_DECAY = 0.3
+# The share of a column's merit that each round's observation replaces.
+_MERIT_RATE = 0.1
+
+
+class TreeOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """The hyperparameters.
+
+    Attributes:
+        round_count: The last tree is complete after this many rounds.
+        trees_per_round: The trees that a round starts.
+        split_round_count: The rounds in which a tree is split. One more fits its leaf values.
+        leaf_count: The most leaves of one tree that get histograms in a round.
+        column_count: The columns that are drawn for each tree and round.
+        cell_count: The most cells of a numeric column's histogram.
+        category_penalty: Added to `penalty` in the gain of a categorical split.
+    """
+
+    round_count: int = 100
+    trees_per_round: int = 2
+    split_round_count: int = 9
+    leaf_count: int = 8
+    column_count: int = 16
+    cell_count: int = 8
+    learning_rate: float = 0.2
+    penalty: float = 20.0
+    category_penalty: float = 200.0
+    min_gain: float = 3.0
+    seed: int = 0
+
+
+@dataclass(frozen=True, eq=False)
+class GrowingTree:
+    """A tree that has been queried in `age` rounds. `priorities` has each node's Hessian sum, or less."""
+
+    tree: Tree
+    priorities: Floats
+    age: int = 0
+
+
+@dataclass(frozen=True, eq=False)
+class ForestState:
+    """The state after `round` rounds.
+
+    Attributes:
+        merits: For each column, a moving average of its relative gain for each uploaded cell. Columns are
+            drawn in proportion to it.
+    """
+
+    binning: Binning
+    merits: Floats
+    trees: tuple[Tree, ...] = ()
+    growing: tuple[GrowingTree, ...] = ()
+    round: int = 0
+
+
+def initialize_forest(binning: Binning, options: TreeOptions) -> ForestState:
+    """Return the state before the first round."""
+    return _start_trees(ForestState(binning, np.ones(len(binning.ranks), np.float32)), options)
+
+
+def plan_round(state: ForestState, options: TreeOptions) -> Plan:
+    """Return one query for each of `state.growing`. It has none once the forest is complete."""
+    rng = np.random.default_rng([options.seed, state.round])
+    queries = []
+    for growing in state.growing:
+        leaves = growing.tree.leaves
+        if _is_ready_for_values(growing, state.round, options):
+            cells, starts = np.zeros((1, BIN_COUNT), np.int32), np.array([0, 1], np.int32)
+            queries.append(Query(growing.tree, leaves, np.zeros(1, np.int32), cells, starts))
+            continue
+        leaves = leaves[np.argsort(-growing.priorities[leaves], kind="stable")[: options.leaf_count]]
+        leaves = leaves[growing.priorities[leaves] >= 2 * _MIN_HESSIAN]
+        order = np.argsort(rng.standard_exponential(len(state.merits)) / state.merits)
+        columns = np.sort(order[: options.column_count]).astype(np.int32)
+        shifts = rng.random(len(columns), np.float32)
+        cells, starts = state.binning.assign_cells(columns, shifts, options.cell_count)
+        queries.append(Query(growing.tree, leaves, columns, cells, starts))
+    return Plan(tuple(queries))
+
+
+def merge_sum(state: ForestState, plan: Plan, total: Floats, options: TreeOptions) -> ForestState:
+    """Return the next state, given `total`, an estimate of the sum of all banks' answers to `plan`."""
+    trees, growing_trees, merits = list(state.trees), [], state.merits.copy()
+    for growing, query, sums in zip(state.growing, plan.queries, plan.split_upload(total), strict=True):
+        if _is_ready_for_values(growing, state.round, options):
+            trees.append(_fit_values(query, sums[:, 0], options))
+            continue
+        is_categorical = state.binning.is_categorical[query.columns]
+        penalties = options.penalty, options.category_penalty, _MIN_HESSIAN
+        gains = compute_gains(sums, query.starts, is_categorical, *penalties)
+        growing_trees.append(_split_leaves(growing, query, sums, gains, state.binning, options))
+        _update_merits(merits, query, gains)
+    state = ForestState(state.binning, merits, tuple(trees), tuple(growing_trees), state.round + 1)
+    return _start_trees(state, options)
+
+
+def _is_ready_for_values(growing: GrowingTree, round_index: int, options: TreeOptions) -> bool:
+    return growing.age == options.split_round_count or round_index + 1 == options.round_count
+
+
+def _start_trees(state: ForestState, options: TreeOptions) -> ForestState:
+    if state.round + options.split_round_count >= options.round_count and state.round:
+        return state
+    root = GrowingTree(Tree.create_root(), np.ones(1, np.float32))
+    return replace(state, growing=state.growing + (root,) * options.trees_per_round)
+
+
+def _fit_values(query: Query, sums: Floats, options: TreeOptions) -> Tree:
+    steps = -sums[:, 0] / (sums[:, 1].clip(0) + options.penalty)
+    values = np.zeros_like(query.tree.values)
+    values[query.leaves] = options.learning_rate * steps.clip(-_MAX_NEWTON_STEP, _MAX_NEWTON_STEP)
+    return replace(query.tree, values=values)
+
+
+def _split_leaves(
+    growing: GrowingTree, query: Query, sums: Floats, gains: Floats, binning: Binning, options: TreeOptions
+) -> GrowingTree:
+    is_split = gains.max(axis=1, initial=0) > options.min_gain
+    indices: Integers = gains[is_split].argmax(axis=1)
+    is_right, hessians = (
+        np.zeros((len(indices), BIN_COUNT), np.bool_),
+        np.zeros((len(indices), 2), np.float32),
+    )
+    for position, (index, leaf_sums) in enumerate(zip(indices, sums[is_split], strict=True)):
+        start, end = query.starts[index : index + 2]
+        histogram, is_categorical = leaf_sums[start:end], binning.is_categorical[query.columns[index]]
+        _, right_cells = split_column(
+            histogram, is_categorical, options.penalty, options.category_penalty, _MIN_HESSIAN
+        )
+        is_right[position] = right_cells[query.cells[index] - start]
+        hessians[position] = np.bincount(right_cells, histogram[:, 1], 2)
+    priorities = np.concatenate([growing.priorities, hessians.ravel()])
+    priorities[query.leaves[~is_split]] *= _FAILURE_DECAY
+    tree = growing.tree.split_leaves(query.leaves[is_split], query.columns[indices], is_right)
+    return GrowingTree(tree, priorities, growing.age + 1)
+
+
+def _update_merits(merits: Floats, query: Query, gains: Floats) -> None:
+    if (means := gains.sum(axis=0) / np.diff(query.starts)).any():
+        observed = means / means.mean() * merits[query.columns].mean()
+        merits[query.columns] += _MERIT_RATE * (observed - merits[query.columns])
+        np.maximum(merits / merits.mean(), 1e-3, out=merits)

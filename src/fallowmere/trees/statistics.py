@@ -1,0 +1,122 @@
+"""Numeric columns that a bank derives from its own history of an entity, such as a card.
+
+Few banks share a card, so no shared model can learn it. The trees can learn what a card's history means, from
+columns that mean the same at every bank. The values and their sums never leave the bank.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.trees.binning import MAX_CATEGORY_RANK, Words
+from fallowmere.trees.kernels import Floats, Integers
+
+FOLD_COUNT = 3
+_PRIOR_FRAUD_COUNT = 1.0
+# With fewer rows outside its most frequent values, the trees read a column well enough as a category.
+_MIN_TAIL_SHARE = 0.1
+_LOG_COUNT_OFFSET = 3.0  # Moves typical counts to the middle of the numeric grid.
+
+Keys = NDArray[np.uint64]
+
+
+@dataclass(frozen=True, eq=False)
+class History:
+    """The labelled rows that the statistics sum.
+
+    Attributes:
+        hashes: [row, categorical column] hashes of the values, not vocabulary ids.
+        frauds: The number of frauds that each row stands for, out of `weights` rows.
+        folds: Below FOLD_COUNT. A row's statistics omit its own fold, so they never contain its label.
+    """
+
+    hashes: Words
+    frauds: Floats
+    weights: Floats
+    folds: Integers
+
+
+@dataclass(frozen=True, eq=False)
+class _Table:
+    """The ascending `keys`, and [key, fold, 2] frauds and rows outside each fold. The last key is unseen."""
+
+    keys: Keys
+    sums: Floats
+
+    @classmethod
+    def from_history(cls, keys: Keys, history: History) -> "_Table":
+        distinct, indices = np.unique(keys, return_inverse=True)
+        cells, size = indices * FOLD_COUNT + history.folds, (len(distinct) + 1) * FOLD_COUNT
+        by_fold = np.stack([np.bincount(cells, values, size) for values in (history.frauds, history.weights)])
+        by_fold = by_fold.T.reshape(-1, FOLD_COUNT, 2)
+        others = by_fold.sum(axis=1, keepdims=True) - by_fold
+        # A new row gets the mean over the folds, which has the scale that the trees were trained on.
+        sums = np.concatenate([others, others.mean(axis=1, keepdims=True)], axis=1).clip(0)
+        return cls(np.append(distinct, np.iinfo(np.uint64).max), sums.astype(np.float32))
+
+    def get_sums(self, keys: Keys, folds: Integers | int) -> Floats:
+        indices = np.searchsorted(self.keys, keys)
+        sums: Floats = self.sums[np.where(self.keys[indices] == keys, indices, -1), folds]
+        return sums
+
+
+@dataclass(frozen=True, eq=False)
+class EntityStatistics:
+    """For each categorical column, the sums by the pair of its value and that of the column `entity`."""
+
+    entity: int
+    fraud_rate: float
+    tables: tuple[_Table, ...]
+
+    @classmethod
+    def from_history(cls, history: History, entity: int) -> "EntityStatistics":
+        """Return the statistics of one bank."""
+        pairs = _create_pairs(history.hashes, entity)
+        tables = tuple(_Table.from_history(keys, history) for keys in pairs)
+        return cls(entity, _compute_fraud_rate(history), tables)
+
+    def compute_columns(self, hashes: Words, folds: Integers | None = None) -> Floats:
+        """Return each pair's `log(frauds / expected frauds)`, and then the entity's log row count.
+
+        `folds` must be given for rows of the history, and omitted for new rows.
+        """
+        pairs = zip(self.tables, _create_pairs(hashes, self.entity), strict=True)
+        sums = [table.get_sums(keys, FOLD_COUNT if folds is None else folds) for table, keys in pairs]
+        ratios = [_compute_log_ratios(pair_sums, self.fraud_rate) for pair_sums in sums]
+        return np.column_stack([*ratios, np.log1p(sums[self.entity][:, 1]) - _LOG_COUNT_OFFSET])
+
+
+def measure_entity_gains(history: History) -> Floats:
+    """Return by how much each column's statistic raises one bank's out-of-fold Poisson log-likelihood."""
+    fraud_rate, gains = _compute_fraud_rate(history), np.zeros(history.hashes.shape[1], np.float32)
+    for index, column in enumerate(history.hashes.T.astype(np.uint64)):
+        table = _Table.from_history(column, history)
+        counts = np.sort(table.sums[:, FOLD_COUNT, 1])
+        if counts[:-MAX_CATEGORY_RANK].sum() > _MIN_TAIL_SHARE * counts.sum():
+            # The raw ratio is overconfident, because an entity's frauds come in bursts.
+            effects = _compute_log_ratios(table.get_sums(column, history.folds), fraud_rate) / 2
+            gains[index] = history.frauds @ effects - fraud_rate * history.weights @ np.expm1(effects)
+    return gains
+
+
+def choose_entity(gains: Floats) -> int | None:
+    """Return the column with the largest sum of `measure_entity_gains`, or None if none has a gain."""
+    return int(gains.argmax()) if gains.max(initial=0) > 0 else None
+
+
+def _create_pairs(hashes: Words, entity: int) -> Keys:
+    columns = hashes.T.astype(np.uint64)
+    keys: Keys = columns[entity] << np.uint64(32) | columns
+    return keys
+
+
+def _compute_fraud_rate(history: History) -> float:
+    return float(history.frauds.sum() / max(history.weights.sum(), 1))
+
+
+def _compute_log_ratios(sums: Floats, fraud_rate: float) -> Floats:
+    ratios: Floats = np.log(
+        (sums[:, 0] + _PRIOR_FRAUD_COUNT) / (fraud_rate * sums[:, 1] + _PRIOR_FRAUD_COUNT)
+    )
+    return ratios

@@ -1,0 +1,52 @@
+"""A bank's private statistics of an entity."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fallowmere.trees.statistics import (
+    FOLD_COUNT,
+    EntityStatistics,
+    History,
+    choose_entity,
+    measure_entity_gains,
+)
+
+CHANNEL, TERMINAL, CARD = range(3)
+
+
+def draw_history(has_stolen_cards=True, row_count=20_000):
+    rng = np.random.default_rng(0)
+    hashes = rng.integers([3, 1000, 1000], size=(row_count, 3)).astype(np.uint32)
+    rates = 0.01 + 0.05 * (hashes[:, CHANNEL] == 0) + 0.4 * has_stolen_cards * (hashes[:, CARD] < 30)
+    frauds = (rng.random(row_count) < rates).astype(np.float32)
+    return History(
+        hashes, frauds, np.ones_like(frauds), rng.integers(FOLD_COUNT, size=row_count, dtype=np.int32)
+    )
+
+
+def test_entity_is_the_column_whose_rare_values_predict_fraud():
+    assert choose_entity(measure_entity_gains(draw_history())) == CARD
+    assert choose_entity(measure_entity_gains(draw_history(has_stolen_cards=False))) is None
+
+
+def test_row_does_not_read_the_labels_of_its_fold():
+    history = draw_history()
+    is_changed = history.folds == 0
+    frauds = history.frauds.copy()
+    frauds[is_changed] = np.roll(frauds[is_changed], 1)
+    before, after = (
+        EntityStatistics.from_history(item, CARD).compute_columns(history.hashes, history.folds)
+        for item in (history, replace(history, frauds=frauds))
+    )
+    np.testing.assert_allclose(before[is_changed], after[is_changed], atol=1e-5)
+    assert np.abs(before - after)[~is_changed].max() > 0.5
+
+
+def test_new_rows_get_the_history_of_their_card():
+    statistics = EntityStatistics.from_history(draw_history(), CARD)
+    cards = np.array([*range(30), *range(30, 60), 5000, 2**32 - 1], np.uint32)
+    ratios = statistics.compute_columns(np.column_stack([cards * 0, cards * 0, cards]))[:, CARD]
+    assert ratios[:30].mean() > 1
+    assert abs(ratios[30:60].mean()) < 0.3
+    assert ratios[60:].tolist() == [0, 0]
