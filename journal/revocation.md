@@ -45,6 +45,9 @@ The statement has the job, the round, the digests of state, view and model, 8 by
 and the revoked serial numbers. It travels with messages that are sent anyway. For a cohort of 60 it has 1,238 bytes
 with the certificate, and takes 0.15 ms to sign and 0.21 ms to verify.
 
+**A serial number encodes its member and its issue time.** An entry of the list then covers the member's earlier certificates, whether
+or not the registry has them (bugs/revoke-misses-readmission.md). The leader still decides by the number that an aggregator reports.
+
 ## What failed
 
 The test that revokes the leader and readmits it with a new key timed out. The etcd client had loaded its

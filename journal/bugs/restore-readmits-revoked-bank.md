@@ -19,9 +19,7 @@ caught up refuses a peer's serials, because that peer may itself be revoked.
 
 revocation-lost-in-next-run.md narrows the next limit.
 
-Limit: if every server has lost its state, only the operator's directory knows the revocation, and no process reads
-that. docs/recovery.md therefore says to copy `revoked.json` to the coordinators before a restore. Cost: one small
-file at each aggregator, and one request per coordinator at each start of a server that knows a revocation.
+Cost: one small file at each aggregator, and one request per coordinator at each start of a server that knows a revocation.
 
 **Test.** `test_restore_keeps_a_revocation_that_one_server_knows` in
 `tests/provisioning/test_restored_revocations.py`.
@@ -30,3 +28,36 @@ file at each aggregator, and one request per coordinator at each start of a serv
 in which only a follower knew. The future leader had refused that follower's report while it was catching up, and led
 before the retry. It now holds the report for up to 5 s. That narrows the race, and has no test of its own: a server that
 starts late still reports late.
+
+## When no server's state knows the revocation
+
+**Cause.** The fix above needs a survivor, and does not wait for it. With every state directory restored and read-only bundles, the
+coordinators took an old list for the current one, because nothing told a restore from a power loss.
+
+| option | verdict |
+| --- | --- |
+| Wait for the operator after every start without a witness | A power loss would no longer resume by itself. |
+| Wait for the operator after every restore | Breaks the documented restore, even where the machines still know the list. |
+| Keep the list in the witness, in `/dev/shm` | Lost in the reboot that usually precedes a restore. |
+| An expiry date in the list, as in a CRL | Needs the authority online, and admits the member until the date. |
+| Detect a copy by a file's change time | `chown -R` in a container's entry point would look like a restore. |
+| A copy of the list in the cache directory, and inode numbers that show a copied state directory | Chosen. |
+
+**Fix** (`coordinator/revocations.py`). A coordinator fsyncs each revocation to a *host copy* in the user's cache directory, which systemd
+leaves writable, before it acknowledges it. `inodes.json` has the inode numbers of the state directory and its lock file. If they differ,
+the directory is a copy, and the replica does not start until it has united the lists of a majority that have a host copy or their own
+directory. Every acknowledged revocation is in one of those. A list whose sender another list revokes is ignored. If there is no such
+majority, the replica waits for `provision publish-revocations`. That command, like `revoke`, presents a certificate that the authority has
+just signed, because the operator's own may be the one whose revocation was lost.
+
+The host copy alone solves a restore on the same machines, without any new step. The inode check alone would make every restore wait. Together,
+only a restore of a majority on new machines waits.
+
+**Limits.** A snapshot of a majority's whole disks has old host copies and the same inodes, so it looks like a power loss; that needs an
+external witness. A backup of an earlier release has no `inodes.json`, so on new machines it starts with its own list. With
+`--force-recovery`, one complete list suffices. In these cases the servers that know more still report it.
+
+**Tests.** In `tests/provisioning/test_restored_revocations.py`: `test_restore_keeps_a_revocation_that_only_host_copies_have` (the former
+expected failure), `test_restore_on_new_machines_admits_nobody_until_the_authority_publishes` and
+`test_power_loss_resumes_by_itself_even_without_the_host_copies`. `test_restore_keeps_a_revocation_that_one_server_knows` now deletes the host
+copies and publishes an outdated list, so that it still tests the survivor's report.

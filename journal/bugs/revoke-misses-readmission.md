@@ -1,23 +1,43 @@
-# `revoke` missed a readmission that no server had seen
+# `revoke` missed certificates that a restored registry lacks
 
-**Found by.** An independent tester of the operator's tools (a model). It was left open in revoke-misses-unseen-key.md.
+**Found by.** Independent testers of the operator's tools (models), four times: revoke-after-authority-restore.md,
+revoke-misses-installed-renewal.md, revoke-misses-unseen-key.md and this case.
 
-**Symptom.** The provisioned directory was restored from before a readmission. A second `revoke` succeeded, and the certificate stayed valid.
+**Symptom.** The provisioned directory was restored from before a member's revocation and readmission. A second `revoke` succeeded, and the
+readmitted certificate stayed valid.
 
-**Cause.** A readmission got a random serial number, which was drawn after the backup and recorded nowhere else.
+**Cause.** A revocation listed single serial numbers, which only the registry knew, and a restore rolls the registry back.
 
-**Fix.** The number is drawn at the revocation instead. Each one adds a marker to the list: 24 random bits, and 39 bits of the digest of the
-member's name. A readmission gets the next number. `revoke` revokes what follows each of the member's markers, in the registry and in the
-coordinators' lists, and adds a new one. Servers and etcd still compare only serial numbers.
+**What failed.** Each earlier fix guessed more of the missing numbers.
 
-**Wrong guess.** That only a cutoff time could tell two revocations apart. The coordinators still have the first one.
+| attempt | still missed |
+| --- | --- |
+| Ask the servers which certificates the member has presented | `--offline`; a member that has not connected since their start |
+| Revoke the next four renewals too | The fifth; any readmission |
+| Put a random marker into each revocation, and give the readmission the next number | A backup from before the marker |
 
-**Cost.** One more serial number for each revocation, five more for a repeat, and a route that returns the list. A backup that has one
-revocation and lacks a later one now readmits with a revoked number, unless `revoke` is repeated first, as the manual says.
-`test_revocation_covers_every_certificate_and_needs_a_new_key_to_undo` now expects the marker in the list.
+**Fix.** The one thing that a restore does not roll back is the clock. A serial number now has 28 bits of the name's digest, the second at which
+the key was first certified, and 4 bits that count renewals (`serial_numbers.py`). `revoke` adds the highest number of the present
+second, and an entry covers every lower number of its member. The three guesses above, and `GET /v1/certificates`, are deleted.
 
-**Limits.** `revoke --offline` with a backup from before the first revocation has no evidence of it; an expected failure in
-`tests/provisioning/test_key_changes.py` shows that. Revocations by earlier releases have no marker.
+| option | verdict |
+| --- | --- |
+| A second field of (name, time) pairs in files, etcd keys, directives, reports and proofs | Changes five formats, and reports would need each certificate's issue time. |
+| The cutoff as a number in the existing list | Chosen. No format changes, and earlier banks and aggregators pass it on. |
+| Let the leader turn a cutoff into the numbers that aggregators report | A dishonest aggregator could pair a revoked name with another member's number. The leader applies the rule itself instead. |
+| Give a renewal the present time | `renew` from a restored registry would readmit a revoked key. A renewal adds 1 instead. |
 
-**Test.** `test_repeated_revocation_covers_a_readmission_that_the_backup_lacks` in that file, and
-`test_revoke_covers_a_readmission_that_neither_the_backup_nor_a_server_has_seen` in `tests/provisioning/test_restored_revocations.py`.
+Earlier releases drew numbers below 2**63, and encoded ones have bit 63 set. An earlier entry revokes itself, as before. An earlier
+certificate is older than every cutoff of its name. The list still names each registered certificate too, for etcd and for processes of
+earlier releases.
+
+**Cost.** `rekey` waits for the next second if it follows another change of that member within one. A revocation adds one number instead of
+five to ten. Two names share a digest with probability 4e-9; one revocation among 5,000 members also hits another with probability 2e-5, and
+`provision` then lists that member as revoked.
+
+**Limits.** After a restore, the operator's clock must not be behind the time of the missing `rekey`. Without a restore, the registry keeps
+the order even if the clock is set back. A 16th renewal carries into the seconds. Coordinators of earlier releases refuse the new
+entries as malformed, so they must be upgraded before `revoke`.
+
+**Tests.** `tests/test_serial_numbers.py`, `tests/protocol/test_cutoffs.py`, `test_revocation_covers_a_readmission_that_only_the_holder_knows` and its neighbours in
+`tests/provisioning/test_key_changes.py`, and the first two tests of `tests/provisioning/test_restored_revocations.py`.

@@ -11,12 +11,13 @@ import pytest
 from fallowmere.codec.layout import PAYLOAD_HEADER_SIZE
 from fallowmere.codec.payload import encode_abstention
 from fallowmere.protocol.bank_messages import Chunk, Receipt
-from fallowmere.protocol.messages import Revocation, SumRequest
+from fallowmere.protocol.messages import SumRequest
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
 from fallowmere.provisioning.lifecycle import renew_certificates
 from fallowmere.transport import routes
 from fallowmere.transport.client import CONNECTION_ERRORS
+from fallowmere.transport.revocation_requests import Revocation
 from fallowmere.transport.routes import HELLO_PATH, REVOCATIONS_PATH
 from fallowmere.transport.wire import VERSION_HEADER
 from tests.guards.consortium import COORDINATOR, Bank, Consortium, OpenRound, create_payload, get_reason

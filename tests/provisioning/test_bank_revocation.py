@@ -4,6 +4,8 @@ import asyncio
 import shutil
 import signal
 
+from fallowmere.config import load_node
+from fallowmere.coordinator.revocations import get_host_copy_path
 from fallowmere.protocol.refusals import Reason
 from fallowmere.transport.client import CONNECTION_ERRORS
 
@@ -29,6 +31,7 @@ async def test_restarted_servers_serve_nobody_until_they_know_the_revocations(cl
     for name in wiped_names:
         await asyncio.to_thread(shutil.rmtree, cluster.get_state_directory(name))
         (cluster.get_bundle(name) / "revoked.json").unlink()
+    get_host_copy_path(load_node(cluster.get_bundle(wiped_names[-1]))).unlink()
     cluster.start_members(*wiped_names)
 
     async def wait_for_refusal(name, server_name):

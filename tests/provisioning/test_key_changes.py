@@ -1,6 +1,8 @@
 """Commands that change keys and certificates have the effect that they report, and no other."""
 
 import shutil
+import time
+from datetime import timedelta
 
 import numpy as np
 import pytest
@@ -12,6 +14,9 @@ from fallowmere.data.vocabulary import KEY_FINGERPRINT
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import read_category_key
 from fallowmere.protocol.settings import BudgetSettings
+from fallowmere.provisioning.authority import Issuance, Member, open_authority
+from fallowmere.provisioning.bundles import read_revoked_names
+from fallowmere.provisioning.certificates import PEM, generate_key
 from fallowmere.provisioning.lifecycle import (
     renew_certificates,
     replace_key,
@@ -20,6 +25,7 @@ from fallowmere.provisioning.lifecycle import (
 )
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.provisioning.systemd import format_unit
+from fallowmere.serial_numbers import is_revoked
 from fallowmere.toml_files import encode_toml
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.warm_start import SCALING_PREFIX
@@ -36,6 +42,13 @@ def output(tmp_path):
 
 def get_certificate(output, name):
     return load_certificate(get_bundle_directory(output, name) / "certificate.pem")
+
+
+def list_refusals(output, name, serials):
+    """Return for each certificate in the bundle of `name` whether `serials` covers it."""
+    paths = (get_bundle_directory(output, name) / file_name for file_name in ("certificate.pem", "etcd.pem"))
+    certificates = [load_certificate(path) for path in paths if path.exists()]
+    return {is_revoked(name, certificate.serial_number, frozenset(serials)) for certificate in certificates}
 
 
 def load_member(output, name):
@@ -193,37 +206,34 @@ def test_unit_may_bind_a_privileged_etcd_port():
     assert "CAP_NET_BIND_SERVICE" in format_unit(Role.COORDINATOR, create_run(coordinators=(coordinator,)))
 
 
+@pytest.mark.parametrize("name", ["bank-a", "coordinator-0"])
 @pytest.mark.parametrize("has_new_key", [False, True])
-def test_revocation_covers_certificates_that_only_the_holder_has(output, tmp_path, has_new_key):
+def test_revocation_covers_certificates_that_only_the_holder_has(output, tmp_path, name, has_new_key):
     backup = shutil.copytree(output, tmp_path / "backup")
     if has_new_key:
-        replace_key(output, "bank-a", None)
-    for _ in range(2):
+        replace_key(output, name, None)
+    for _ in range(6):
         renew_certificates(output, [])
-    serials = revoke_members(backup, ["bank-a"])
-    assert get_certificate(output, "bank-b").serial_number not in serials
-    assert get_certificate(output, "bank-a").serial_number in serials
-
-
-@pytest.mark.xfail(strict=True, reason="the restored registry repeats the first revocation exactly")
-def test_revocation_covers_a_readmission_that_only_the_holder_knows(output, tmp_path):
-    backup = shutil.copytree(output, tmp_path / "backup")
-    revoke_members(output, ["bank-a"])
-    replace_key(output, "bank-a", None)
-    assert get_certificate(output, "bank-a").serial_number in revoke_members(backup, ["bank-a"])
+    serials = revoke_members(backup, [name])
+    assert list_refusals(output, "bank-b", serials) == {False}
+    assert list_refusals(output, name, serials) == {True}
 
 
 @pytest.mark.parametrize("name", ["bank-a", "coordinator-0"])
-def test_repeated_revocation_covers_a_readmission_that_the_backup_lacks(output, tmp_path, name):
-    revoke_members(output, [name, "bank-b"])
+@pytest.mark.parametrize("has_revocation_in_backup", [False, True])
+def test_revocation_covers_a_readmission_that_only_the_holder_knows(
+    output, tmp_path, name, has_revocation_in_backup
+):
+    if has_revocation_in_backup:
+        revoke_members(output, [name, "bank-b"])
     backup = shutil.copytree(output, tmp_path / "backup")
+    revoke_members(output, [name, "bank-b"])
     for member in (name, "bank-b"):
         replace_key(output, member, None)
     renew_certificates(output, [])
     serials = revoke_members(backup, [name])
-    paths = get_bundle_directory(output, name).glob("*certificate.pem")
-    assert {load_certificate(path).serial_number in serials for path in paths} == {True}
-    assert get_certificate(output, "bank-b").serial_number not in serials
+    assert list_refusals(output, name, serials) == {True}
+    assert list_refusals(output, "bank-b", serials) == {False}
 
 
 @pytest.mark.parametrize("name", ["bank-a", "coordinator-0"])
@@ -232,16 +242,58 @@ def test_each_readmission_gets_serial_numbers_that_are_not_revoked(output, name)
         renew_certificates(output, [name])
         serials = revoke_members(output, [name])
         replace_key(output, name, None)
-        paths = get_bundle_directory(output, name).glob("*certificate.pem")
-        assert {load_certificate(path).serial_number in serials for path in paths} == {False}
+        assert list_refusals(output, name, serials) == {False}
 
 
 def test_readmission_after_a_restore_avoids_the_revocations_that_the_backup_lacks(output, tmp_path):
     backup = shutil.copytree(output, tmp_path / "backup")
-    for directory in (output, backup):
-        revoke_members(directory, ["bank-a"])
-        replace_key(directory, "bank-a", None)
-    assert get_certificate(backup, "bank-a").serial_number not in revoke_members(output, ["bank-a"])
+    serials = revoke_members(output, ["bank-a"])
+    time.sleep(1)
+    replace_key(backup, "bank-a", None)
+    assert list_refusals(backup, "bank-a", serials) == {False}
+
+
+def test_renewal_after_a_restore_does_not_readmit_a_revoked_key(output, tmp_path):
+    backup = shutil.copytree(output, tmp_path / "backup")
+    serials = revoke_members(output, ["bank-a"])
+    time.sleep(1)
+    for _ in range(6):
+        renew_certificates(backup, [])
+    assert list_refusals(backup, "bank-a", serials) == {True}
+
+
+def test_clock_that_is_set_back_changes_no_order_that_the_registry_knows(output, monkeypatch):
+    get_time = time.time
+    monkeypatch.setattr(time, "time", lambda: get_time() - 3600)
+    serials = revoke_members(output, ["bank-a"])
+    assert list_refusals(output, "bank-a", serials) == {True}
+    replace_key(output, "bank-a", None)
+    assert list_refusals(output, "bank-a", serials) == {False}
+    monkeypatch.setattr(time, "time", lambda: 0.0)
+    with pytest.raises(InputError, match="clock shows"):
+        revoke_members(output, ["bank-a"])
+
+
+def test_random_serial_of_an_earlier_release_is_renewed_and_revoked(output, tmp_path):
+    backup = shutil.copytree(output, tmp_path / "backup")
+    with open_authority(output / "authority") as authority:
+        key, member = generate_key().public_key(), Member("bank-a", Role.CLIENT)
+        issued = authority.signer.issue_certificate(key, member.role, member.name, (), timedelta(1), 2**62)
+        pem = issued.public_bytes(PEM).decode()
+        authority.add_issuance(Issuance(member=member, serial=2**62, certificate=pem, etcd_certificate=None))
+        authority.save_registry()
+    renew_certificates(output, ["bank-a"])
+    # Earlier releases revoked the next four numbers too.
+    assert get_certificate(output, "bank-a").serial_number == 2**62 + 1
+    assert list_refusals(output, "bank-a", revoke_members(backup, ["bank-a"])) == {True}
+
+
+def test_operator_bundle_names_a_member_from_its_revocation_to_its_readmission(output):
+    bundle = get_bundle_directory(output, "operator")
+    revoke_members(output, ["bank-a", "bank-b"])
+    assert read_revoked_names(bundle) == {"bank-a", "bank-b"}
+    replace_key(output, "bank-a", None)
+    assert read_revoked_names(bundle) == {"bank-b"}
 
 
 def test_coordinator_keeps_learned_revocations_without_its_state_directory(output):

@@ -6,7 +6,6 @@ import socket
 import time
 from datetime import timedelta
 
-import msgspec
 import pytest
 from aiohttp import web
 
@@ -15,7 +14,7 @@ from fallowmere.errors import FallowmereError
 from fallowmere.protocol.refusals import PROTOCOL_VERSION
 from fallowmere.provisioning import lifecycle
 from fallowmere.provisioning.preflight import run_preflight
-from fallowmere.provisioning.provision import get_bundle_directory, load_operator, provision
+from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.training.settings import compute_job_digest
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import HELLO_PATH
@@ -180,8 +179,8 @@ async def test_closed_silent_or_plaintext_port(directory, closed_port):
         assert await list_problems(directory, server.sockets[0].getsockname()[1]) == ["tls_failed"]
 
 
-async def test_undelivered_revocation_is_an_error(directory, closed_port):
+def test_undelivered_revocation_is_an_error(tmp_path, closed_port):
     run = create_run(coordinators=(CoordinatorConfig(name="coordinator-0", host=HOST, port=closed_port),))
-    operator = msgspec.structs.replace(load_operator(directory), run=run)
+    provision(run, tmp_path / "undelivered")
     with pytest.raises(FallowmereError, match="Running servers may still accept"):
-        await lifecycle.publish_revocations(operator, [1], timeout_seconds=0)
+        lifecycle.publish_revocations(tmp_path / "undelivered", timeout_seconds=0)

@@ -154,15 +154,14 @@ def test_revocation_covers_every_certificate_and_needs_a_new_key_to_undo(bundles
     serials.add(get_certificate(bundles / "bank-a").serial_number)
     run_provision("revoke", "out", "bank-a", "--offline")
     assert len(serials) == 2
-    serials |= {max(serials) + renewal_count for renewal_count in range(1, 5)}
-    (marker,) = load_node(bundles / "aggregator-0").revocations.serials - serials
-    assert marker not in {get_certificate(bundle).serial_number for bundle in bundles.iterdir()}
-    serials.add(marker)
+    (cutoff,) = load_node(bundles / "aggregator-0").revocations.serials - serials
+    assert cutoff not in {get_certificate(bundle).serial_number for bundle in bundles.iterdir()}
+    serials.add(cutoff)
     assert load_node(bundles / "aggregator-0").revocations.serials == serials
     assert "Skipped bank-a" in create_bundles()
     assert "needs a new key" in run_provision("renew", "out", "bank-a", exit_code=1)
     run_provision("rekey", "out", "bank-a")
-    assert get_certificate(bundles / "bank-a").serial_number not in serials
+    assert get_certificate(bundles / "bank-a").serial_number > cutoff
     load_context(load_node(bundles / "bank-a").credentials, server_side=False)
 
 

@@ -6,11 +6,18 @@ from contextlib import aclosing
 
 import pytest
 
+from fallowmere.config import load_node
+from fallowmere.coordinator.revocations import (
+    WAIT_REASON,
+    RevocationReport,
+    get_host_copy_path,
+    merge_reports,
+)
 from fallowmere.monitoring.observer import Observer
 from fallowmere.protocol.refusals import Reason
 from fallowmere.provisioning.lifecycle import renew_certificates, replace_key
-from fallowmere.provisioning.provision import get_bundle_directory
-from fallowmere.transport.identity import load_certificate
+from fallowmere.replication.witness import get_witness_path
+from fallowmere.serial_numbers import EPOCH_SECONDS, encode_cutoff, encode_serial
 from fallowmere.transport.revocations import encode_revocation_list
 from tests.support.deployment import run_command
 
@@ -25,9 +32,6 @@ async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_back
         replace_key(cluster.output_directory, revoked, None)
     else:
         renew_certificates(cluster.output_directory, [revoked])
-    serial = load_certificate(
-        get_bundle_directory(cluster.output_directory, revoked) / "certificate.pem"
-    ).serial_number
     await cluster.kill_members(revoked)
     cluster.copy_bundle(revoked, "*.pem")
     await cluster.wait_for_rounds(2)
@@ -35,11 +39,9 @@ async def test_revoke_covers_a_certificate_that_is_newer_than_the_operators_back
     await cluster.wait_for_contribution(revoked)
     cluster.output_directory = backup
     first_round = await cluster.revoke_member(revoked)
-    event = cluster.list_events(cluster.list_coordinators_by_term()[0], "certificates_revoked")[-1]
-    # The second is the serial number of the certificate's next renewal.
-    assert {serial, serial + 1} <= set(event["serials"])
     await cluster.wait_for_rounds(5)
     assert revoked not in {entry.bank for entry in cluster.list_contributions(first_round)}
+    assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
 
 
 async def test_revoke_covers_a_readmission_that_neither_the_backup_nor_a_server_has_seen(cluster, tmp_path):
@@ -48,14 +50,12 @@ async def test_revoke_covers_a_readmission_that_neither_the_backup_nor_a_server_
     await cluster.kill_members(bank)
     await cluster.revoke_member(bank)
     replace_key(cluster.output_directory, bank, None)
-    certificate = load_certificate(get_bundle_directory(cluster.output_directory, bank) / "certificate.pem")
+    cluster.copy_bundle(bank, "*.pem")
     cluster.output_directory = backup
     await cluster.revoke_member(bank)
-    assert any(
-        certificate.serial_number in event["serials"]
-        for name in cluster.coordinator_names
-        for event in cluster.list_events(name, "certificates_revoked")
-    )
+    for server in (cluster.list_coordinators_by_term()[0], "root"):
+        await cluster.wait_for_rounds(1)
+        assert await cluster.get_refusal(bank, server) is Reason.CERTIFICATE_REVOKED
     replace_key(backup, bank, None)
     cluster.copy_bundle(bank, "*.pem")
     await cluster.wait_for_rounds(2)
@@ -63,7 +63,26 @@ async def test_revoke_covers_a_readmission_that_neither_the_backup_nor_a_server_
     await cluster.wait_for_contribution(bank)
 
 
+def remove_host_files(cluster, names):
+    """Make the machines of the coordinators `names` new ones, apart from bundle and state directory."""
+    for name in names:
+        get_host_copy_path(load_node(cluster.get_bundle(name))).unlink()
+        get_witness_path(cluster.get_state_directory(name)).unlink(missing_ok=True)
+
+
+def count_terms(cluster):
+    return sum(len(cluster.list_events(name, "term_started")) for name in cluster.coordinator_names)
+
+
+async def publish_revocations(output_directory):
+    arguments = "provision", "publish-revocations", output_directory, "--timeout", 200
+    exit_code, output = await run_command(*arguments)
+    assert exit_code == 0, output
+
+
 async def restore_before_revocation(cluster, tmp_path, revoked, informed_role):
+    """Leave all servers stopped, with coordinators from a backup that precedes the revocation."""
+    await asyncio.to_thread(shutil.copytree, cluster.output_directory, tmp_path / "backup" / "consortium")
     coordinators = cluster.coordinator_names
     await cluster.kill_members(*cluster.banks, *cluster.server_roles)
     for name in coordinators:
@@ -88,27 +107,70 @@ async def restore_before_revocation(cluster, tmp_path, revoked, informed_role):
         )
         if informed_role != "previous leader":
             (cluster.get_bundle(name) / "revoked.json").write_bytes(encode_revocation_list([]))
-    term_count = sum(len(cluster.list_events(name, "term_started")) for name in coordinators)
-    cluster.start_members(*cluster.server_roles)
-    await cluster.wait_until(
-        lambda: sum(len(cluster.list_events(name, "term_started")) for name in coordinators) > term_count
-    )
-    await cluster.wait_until(cluster.are_replicas_serving)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no server reads the authority")
-async def test_restore_keeps_a_revocation_that_only_the_authority_knows(cluster, tmp_path):
+@pytest.mark.parametrize("new_machine_count", [0, 1])
+async def test_restore_keeps_a_revocation_that_only_host_copies_have(cluster, tmp_path, new_machine_count):
     revoked, *others = cluster.banks
     await restore_before_revocation(cluster, tmp_path, revoked, "operator")
-    cluster.start_members(*others)
+    remove_host_files(cluster, cluster.coordinator_names[:new_machine_count])
+    cluster.start_members(*cluster.server_roles, *others)
     await cluster.wait_for_rounds(1)
     assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
+
+
+async def test_restore_on_new_machines_admits_nobody_until_the_authority_publishes(cluster, tmp_path):
+    revoked, *others = cluster.banks
+    await restore_before_revocation(cluster, tmp_path, revoked, "operator")
+    remove_host_files(cluster, cluster.coordinator_names)
+    term_count = count_terms(cluster)
+    cluster.start_members(*cluster.server_roles, *others)
+    await cluster.wait_until(
+        lambda: all(
+            WAIT_REASON in [event["reason"] for event in cluster.list_events(name, "gate_waiting")]
+            for name in cluster.coordinator_names
+        )
+    )
+    assert await cluster.get_refusal(revoked, "root") is Reason.UNAVAILABLE
+    async with aclosing(Observer(cluster.output_directory)) as observer:
+        assert WAIT_REASON in repr(await observer.fetch_observation())
+    assert count_terms(cluster) == term_count
+    await publish_revocations(cluster.output_directory)
+    await cluster.wait_for_rounds(1)
+    assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
+
+
+async def test_power_loss_resumes_by_itself_even_without_the_host_copies(cluster):
+    revoked = cluster.banks[0]
+    await cluster.kill_members(revoked)
+    await cluster.revoke_member(revoked)
+    await cluster.kill_members(*cluster.server_roles)
+    remove_host_files(cluster, cluster.coordinator_names)
+    cluster.start_members(*cluster.server_roles)
+    await cluster.wait_for_rounds(2)
+    assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
+
+
+def test_report_of_a_revoked_coordinator_is_neither_counted_nor_adopted():
+    certificate_serials = {name: encode_serial(name, EPOCH_SECONDS) for name in "abc"}
+    cutoff = encode_cutoff("c", EPOCH_SECONDS + 1)
+    reports = {
+        "a": RevocationReport(frozenset({1}), is_complete=False),
+        "b": RevocationReport(frozenset({cutoff}), is_complete=True),
+        "c": RevocationReport(frozenset({2}), is_complete=True),
+    }
+    assert merge_reports(reports, certificate_serials, required_count=2) is None
+    assert merge_reports(reports, certificate_serials, required_count=1) == {1, cutoff}
 
 
 @pytest.mark.parametrize("informed_role", ["aggregator", "follower", "previous leader"])
 async def test_restore_keeps_a_revocation_that_one_server_knows(cluster, tmp_path, informed_role):
     revoked, *others = cluster.banks
     await restore_before_revocation(cluster, tmp_path, revoked, informed_role)
+    remove_host_files(cluster, cluster.coordinator_names)
+    cluster.start_members(*cluster.server_roles)
+    await publish_revocations(tmp_path / "backup" / "consortium")
+    await cluster.wait_until(cluster.are_replicas_serving)
     if informed_role == "follower":
         follower = cluster.list_coordinators_by_term()[-1]
         await cluster.stop_process(follower)

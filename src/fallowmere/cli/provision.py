@@ -26,6 +26,9 @@ _days_option = click.option(
     callback=lambda context, parameter, days: timedelta(days=days),
     help="Validity period of the new certificates.",
 )
+_timeout_option = click.option(
+    "--timeout", type=click.FloatRange(min=0), default=30.0, show_default=True, help="In seconds."
+)
 
 
 class _CreateByDefaultGroup(click.Group):
@@ -138,12 +141,20 @@ def replace_key(directory: Path, name: str, request: Path | None, lifetime: time
 @click.argument("directory", type=EXISTING_DIRECTORY)
 @click.argument("names", nargs=-1, required=True)
 @click.option("--offline", is_flag=True, help="No run is in progress: only update the bundles.")
-@click.option("--timeout", type=click.FloatRange(min=0), default=30.0, show_default=True, help="In seconds.")
+@_timeout_option
 def revoke_members(directory: Path, names: tuple[str, ...], offline: bool, timeout: float) -> None:
     """Revoke every certificate of NAMES, and tell the running cluster."""
+    lifecycle.revoke_members(directory, names)
     if offline:
-        lifecycle.revoke_members(directory, names)
         click.echo("Revoked. Copy revoked.json from each bundle before its holder starts.")
         return
-    leader = lifecycle.revoke_running_members(directory, names, timeout)
+    leader = lifecycle.publish_revocations(directory, timeout)
     click.echo(f"Revoked {', '.join(names)}; recorded by {leader}.")
+
+
+@command.command("publish-revocations")
+@click.argument("directory", type=EXISTING_DIRECTORY)
+@_timeout_option
+def publish_revocations(directory: Path, timeout: float) -> None:
+    """Send all revocations to the coordinators. Those restored on new machines wait for this."""
+    click.echo(f"Published the revocations; recorded by {lifecycle.publish_revocations(directory, timeout)}.")

@@ -7,8 +7,9 @@ from aiohttp import web
 
 from fallowmere.coordinator.election import Election
 from fallowmere.coordinator.epoch import EpochRunner
+from fallowmere.coordinator.revocations import RevocationRecovery
 from fallowmere.events import log_event
-from fallowmere.protocol.messages import Report, Revocation
+from fallowmere.protocol.messages import Report
 from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.replication.leadership import LeadershipLostError
@@ -24,6 +25,8 @@ from fallowmere.transport.link import (
     exchange_messages,
     receive_message,
 )
+from fallowmere.transport.revocation_requests import Revocation
+from fallowmere.transport.revocations import AUTHORITY_DELEGATE_NAME
 from fallowmere.transport.routes import MAX_SERVER_MESSAGE_BYTES
 from fallowmere.transport.server import get_peer, read_body, send_blob
 from fallowmere.transport.signatures import verify_signer
@@ -82,11 +85,16 @@ async def handle_commit_request(replica: Replica, request: web.Request) -> web.R
     return web.json_response(body=encode_record(await replica.get_record(int(request.match_info["round"]))))
 
 
-async def handle_revocation(election: Election, replica: Replica, request: web.Request) -> web.Response:
+async def handle_revocation(
+    election: Election, replica: Replica, recovery: RevocationRecovery, request: web.Request
+) -> web.Response:
     """Answer once the revocation is durable."""
     peer = get_peer(request, Role.OPERATOR, Role.COORDINATOR, Role.AGGREGATOR)
     node = election.node
     body = await read_body(request, MAX_SERVER_MESSAGE_BYTES)
+    if recovery.is_waiting and peer.name == AUTHORITY_DELEGATE_NAME:
+        # Unlike the operator's own certificate, the delegate's cannot be one whose revocation was lost.
+        recovery.accept_complete_list(_decode_serials(body, peer.role, node.credentials))
     if node.revocations.is_current:
         # A replica that is cut off may have missed the revocation of `peer`.
         is_current = await replica.wait_for_majority(REVOCATION_WAIT_SECONDS)
@@ -115,10 +123,10 @@ async def handle_revocation(election: Election, replica: Replica, request: web.R
     return web.Response(status=web.HTTPNoContent.status_code)
 
 
-async def handle_revocations_request(election: Election, request: web.Request) -> web.Response:
+async def handle_revocations_request(recovery: RevocationRecovery, request: web.Request) -> web.Response:
     """Answer with the revoked serial numbers that this replica knows."""
-    get_peer(request, Role.OPERATOR)
-    return web.json_response(body=msgspec.json.encode(Revocation(tuple(election.node.revocations.serials))))
+    get_peer(request, Role.OPERATOR, Role.COORDINATOR)
+    return web.json_response(body=msgspec.json.encode(recovery.get_report()))
 
 
 def _decode_serials(body: bytearray, sender_role: Role, credentials: Credentials) -> frozenset[int]:

@@ -3,7 +3,6 @@
 from contextlib import AsyncExitStack
 from functools import partial
 
-import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -20,17 +19,16 @@ from fallowmere.coordinator.handlers import (
 )
 from fallowmere.coordinator.proofs import add_proof_route
 from fallowmere.coordinator.replica_set import ReplicaSetBinding, add_replica_set_route, wait_for_replica_set
+from fallowmere.coordinator.revocations import RevocationRecovery
 from fallowmere.coordinator.status import CoordinatorStatus, list_coordinator_metrics
 from fallowmere.events import log_event, open_event_log
 from fallowmere.files import lock_directory
 from fallowmere.memory import tune_server_memory
-from fallowmere.protocol.messages import Revocation
 from fallowmere.replication.environment import create_replica
 from fallowmere.replication.peer_http import add_peer_routes
 from fallowmere.training.state_deltas import compact_chain
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
-from fallowmere.transport.revocation_requests import send_revocations
 from fallowmere.transport.routes import BLOB_ROUTE, COMMIT_ROUTE, LINK_PATH, REVOCATIONS_PATH
 from fallowmere.transport.server import add_hello_route, serve
 from fallowmere.transport.telemetry import Telemetry
@@ -63,7 +61,8 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = create_replica(node, compact_chain, force_recovery)
         election = Election(node, policy, replica, session)
-        telemetry = Telemetry(partial(_get_status, election, replica_set), list_coordinator_metrics)
+        recovery = RevocationRecovery(node, force_recovery)
+        telemetry = Telemetry(partial(_get_status, election, replica_set, recovery), list_coordinator_metrics)
 
         app = web.Application()
         add_hello_route(app, node.role, node.name, policy.job)
@@ -74,8 +73,8 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         app.router.add_get(LINK_PATH, partial(handle_link, election))
         app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, replica))
         app.router.add_get(COMMIT_ROUTE, partial(handle_commit_request, replica))
-        app.router.add_get(REVOCATIONS_PATH, partial(handle_revocations_request, election))
-        app.router.add_post(REVOCATIONS_PATH, partial(handle_revocation, election, replica))
+        app.router.add_get(REVOCATIONS_PATH, partial(handle_revocations_request, recovery))
+        app.router.add_post(REVOCATIONS_PATH, partial(handle_revocation, election, replica, recovery))
         await stack.enter_async_context(
             serve(
                 app,
@@ -87,22 +86,15 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         )
         await wait_for_replica_set(node, replica_set)
         async with open_task_group() as group:
-            group.create_task(replica.run())
+            group.create_task(recovery.run_replica(replica))
             group.create_task(election.run())
             group.create_task(election.stored_run.check_when_serving())
             group.create_task(telemetry.watch_event_loop())
-            group.create_task(_report_revocations(node))
 
 
-def _get_status(election: Election, replica_set: ReplicaSetBinding) -> CoordinatorStatus:
+def _get_status(
+    election: Election, replica_set: ReplicaSetBinding, recovery: RevocationRecovery
+) -> CoordinatorStatus:
     status = election.get_status()
-    wait_reason = replica_set.wait_reason or status.replica.wait_reason
+    wait_reason = replica_set.wait_reason or recovery.wait_reason or status.replica.wait_reason
     return replace(status, replica=replace(status.replica, wait_reason=wait_reason))
-
-
-async def _report_revocations(node: NodeConfig) -> None:
-    """Tell the leader the revocations in the bundle and state of `node`, which a restore may have lost."""
-    if serials := tuple(node.revocations.serials):
-        urls = {coordinator.name: coordinator.url for coordinator in node.run.coordinators}
-        async with create_session(node.credentials, Role.COORDINATOR) as session:
-            await send_revocations(session, urls, msgspec.json.encode(Revocation(serials)), {})

@@ -1,6 +1,6 @@
 """The operator's certificate authorities and the registry of all that they issued."""
 
-import secrets
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import timedelta
@@ -14,16 +14,17 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 from fallowmere.config import OPERATOR_NAME, RunConfig
 from fallowmere.errors import InputError
 from fallowmere.files import lock_directory, write_atomically
-from fallowmere.hashing import compute_digest
-from fallowmere.provisioning.certificates import MAX_SERIAL, PEM, Signer, get_renewal_serial
+from fallowmere.provisioning.certificates import PEM, Signer
+from fallowmere.serial_numbers import (
+    EPOCH_SECONDS,
+    encode_cutoff,
+    encode_serial,
+    get_cutoff,
+    is_revoked,
+)
 from fallowmere.transport.identity import Role
 
 REGISTRY_FILE_NAME = "registry.json"
-# A revocation also covers this many renewals or new keys, which a registry from a backup may lack.
-UNREGISTERED_RENEWAL_COUNT = 4
-# Each revocation includes a marker: a random serial number whose remainder identifies the member. A
-# readmission gets the number after it, so any copy of the revocation list suffices to revoke that too.
-_MARKER_MODULUS = 2**39
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -91,7 +92,7 @@ class Authority:
                 raise InputError(f"cannot read {self._path}: {error}") from error
         self.departed_serials = registry.departed_serials
         self._issuances = registry.issuances
-        # Revoked certificates that are newer than the backup from which the registry was restored.
+        # Cutoffs, and revoked certificates that the registry lacks because it was restored from a backup.
         self._other_revoked_serials = registry.other_revoked_serials
 
     def get_valid_issuances(self) -> dict[str, Issuance]:
@@ -116,14 +117,14 @@ class Authority:
         if any(past.is_revoked and past.parse_certificate().public_key() == key for past in history):
             raise InputError(f"this key of {member.name} was revoked; a new certificate needs a new key")
         hosts = (member.host,) if member.host else ()
-        serials = iter(self._choose_serials(member.name))
+        serials = self._choose_serials(member.name, key)
         certificate = self.signer.issue_certificate(
-            key, member.role, member.name, hosts, lifetime, next(serials, None)
+            key, member.role, member.name, hosts, lifetime, serials[0]
         )
         etcd_certificate = None
         if member.role is Role.COORDINATOR:
             etcd_certificate = self.etcd_signer.issue_certificate(
-                key, member.role, member.name, hosts, lifetime, next(serials, None)
+                key, member.role, member.name, hosts, lifetime, serials[-1]
             )
         issuance = Issuance(
             member=member,
@@ -135,31 +136,18 @@ class Authority:
         )
         self.add_issuance(issuance)
 
-    def revoke_certificates(self, name: str, unregistered_serials: Iterable[int] = ()) -> None:
-        """Revoke every certificate of `name`, its `unregistered_serials`, and the next renewals of each."""
-        serials = [serial for issuance in self.get_issuances(name) for serial in issuance.list_serials()]
-        self.revoke_serials(
-            get_renewal_serial(serial, renewal_count)
-            for serial in (*serials, *unregistered_serials)
-            for renewal_count in range(UNREGISTERED_RENEWAL_COUNT + 1)
-        )
-
-    def revoke_readmissions(self, name: str, revoked_serials: Iterable[int]) -> None:
-        """Revoke every certificate of `name`, and those that follow its markers in `revoked_serials`."""
-        self.revoke_certificates(name, _list_readmission_serials(name, revoked_serials))
-
     def revoke_member(self, name: str) -> None:
-        """Revoke every certificate that `name` may have, and add a marker for its next readmission."""
-        self.revoke_readmissions(name, self._other_revoked_serials)
-        quotient = 1 + secrets.randbelow(MAX_SERIAL // _MARKER_MODULUS)
-        self.revoke_serials([quotient * _MARKER_MODULUS + _compute_marker_remainder(name)])
+        """Revoke every key that has been certified for `name`, whether or not the registry has it."""
+        self.revoke_serials([max(encode_cutoff(name, _get_time()), self._get_latest_serial(name))])
 
     def revoke_serials(self, serials: Iterable[int]) -> None:
-        """Mark the certificates `serials` as revoked, whether or not the registry has them."""
+        """Mark the certificates that `serials` covers as revoked, whether or not the registry has them."""
         serials = self._other_revoked_serials.union(serials)
         for name, history in self._issuances.items():
             self._issuances[name] = [
-                msgspec.structs.replace(entry, is_revoked=True) if entry.serial in serials else entry
+                msgspec.structs.replace(entry, is_revoked=True)
+                if is_revoked(name, entry.serial, serials)
+                else entry
                 for entry in history
             ]
         self._other_revoked_serials = serials.difference(self._list_registered_revoked_serials())
@@ -175,16 +163,22 @@ class Authority:
             self._path, msgspec.json.format(msgspec.json.encode(registry, order="deterministic"))
         )
 
-    def _choose_serials(self, name: str) -> list[int]:
-        """Return the serial numbers for the next certificates of `name`, or none if they must be random."""
+    def _choose_serials(self, name: str, key: CertificatePublicKeyTypes) -> list[int]:
+        """Return the serial numbers for the next certificate of `name`, and last for that for etcd."""
         history = self.get_issuances(name)
-        if history and not history[-1].is_revoked:
-            return list(map(get_renewal_serial, history[-1].list_serials()))
-        # The two authorities may both use one number.
-        for serial in _list_readmission_serials(name, self._other_revoked_serials):
-            if serial not in self.list_revoked_serials():
-                return [serial, serial]
-        return []
+        if history and history[-1].parse_certificate().public_key() == key:
+            # A renewal stays below a cutoff that a restored registry lacks.
+            return [serial + 1 for serial in history[-1].list_serials()]
+        latest_serial = self._get_latest_serial(name)
+        if encode_serial(name, _get_time()) <= latest_serial:
+            # A number that is ahead of the clock would escape a revocation by a restored registry.
+            time.sleep(1 - time.time() % 1)
+        return [max(encode_serial(name, _get_time()), latest_serial + 1)]
+
+    def _get_latest_serial(self, name: str) -> int:
+        """Return the highest certificate or cutoff of `name`. It is ahead of a clock that was set back."""
+        cutoff = get_cutoff(name, self._other_revoked_serials)
+        return max([cutoff, *(issuance.serial for issuance in self.get_issuances(name))])
 
     def _list_registered_revoked_serials(self) -> list[int]:
         return [
@@ -192,13 +186,10 @@ class Authority:
         ]
 
 
-def _compute_marker_remainder(name: str) -> int:
-    return int(compute_digest(name.encode()), 16) % _MARKER_MODULUS
-
-
-def _list_readmission_serials(name: str, revoked_serials: Iterable[int]) -> list[int]:
-    remainder = _compute_marker_remainder(name)
-    return [get_renewal_serial(serial) for serial in revoked_serials if serial % _MARKER_MODULUS == remainder]
+def _get_time() -> float:
+    if (now := time.time()) < EPOCH_SECONDS:
+        raise InputError(f"this machine's clock shows {time.ctime(now)}; set it before changing certificates")
+    return now
 
 
 @contextmanager

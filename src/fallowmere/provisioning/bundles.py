@@ -28,6 +28,7 @@ from fallowmere.toml_files import encode_toml
 from fallowmere.transport.identity import Role, load_certificate
 from fallowmere.transport.revocations import encode_revocation_list, read_revocation_list
 
+REVOKED_NAMES_FILE_NAME = "revoked-names.json"
 _SETTING_EXAMPLES = {
     Role.COORDINATOR: '# listen_host = "0.0.0.0"\n# etcd_path = "/usr/bin/etcd"\n',
     Role.AGGREGATOR: '# listen_host = "0.0.0.0"\n',
@@ -50,6 +51,15 @@ def write_bundles(directory: Path, authority: Authority, run: RunConfig) -> None
             _write_bundle(directory / member.name, issuances[member.name], files_by_role[member.role])
         elif member.role is Role.OPERATOR and (directory / member.name).is_dir():
             _update_file(directory / member.name / RUN_FILE_NAME, files_by_role[member.role][RUN_FILE_NAME])
+
+
+def read_revoked_names(operator_bundle: Path) -> frozenset[str]:
+    """Return the members that are revoked and not readmitted. An earlier release's bundle lists none."""
+    path = operator_bundle / REVOKED_NAMES_FILE_NAME
+    try:
+        return msgspec.json.decode(_read_file(path) or b"[]", type=frozenset[str])
+    except msgspec.DecodeError as error:
+        raise InputError(f"cannot load {path}: {error}") from error
 
 
 def update_registry(directory: Path, authority: Authority) -> None:
@@ -100,7 +110,12 @@ def _create_role_files(authority: Authority, run: RunConfig) -> dict[Role, dict[
     }
     for role, files in files_by_role.items():
         files[f"fallowmere-{role}.service"] = format_unit(role, run).encode()
-    return files_by_role | {Role.OPERATOR: common}
+    revoked_names = {entry.member.name for entry in authority.list_issuances()} - set(
+        authority.get_valid_issuances()
+    )
+    return files_by_role | {
+        Role.OPERATOR: common | {REVOKED_NAMES_FILE_NAME: msgspec.json.encode(sorted(revoked_names))}
+    }
 
 
 def _write_bundle(directory: Path, issuance: Issuance, role_files: dict[str, bytes]) -> None:

@@ -1,6 +1,5 @@
 """P-256 keys, X.509 certificates and signing requests."""
 
-import secrets
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -23,18 +22,11 @@ AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 # A new certificate is valid at once on machines whose clock is behind by up to this much.
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 MIN_RSA_BITS = 2048
-# Serial numbers travel as signed 64-bit integers.
-MAX_SERIAL = 2**63 - 1
 
 
 def generate_key() -> ec.EllipticCurvePrivateKey:
     """Return a new P-256 key."""
     return ec.generate_private_key(ec.SECP256R1())
-
-
-def get_renewal_serial(serial: int, renewal_count: int = 1) -> int:
-    """Return the serial number that the certificate `serial` has after `renewal_count` renewals."""
-    return (serial + renewal_count - 1) % MAX_SERIAL + 1
 
 
 def write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
@@ -111,9 +103,9 @@ class Signer:
         name: str,
         hosts: tuple[str, ...],
         lifetime: timedelta,
-        serial: int | None = None,
+        serial: int,
     ) -> x509.Certificate:
-        """Certify `key` for `lifetime`, under `serial` or a random one. A server needs `hosts`."""
+        """Certify `key` for `lifetime`, under `serial`. A server needs `hosts`."""
         not_after = min(datetime.now(UTC) + lifetime, self.certificate.not_valid_after_utc)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         builder = _start_certificate(
@@ -150,14 +142,14 @@ def _start_certificate(
     issuer: x509.Name,
     key: CertificatePublicKeyTypes,
     not_after: datetime,
-    serial: int | None = None,
+    serial: int,
 ) -> x509.CertificateBuilder:
     return (
         x509.CertificateBuilder(
             issuer_name=issuer,
             subject_name=subject,
             public_key=key,
-            serial_number=serial or 1 + secrets.randbelow(MAX_SERIAL),
+            serial_number=serial,
         )
         .not_valid_before(datetime.now(UTC) - CLOCK_SKEW_ALLOWANCE)
         .not_valid_after(not_after)
@@ -177,8 +169,9 @@ def _create_authority_certificate(key: ec.EllipticCurvePrivateKey, name: str) ->
         encipher_only=False,
         decipher_only=False,
     )
+    not_after = datetime.now(UTC) + AUTHORITY_LIFETIME
     return (
-        _start_certificate(subject, subject, key.public_key(), datetime.now(UTC) + AUTHORITY_LIFETIME)
+        _start_certificate(subject, subject, key.public_key(), not_after, x509.random_serial_number())
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(key_usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)

@@ -1,32 +1,27 @@
 """Signing requests, renewal and revocation."""
 
 import asyncio
-from collections import defaultdict
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Annotated
 
-import aiohttp
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 
 from fallowmere.config import (
     CATEGORY_KEY_FILE_NAME,
-    OPERATOR_NAME,
+    REVOCATIONS_FILE_NAME,
     NodeConfig,
     RunConfig,
-    ServerConfig,
     get_credentials,
     validate_bank_name,
 )
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.files import write_atomically
-from fallowmere.protocol.messages import Revocation
-from fallowmere.protocol.refusals import RefusalError
 from fallowmere.provisioning.authority import (
     REGISTRY_FILE_NAME,
     Authority,
@@ -38,7 +33,6 @@ from fallowmere.provisioning.bundles import update_registry, write_bundles
 from fallowmere.provisioning.category_keys import supply_category_key
 from fallowmere.provisioning.certificates import (
     CLOCK_SKEW_ALLOWANCE,
-    MAX_SERIAL,
     PEM,
     create_signing_request,
     generate_key,
@@ -53,18 +47,14 @@ from fallowmere.provisioning.provision import (
     get_bundle_directory,
     load_operator,
 )
-from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
+from fallowmere.serial_numbers import encode_serial
+from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
-from fallowmere.transport.revocation_requests import send_revocations
-from fallowmere.transport.routes import CERTIFICATES_PATH, REVOCATIONS_PATH
+from fallowmere.transport.revocation_requests import Revocation, send_revocations
+from fallowmere.transport.revocations import AUTHORITY_DELEGATE_NAME, encode_revocation_list
 
 REQUEST_SUFFIX = ".csr"
-QUERY_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
 MIN_PUBLISH_SECONDS = 2.0
-# No member can have this name.
-_SUBSTITUTE_NAME = "operator (revoke)"
-
-_Serial = Annotated[int, msgspec.Meta(ge=1, le=MAX_SERIAL)]
 
 
 def write_signing_request(name: str, bundle_directory: Path) -> Path:
@@ -139,11 +129,40 @@ def revoke_members(output_directory: Path, names: Sequence[str]) -> list[int]:
         return authority.list_revoked_serials()
 
 
-async def publish_revocations(operator: NodeConfig, serials: Sequence[int], timeout_seconds: float) -> str:
-    """Have the leading coordinator durably record `serials`, and return its name."""
-    urls = {coordinator.name: coordinator.url for coordinator in operator.run.coordinators}
+def publish_revocations(output_directory: Path, timeout_seconds: float) -> str:
+    """Send the authority's revocation list to the coordinators, and return the leader that recorded it.
+
+    Restored coordinators take it as complete, and start.
+    """
+    with _update_authority(output_directory, ()) as (authority, _):
+        serials = authority.list_revoked_serials()
+    with TemporaryDirectory() as directory_name:
+        delegate = _create_delegate(load_operator(output_directory), authority, Path(directory_name))
+        return asyncio.run(_send_until_recorded(delegate, serials, timeout_seconds))
+
+
+def _create_delegate(operator: NodeConfig, authority: Authority, bundle_directory: Path) -> NodeConfig:
+    """Return `operator` with a key and a short-lived, unregistered certificate in `bundle_directory`.
+
+    The operator's own certificate may be among the revoked ones.
+    """
+    name, key, credentials = AUTHORITY_DELEGATE_NAME, generate_key(), get_credentials(bundle_directory)
+    certificate = authority.signer.issue_certificate(
+        key.public_key(), Role.OPERATOR, name, (), CLOCK_SKEW_ALLOWANCE, encode_serial(name, time.time())
+    )
+    write_key(credentials.key_path, key)
+    write_atomically(credentials.certificate_path, certificate.public_bytes(PEM))
+    write_atomically(credentials.ca_path, authority.signer.certificate.public_bytes(PEM))
+    # A revoked coordinator must not be able to answer as the leader.
+    revocation_list = encode_revocation_list(authority.list_revoked_serials())
+    write_atomically(bundle_directory / REVOCATIONS_FILE_NAME, revocation_list)
+    return msgspec.structs.replace(operator, name=name, bundle_directory=bundle_directory)
+
+
+async def _send_until_recorded(delegate: NodeConfig, serials: Sequence[int], timeout_seconds: float) -> str:
+    urls = {coordinator.name: coordinator.url for coordinator in delegate.run.coordinators}
     failures = dict.fromkeys(urls, "no answer within the timeout")
-    async with create_session(operator.credentials, Role.COORDINATOR, operator.proxy) as session:
+    async with create_session(delegate.credentials, Role.COORDINATOR, delegate.proxy) as session:
         with suppress(TimeoutError):
             async with asyncio.timeout(max(timeout_seconds, MIN_PUBLISH_SECONDS)):
                 return await send_revocations(
@@ -155,95 +174,6 @@ async def publish_revocations(operator: NodeConfig, serials: Sequence[int], time
         "Running servers may still accept the certificates, and a revoked coordinator may "
         f"already count as down. Run this command again.{causes}"
     )
-
-
-def revoke_running_members(output_directory: Path, names: Sequence[str], timeout_seconds: float) -> str:
-    """Revoke `names` in the registry and in the running cluster, and return the leader that recorded it.
-
-    This includes certificates that a restored registry lacks, if a server knows of them.
-    """
-    serials = revoke_members(output_directory, names)
-    operator = load_operator(output_directory)
-    if OPERATOR_NAME not in names:
-        return _revoke_at_servers(output_directory, operator, names, serials, timeout_seconds)
-    # Servers close the connections of a revoked certificate, so it could not receive the confirmation.
-    with TemporaryDirectory() as directory_name:
-        substitute = _create_substitute_operator(output_directory, operator, Path(directory_name))
-        return _revoke_at_servers(output_directory, substitute, names, serials, timeout_seconds)
-
-
-def _create_substitute_operator(
-    output_directory: Path, operator: NodeConfig, bundle_directory: Path
-) -> NodeConfig:
-    """Return `operator` with a key and a short-lived, unregistered certificate in `bundle_directory`."""
-    key, credentials = generate_key(), get_credentials(bundle_directory)
-    with open_authority(output_directory / AUTHORITY_DIRECTORY_NAME) as authority:
-        certificate = authority.signer.issue_certificate(
-            key.public_key(), Role.OPERATOR, _SUBSTITUTE_NAME, (), CLOCK_SKEW_ALLOWANCE
-        )
-    write_key(credentials.key_path, key)
-    write_atomically(credentials.certificate_path, certificate.public_bytes(PEM))
-    write_atomically(credentials.ca_path, authority.signer.certificate.public_bytes(PEM))
-    return msgspec.structs.replace(operator, name=_SUBSTITUTE_NAME, bundle_directory=bundle_directory)
-
-
-def _revoke_at_servers(
-    output_directory: Path,
-    operator: NodeConfig,
-    names: Sequence[str],
-    serials: list[int],
-    timeout_seconds: float,
-) -> str:
-    """Publish `serials`, and then the unregistered certificates of `names` of which a server knows."""
-    leader = asyncio.run(publish_revocations(operator, serials, timeout_seconds))
-    presented_serials, recorded_serials = asyncio.run(_fetch_serials(operator))
-    presented_serials.pop(_SUBSTITUTE_NAME, None)
-    with _update_authority(output_directory, names) as (authority, _):
-        known_serials = {
-            *authority.list_revoked_serials(),
-            *(entry.serial for entry in authority.list_issuances()),
-        }
-        unknown_serials = {name: entries - known_serials for name, entries in presented_serials.items()}
-        for name in names:
-            authority.revoke_certificates(name, presented_serials.get(name, ()))
-            authority.revoke_readmissions(name, recorded_serials - known_serials)
-        all_serials = authority.list_revoked_serials()
-    if all_serials != serials:
-        leader = asyncio.run(publish_revocations(operator, all_serials, timeout_seconds))
-    absent_names = [name for name in names if name not in presented_serials]
-    if absent_names and any(unknown_serials.values()):
-        raise FallowmereError(
-            f"members use certificates that are newer than {REGISTRY_FILE_NAME}, and no running server has "
-            f"seen that of {', '.join(absent_names)}, which may therefore still be valid. Restore the latest "
-            "backup of the authority, or run this command again once the member has connected."
-        )
-    return leader
-
-
-async def _fetch_serials(operator: NodeConfig) -> tuple[dict[str, set[int]], set[int]]:
-    """Return the certificates that each member has presented to an answering server, and the revoked ones."""
-    serials_by_name: defaultdict[str, set[int]] = defaultdict(set)
-    revoked_serials: set[int] = set()
-
-    async def add_serials(server: ServerConfig) -> None:
-        role = Role.COORDINATOR if server in operator.run.coordinators else Role.AGGREGATOR
-        with suppress(RefusalError, msgspec.DecodeError, *CONNECTION_ERRORS):
-            async with create_session(operator.credentials, role, operator.proxy) as session:
-                body = await _fetch_body(session, server.url + CERTIFICATES_PATH)
-                for name, serials in msgspec.json.decode(body, type=dict[str, set[_Serial]]).items():
-                    serials_by_name[name] |= serials
-                if role is Role.COORDINATOR:
-                    body = await _fetch_body(session, server.url + REVOCATIONS_PATH)
-                    revoked_serials.update(msgspec.json.decode(body, type=Revocation).serials)
-
-    await asyncio.gather(*map(add_serials, operator.run.servers))
-    return dict(serials_by_name), revoked_serials
-
-
-async def _fetch_body(session: aiohttp.ClientSession, url: str) -> bytes:
-    async with session.get(url, timeout=QUERY_TIMEOUT) as response:
-        await raise_for_refusal(response)
-        return await response.read()
 
 
 def _get_member(authority: Authority, run: RunConfig, name: str) -> Member:

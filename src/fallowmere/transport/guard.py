@@ -12,7 +12,7 @@ from fallowmere.events import log_event
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, Reason, RefusalError
 from fallowmere.transport.identity import Identity, Role
 from fallowmere.transport.listener import Connection, Listener
-from fallowmere.transport.revocations import Revocations
+from fallowmere.transport.revocations import AUTHORITY_DELEGATE_NAME, Revocations
 from fallowmere.transport.routes import HELLO_PATH, METRICS_PATH, SESSION_PATH, STATUS_PATH, WAIT_PARAMETER
 from fallowmere.transport.wire import (
     REFUSAL_CONTENT_TYPE,
@@ -147,7 +147,7 @@ def _is_startup_request(peer: Identity, request: web.BaseRequest) -> bool:
     """Return whether `request` serves to learn the revocations, to wait for them, or to diagnose the wait."""
     is_diagnosis = peer.role is Role.OPERATOR and request.path in (HELLO_PATH, STATUS_PATH, METRICS_PATH)
     is_waiting = request.path == SESSION_PATH and WAIT_PARAMETER in request.query
-    return is_diagnosis or is_waiting or peer.role is Role.COORDINATOR
+    return is_diagnosis or is_waiting or peer.role is Role.COORDINATOR or peer.name == AUTHORITY_DELEGATE_NAME
 
 
 def _check_version(request: web.BaseRequest) -> None:

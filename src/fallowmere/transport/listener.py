@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable
 from functools import cached_property
 
@@ -75,7 +75,6 @@ class Listener:
     to `on_bytes_received`, and its connections displace none of a valid certificate.
 
     Attributes:
-        serials_by_name: The certificates that each member has presented.
     """
 
     def __init__(
@@ -86,7 +85,6 @@ class Listener:
         on_bytes_received: ByteObserver | None,
     ) -> None:
         self.connections: dict[web.RequestHandler, Connection] = {}
-        self.serials_by_name: defaultdict[str, set[int]] = defaultdict(set)
         self._socket = listening_socket
         self._context = context
         self._revocations = revocations
@@ -152,7 +150,7 @@ class Listener:
             if transport is not None:
                 transport.abort()
             return
-        self.serials_by_name[peer.name].add(peer.serial)
+        self._revocations.record_peer(peer.name, peer.serial)
         connection.start_reporting(transport)
         if peer.role is Role.CLIENT:
             self._limit_connections(connection)

@@ -2,8 +2,10 @@
 
 import asyncio
 from collections.abc import Mapping
+from typing import Annotated
 
 import aiohttp
+from msgspec import Meta, Struct
 
 from fallowmere.concurrency import open_task_group
 from fallowmere.protocol.refusals import RefusalError
@@ -14,6 +16,12 @@ from fallowmere.transport.routes import REVOCATIONS_PATH
 
 # The leader answers only after the commit that is in progress.
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(connect=5.0, sock_read=20.0)
+
+
+class Revocation(Struct, frozen=True):
+    """A request to refuse from now on the certificates that `serials` covers (see `serial_numbers`)."""
+
+    serials: tuple[Annotated[int, Meta(ge=1)], ...]
 
 
 async def send_revocations(

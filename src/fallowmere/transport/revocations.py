@@ -11,6 +11,11 @@ from fallowmere.concurrency import Signal
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.files import write_atomically
+from fallowmere.serial_numbers import is_revoked
+
+# The subject of a short-lived certificate by which a command proves that it has the authority's key.
+# No member can have this name.
+AUTHORITY_DELEGATE_NAME = "operator (revoke)"
 
 
 class _RevocationList(msgspec.Struct, frozen=True):
@@ -36,6 +41,12 @@ def read_revocation_list(path: Path) -> frozenset[int]:
 class Revocations:
     """The serial numbers that every connection and signature check of a process refuses.
 
+    An entry also covers its member's earlier certificates. Those that `record_peer` has been given are added
+    to `serials`, so that etcd, which compares single numbers, refuses them too.
+
+    Attributes:
+        serials_by_server: The certificate that each server presented in its latest handshake.
+
     Args:
         storage_path: Keeps what `add` learns for the next start. It is a cache: a damaged one is ignored.
         is_current: False for a server, which must first learn what was revoked while it was down.
@@ -57,7 +68,8 @@ class Revocations:
         self._bundle_path = bundle_path
         self._updates = Signal()
         self._observers: list[Callable[[], None]] = []
-        self._serials_by_server: dict[str, int] = {}
+        self.serials_by_server: dict[str, int] = {}
+        self._peers: set[tuple[str, int]] = set()
 
     def __contains__(self, serial: object) -> bool:
         return serial in self.serials
@@ -66,6 +78,9 @@ class Revocations:
         """Refuse `serials` from now on, even if they cannot be stored."""
         if not (new_serials := frozenset(serials) - self.serials):
             return
+        all_serials = self.serials | new_serials
+        covered_serials = {serial for name, serial in self._peers if is_revoked(name, serial, all_serials)}
+        new_serials |= covered_serials - self.serials
         self.serials |= new_serials
         log_event("revocations_learned", serials=sorted(new_serials))
         try:
@@ -94,10 +109,17 @@ class Revocations:
         """Wait at most `timeout_seconds` for `mark_current`, and return `is_current`."""
         return self.is_current or await self._updates.wait_until(lambda: self.is_current, timeout_seconds)
 
+    def record_peer(self, name: str, serial: int) -> None:
+        """Take in a verified certificate, before `serial in self` is asked."""
+        self._peers.add((name, serial))
+        if is_revoked(name, serial, self.serials):
+            self.add([serial])
+
     def record_server(self, name: str, serial: int) -> None:
         """Remember that the server `name` presented the certificate `serial` in its latest handshake."""
-        self._serials_by_server[name] = serial
+        self.serials_by_server[name] = serial
+        self.record_peer(name, serial)
 
     def is_rejected_server(self, name: str) -> bool:
         """Return whether the latest certificate that the server `name` presented is revoked."""
-        return self._serials_by_server.get(name) in self.serials
+        return self.serials_by_server.get(name) in self.serials

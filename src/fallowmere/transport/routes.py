@@ -15,7 +15,6 @@ LINK_PATH = "/v1/link"
 STATUS_PATH = "/v1/status"
 HELLO_PATH = "/v1/hello"
 REVOCATIONS_PATH = "/v1/revocations"
-CERTIFICATES_PATH = "/v1/certificates"
 METRICS_PATH = "/metrics"
 
 # With this query parameter, a bank waits in a session for an aggregator that serves nobody yet.

@@ -5,7 +5,6 @@ import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
-from functools import partial
 from importlib.metadata import version
 
 import msgspec
@@ -19,7 +18,7 @@ from fallowmere.protocol.refusals import PROTOCOL_VERSION, Reason, RefusalError
 from fallowmere.transport.guard import MAX_DISCARD_SECONDS, PEER_KEY, Guard
 from fallowmere.transport.identity import Credentials, Identity, Role
 from fallowmere.transport.listener import SHUTDOWN_TIMEOUT_SECONDS, ByteObserver, Listener
-from fallowmere.transport.routes import CERTIFICATES_PATH, HELLO_PATH
+from fallowmere.transport.routes import HELLO_PATH
 from fallowmere.transport.tls import create_server_context
 from fallowmere.transport.transfer_queue import TransferQueue
 from fallowmere.transport.wire import IDLE_TIMEOUT_SECONDS, WRITE_CHUNK_BYTES
@@ -66,7 +65,6 @@ async def serve(
     async with AsyncExitStack() as stack:
         listening_socket = stack.enter_context(_bind_socket(host, port))
         listener = Listener(listening_socket, context, credentials.revocations, on_bytes_received)
-        app.router.add_get(CERTIFICATES_PATH, partial(_handle_certificates_request, listener))
         await runner.setup()
         stack.push_async_callback(listener.abort_connections)
         stack.push_async_callback(runner.cleanup)
@@ -160,11 +158,6 @@ def add_hello_route(app: web.Application, role: Role, name: str, job: str) -> No
         return web.json_response(body=msgspec.json.encode(hello))
 
     app.router.add_get(HELLO_PATH, get_hello)
-
-
-async def _handle_certificates_request(listener: Listener, request: web.Request) -> web.Response:
-    get_peer(request, Role.OPERATOR)
-    return web.json_response(body=msgspec.json.encode(listener.serials_by_name))
 
 
 def _bind_socket(host: str, port: int) -> socket.socket:

@@ -127,6 +127,8 @@ def _verify_signer(
     except (InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion, ValueError, TypeError) as error:
         raise ProtocolViolationError(f"the round has no valid coordinator signature: {error!r}") from error
     signer = f"round {statement.round} is signed with certificate {certificate.serial_number:x}"
+    for name in certificate.subject.get_attributes_for_oid(NameOID.USER_ID):
+        revocations.record_peer(str(name.value), certificate.serial_number)
     if certificate.serial_number in revocations:
         raise ProtocolViolationError(f"{signer}, which is revoked")
     if datetime.now(UTC) > certificate.not_valid_after_utc:
