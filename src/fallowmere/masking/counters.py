@@ -1,0 +1,28 @@
+"""One-hot counters of a segment's norm, whose sum replaces the norm buckets of plain payloads.
+
+An established limit needs only a coarse histogram around it. A class counts as its highest bucket, and the
+last class also takes every higher one.
+"""
+
+import bisect
+
+from fallowmere.codec.layout import BUCKET_COUNT, Segment
+from fallowmere.codec.payload import ZERO_BUCKET, get_bucket
+
+# Half-octaves above the bucket of the norm limit.
+_OFFSETS = (-8, -4, -2, -1, 0, 1, 2, 4, 8)
+# From `INITIAL_LIMIT` down to the 1e-8 that a plain calibrating sum resolves.
+_CALIBRATION_OFFSETS = tuple(range(-86, 1))
+
+
+def list_counter_buckets(segment: Segment) -> list[int]:
+    """Return the highest bucket of each counter of `segment`, ascending. The first counts zeros."""
+    limit_bucket = get_bucket(segment.norm_limit)
+    offsets = _CALIBRATION_OFFSETS if segment.is_calibrating else _OFFSETS
+    return [ZERO_BUCKET, *(limit_bucket + step for step in offsets if 0 < limit_bucket + step < BUCKET_COUNT)]
+
+
+def find_counter(segment: Segment, norm: float) -> int:
+    """Return the index of the counter for `norm`, the norm of `segment` before clipping."""
+    buckets = list_counter_buckets(segment)
+    return min(bisect.bisect_left(buckets, get_bucket(norm)), len(buckets) - 1)

@@ -1,0 +1,135 @@
+"""Chooses each round's parts, units and word sizes from earlier sums alone (journal/masking.md).
+
+Words need to hold only the sum that will occur, not the largest possible one. The banks' directions are
+mostly independent noise, so that saves about 5 bits. A sum that does not fit is recognized by its norm, and
+its round is skipped.
+"""
+
+import math
+from collections.abc import Iterator, Mapping
+
+import msgspec
+
+from fallowmere.codec.layout import BLOCK_SIZE, Segment, UploadLayout, count_blocks
+from fallowmere.errors import InputError
+from fallowmere.masking.checks import MAX_JOINT_NORM, MIN_RANGE_DEVIATIONS
+from fallowmere.masking.fixed_point import ROUNDING_VARIANCE
+from fallowmere.masking.layout import MaskedLayout, Part
+from fallowmere.masking.rows import RowRange
+from fallowmere.masking.shares import MAX_WORD_BITS, MIN_WORD_BITS
+
+NormEstimates = Mapping[str, float]
+"""The expected norm of each rotated part's mean over the banks, as a share of its limit. It is committed."""
+
+MAX_EXACT_SIZE = 512
+# The range of a word, in standard deviations of the largest possible sum and of the expected one.
+_WORST_CASE_DEVIATIONS, _EXPECTED_DEVIATIONS = 4.5, 9.0
+# Rare rows have a small share of a table's norm. The whole limit would cost each of their words 2 bits.
+_ROTATING_LIMIT_SHARE = 0.25
+_ESTIMATE_DECAY = 0.7
+_MIN_ESTIMATE = 1e-4
+
+
+class PlanSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """The trade between bytes and precision.
+
+    Attributes:
+        contributor_count: The expected number of payloads in a sum.
+        max_precision_bits: A sum has the relative error that the plain codec gives one upload at a segment's
+            bits, or at these if they are fewer.
+        table_precision_bits: The same for tables.
+        frequent_row_factor, rotating_row_factor: A table's rows in every round and in rotation, as multiples
+            of its `row_capacity`.
+    """
+
+    contributor_count: int
+    max_precision_bits: int = 6
+    table_precision_bits: int = 6
+    frequent_row_factor: float = 8 / 3
+    rotating_row_factor: float = 8
+
+
+def plan_layout(
+    source: UploadLayout,
+    round_number: int,
+    settings: PlanSettings,
+    estimates: NormEstimates,
+    used_row_counts: Mapping[str, int],
+) -> MaskedLayout:
+    """Return the masked form of `source`. `used_row_counts` has the tables whose last rows are never used."""
+    for segment in source.segments:
+        if segment.histogram_shape is not None:
+            raise InputError(f"segment {segment.name!r} holds histograms, whose mass limit cannot be masked")
+    if any(segment.is_calibrating for segment in source.segments):
+        return MaskedLayout(source, ())
+    drafts = [
+        draft
+        for index, segment in enumerate(source.segments)
+        for draft in _split_segment(index, segment, round_number, settings, used_row_counts)
+    ]
+    # Rounding adds up to the root of a part's size to its norm. The counters are one more group.
+    group_count = 1 + sum(draft.size <= MAX_EXACT_SIZE for draft in drafts)
+    exact_limit = MAX_JOINT_NORM / math.sqrt(group_count) - math.sqrt(MAX_EXACT_SIZE) - 1
+    parts = (
+        msgspec.structs.replace(draft, unit=draft.norm_limit / exact_limit)
+        if draft.size <= MAX_EXACT_SIZE
+        else _choose_words(draft, source.segments[draft.segment_index], settings, estimates.get(draft.name))
+        for draft in drafts
+    )
+    return MaskedLayout(source, tuple(parts))
+
+
+def update_estimates(estimates: NormEstimates, mean_norms: Mapping[str, float | None]) -> dict[str, float]:
+    """Return `estimates` after `MaskedSum.measure_mean_norms`. They rise at once and fall slowly."""
+    updated = dict(estimates)
+    for name, norm in mean_norms.items():
+        if norm is None:
+            updated.pop(name, None)
+        else:
+            updated[name] = max(norm, _ESTIMATE_DECAY * estimates.get(name, 0), _MIN_ESTIMATE)
+    return updated
+
+
+def _split_segment(
+    index: int,
+    segment: Segment,
+    round_number: int,
+    settings: PlanSettings,
+    used_row_counts: Mapping[str, int],
+) -> Iterator[Part]:
+    """Yield the nonempty parts of `segment`, without their unit and bits."""
+    limit = segment.norm_limit
+    if segment.table_width is None or segment.row_capacity is None:
+        if segment.size:
+            yield Part(segment.name, index, segment.size, limit, limit, None)
+        return
+    row_count = min(used_row_counts.get(segment.name, segment.row_count), segment.row_count)
+    frequent_count = min(math.ceil(settings.frequent_row_factor * segment.row_capacity), row_count)
+    rotating_count = math.ceil(settings.rotating_row_factor * segment.row_capacity)
+    rotating = RowRange.create_rotating(frequent_count, row_count, rotating_count, round_number)
+    # One turn has 1 / period of the energy of all turns.
+    rotating_limit = _ROTATING_LIMIT_SHARE * limit / math.sqrt(rotating.period)
+    for kind, rows, part_limit in (
+        ("frequent", RowRange(0, frequent_count), limit),
+        ("rotating", rotating, rotating_limit),
+    ):
+        if size := rows.row_count * segment.table_width:
+            yield Part(f"{segment.name} ({kind})", index, size, part_limit, part_limit, None, rows)
+
+
+def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimate: float | None) -> Part:
+    """Return `draft` as a rotated part. Without an `estimate`, its words hold any sum of honest banks."""
+    count = settings.contributor_count
+    limit_deviation = draft.norm_limit / math.sqrt(BLOCK_SIZE * count_blocks(draft.size))
+    deviations = _WORST_CASE_DEVIATIONS * count
+    if estimate is not None:
+        deviations = min(deviations, _EXPECTED_DEVIATIONS * estimate * count)
+    word_range = max(deviations, MIN_RANGE_DEVIATIONS) * limit_deviation
+    bits = MAX_WORD_BITS
+    if estimate is not None:
+        max_bits = settings.max_precision_bits if draft.rows is None else settings.table_precision_bits
+        # The relative variance of the plain codec is about 3 / 4**bits.
+        error = math.sqrt(3) / 2 ** min(segment.bits, max_bits) * estimate * count * limit_deviation
+        required_unit = error / math.sqrt(ROUNDING_VARIANCE * count)
+        bits = min(max(round(1 + math.log2(word_range / required_unit)), MIN_WORD_BITS), MAX_WORD_BITS)
+    return msgspec.structs.replace(draft, unit=word_range / 2 ** (bits - 1), bits=bits)

@@ -1,0 +1,45 @@
+"""A random orthogonal map after which every value of a vector is about normal, with one variance.
+
+Each of two passes flips signs and applies the Walsh-Hadamard transform to blocks of `BLOCK_SIZE` values. A
+transposition between them spreads each block over all others, so that a few large table rows do not fill one.
+"""
+
+from functools import lru_cache, reduce
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.codec.layout import BLOCK_SIZE
+from fallowmere.masking.streams import KeyStream, hash_fields
+
+_Float = TypeVar("_Float", np.float32, np.float64)
+
+# The transform of a block is the Kronecker product of this matrix with itself.
+_FACTOR = reduce(np.kron, [np.array([[1, 1], [1, -1]], np.int8)] * (BLOCK_SIZE.bit_length() // 2))
+
+
+def rotate_values(values: NDArray[np.float32], seed: int) -> NDArray[np.float32]:
+    """Return the rotation of `values`, whose length is a multiple of `BLOCK_SIZE`."""
+    first_signs, second_signs = _get_signs(seed, len(values))
+    spread = _transform_blocks(values * first_signs).reshape(-1, BLOCK_SIZE).T.ravel()
+    return np.asarray(_transform_blocks(spread * second_signs) / BLOCK_SIZE, np.float32)
+
+
+def restore_integers(integers: NDArray[np.int16], seed: int) -> NDArray[np.float64]:
+    """Invert `rotate_values`. All sums are integers below 2**53, so any BLAS gives the same bits."""
+    first_signs, second_signs = _get_signs(seed, len(integers))
+    spread = _transform_blocks(integers.astype(np.float64)) * second_signs
+    restored = _transform_blocks(spread.reshape(BLOCK_SIZE, -1).T.ravel()) * first_signs
+    return np.asarray(restored / BLOCK_SIZE, np.float64)
+
+
+def _transform_blocks(values: NDArray[_Float]) -> NDArray[_Float]:
+    factor = _FACTOR.astype(values.dtype)
+    rows = values.reshape(-1, len(factor)) @ factor
+    return (factor @ rows.reshape(-1, *factor.shape)).ravel()
+
+
+@lru_cache(maxsize=64)
+def _get_signs(seed: int, count: int) -> NDArray[np.int8]:
+    return KeyStream(hash_fields("rotation seed", seed), "rotation").read_signs(2 * count).reshape(2, count)

@@ -1,0 +1,152 @@
+"""The leader's side of one masked round. Events go in; what to write, send and merge comes out.
+
+    COLLECTING --SealProposed--> WRITING --SealAcknowledged--> RELEASING --Release...--> DONE
+
+A leader that finds a stored seal starts in WRITING, and writes it again: only an acknowledged write shows
+that no other seal can replace it. No transition leads back to COLLECTING.
+"""
+
+import enum
+
+from msgspec import Struct
+
+from fallowmere.codec.layout import PayloadError
+from fallowmere.masking.envelopes import Envelope
+from fallowmere.masking.masked_sum import MaskedSum
+from fallowmere.masking.seals import (
+    Release,
+    ReleaseRefusal,
+    ReleaseRequest,
+    RoundSecret,
+    Seal,
+    find_cohort_violation,
+)
+
+
+class Phase(enum.Enum):
+    """How far the round is. From WRITING on, a revocation waits for the commit."""
+
+    COLLECTING = enum.auto()
+    WRITING = enum.auto()
+    RELEASING = enum.auto()
+    DONE = enum.auto()
+
+
+class Started(Struct, frozen=True):
+    """This leader has read the round's `stored_seal`, if any, under the present `history_id`."""
+
+    history_id: str
+    stored_seal: Seal | None
+
+
+class SealProposed(Struct, frozen=True):
+    """The round has its quorum: the accepted `envelopes`, whose payloads add up to `total`."""
+
+    envelopes: tuple[Envelope, ...]
+    total: MaskedSum
+
+
+class SealAcknowledged(Struct, frozen=True):
+    """etcd has accepted this leader's `WriteSeal`, and `replica_indices` have fsynced it."""
+
+    replica_indices: frozenset[int]
+
+
+class ReleaseTimedOut(Struct, frozen=True):
+    """Mask sums are still missing, some time after the latest `ReleaseRequest`."""
+
+
+class WriteSeal(Struct, frozen=True):
+    """Replicate `seal` by a fenced write. If that fails, the epoch ends."""
+
+    seal: Seal
+
+
+class MergeTotal(Struct, frozen=True):
+    """Merge the readable `total` of `seal`, and retain `mask_sums` for the audit."""
+
+    seal: Seal
+    total: MaskedSum
+    mask_sums: dict[int, bytes]
+
+
+class SkipRound(Struct, frozen=True):
+    """Commit the round as skipped. It never gets another sum."""
+
+    reason: str
+
+
+Event = Started | SealProposed | SealAcknowledged | Release | ReleaseRefusal | ReleaseTimedOut
+Action = WriteSeal | ReleaseRequest | MergeTotal | SkipRound
+
+
+class Sealer:
+    """Obtains at most one sum for the round of `secret`, during one epoch of the replica `leader_index`."""
+
+    def __init__(self, secret: RoundSecret, leader_index: int, quorum: int) -> None:
+        self.phase: Phase | None = None
+        self._secret = secret
+        self._leader_index = leader_index
+        self._quorum = quorum
+        self._seal: Seal | None = None
+        self._request: ReleaseRequest | None = None
+        self._mask_sums: dict[int, bytes] = {}
+        self._refusal: ReleaseRefusal | None = None
+
+    def handle_event(self, event: Event) -> Action | None:
+        """Return what to do after `event`. A late or repeated event has no effect."""
+        seal = self._seal
+        match self.phase, event:
+            case None, Started():
+                return self._start_round(event)
+            case Phase.COLLECTING, SealProposed():
+                return self._write_seal(self._create_seal(event))
+            case Phase.WRITING, SealAcknowledged() if seal:
+                self.phase = Phase.RELEASING
+                self._request = ReleaseRequest(seal.digest, self._leader_index, event.replica_indices)
+                return self._request
+            case Phase.RELEASING, Release() if seal and event.seal_digest == seal.digest:
+                self._mask_sums |= event.mask_sums
+                return (
+                    self._unmask_total(seal)
+                    if len(self._mask_sums) == self._secret.context.seed_count
+                    else None
+                )
+            case Phase.RELEASING, ReleaseRefusal() if seal and event.seal_digest == seal.digest:
+                # Another holder of the same seeds may still answer.
+                self._refusal = event
+            case Phase.RELEASING, ReleaseTimedOut():
+                return self._skip_round(self._refusal.reason) if self._refusal else self._request
+        return None
+
+    def _start_round(self, event: Started) -> Action | None:
+        if event.history_id != self._secret.history_id:
+            return self._skip_round("the round began before a restore or an override")
+        if event.stored_seal is not None:
+            return self._write_seal(event.stored_seal)
+        self.phase = Phase.COLLECTING
+        return None
+
+    def _create_seal(self, event: SealProposed) -> Seal:
+        if violation := find_cohort_violation(event.envelopes, self._quorum):
+            raise ValueError(violation)
+        event.total.check_counts(len(event.envelopes))
+        return Seal(self._secret.context.digest, event.envelopes, event.total.to_bytes())
+
+    def _write_seal(self, seal: Seal) -> WriteSeal:
+        self.phase, self._seal = Phase.WRITING, seal
+        return WriteSeal(seal)
+
+    def _unmask_total(self, seal: Seal) -> MergeTotal | SkipRound:
+        total = MaskedSum(self._secret.context.layout)
+        try:
+            total.add_bytes(seal.masked_total, len(seal.envelopes))
+            total = total.remove_masks(self._mask_sums.values())
+        except PayloadError as error:
+            return self._skip_round(str(error))
+        self.phase = Phase.DONE
+        return MergeTotal(seal, total, self._mask_sums)
+
+    def _skip_round(self, reason: str) -> SkipRound:
+        self.phase = Phase.DONE
+        return SkipRound(reason)

@@ -1,0 +1,80 @@
+"""What is replicated for a masked round, and the messages between the leader and the key holders."""
+
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+
+import msgspec
+
+from fallowmere.masking.envelopes import Envelope, RoundContext
+from fallowmere.masking.streams import hash_fields
+
+
+class RoundSecret(msgspec.Struct, frozen=True):
+    """Written with the commit of the previous round, and never changed.
+
+    Attributes:
+        history_id: Changes with each restore or override. Either may have lost a seal whose masks are
+            released, so a round that began under another id is skipped.
+    """
+
+    context: RoundContext
+    challenge: bytes
+    history_id: str
+
+
+class Seal(msgspec.Struct, frozen=True, dict=True):
+    """The one set of uploads of a round. With it, a new leader needs no aggregator and no bank.
+
+    Attributes:
+        masked_total: The `MaskedSum.to_bytes` of the payloads of `envelopes`.
+    """
+
+    context_digest: bytes
+    envelopes: tuple[Envelope, ...]
+    masked_total: bytes
+
+    @cached_property
+    def digest(self) -> bytes:
+        """The hash of all fields."""
+        return hash_fields("seal", self)
+
+
+class ReleaseRequest(msgspec.Struct, frozen=True):
+    """From the leader to every replica, itself included: `acknowledgers` have fsynced the accepted seal."""
+
+    seal_digest: bytes
+    leader_index: int
+    acknowledgers: frozenset[int]
+
+
+class Release(msgspec.Struct, frozen=True):
+    """A replica's sum of the sealed masks, for each of its seeds that the leader needs."""
+
+    seal_digest: bytes
+    mask_sums: dict[int, bytes]
+
+
+class ReleaseRefusal(msgspec.Struct, frozen=True):
+    """A replica will never release the masks of this seal."""
+
+    seal_digest: bytes
+    reason: str
+
+
+def find_cohort_violation(envelopes: Sequence[Envelope], quorum: int) -> str | None:
+    """Return why the masks of `envelopes` must not be released together, if they must not."""
+    bank_count = len({envelope.bank for envelope in envelopes})
+    if bank_count != len(envelopes):
+        return f"the seal has {len(envelopes)} envelopes of {bank_count} banks"
+    required_count = max([quorum, *(envelope.min_bank_count for envelope in envelopes)])
+    if bank_count < required_count:
+        return f"the seal has {bank_count} banks, and the quorum or one of them requires {required_count}"
+    return None
+
+
+def select_sealable(envelopes: Iterable[Envelope]) -> list[Envelope]:
+    """Return the largest subset that meets each member's `min_bank_count`, so that no bank blocks a round."""
+    selected = sorted(envelopes, key=lambda envelope: (envelope.min_bank_count, envelope.bank))
+    while selected and selected[-1].min_bank_count > len(selected):
+        selected.pop()
+    return selected

@@ -1,0 +1,61 @@
+"""Hashes, and cryptographically secure random arrays that a seed determines."""
+
+import math
+import secrets
+
+import msgspec
+import numpy as np
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from numpy.typing import NDArray
+
+SEED_SIZE = 32
+
+
+def generate_seed() -> bytes:
+    """Return a new secret seed or challenge."""
+    return secrets.token_bytes(SEED_SIZE)
+
+
+def hash_fields(purpose: str, *fields: object) -> bytes:
+    """Return the SHA-256 digest of `fields`, in an unambiguous encoding that `purpose` makes distinct."""
+    digest = hashes.Hash(hashes.SHA256())
+    digest.update(msgspec.msgpack.encode(("fallowmere masking 1", purpose, fields), order="deterministic"))
+    return digest.finalize()
+
+
+class KeyStream:
+    """AES-256 in counter mode, under a key that is derived from `seed` and `purpose`."""
+
+    def __init__(self, seed: bytes, purpose: str) -> None:
+        cipher = Cipher(algorithms.AES(hash_fields(purpose, seed)), modes.CTR(bytes(16)))
+        self._encryptor = cipher.encryptor()
+
+    def read_bytes(self, count: int) -> bytes:
+        """Return the next `count` bytes."""
+        return self._encryptor.update(bytes(count))
+
+    def read_uint16(self, count: int) -> NDArray[np.uint16]:
+        """Return `count` uniform words, read-only."""
+        return np.frombuffer(self.read_bytes(2 * count), "<u2")
+
+    def read_uint64(self, count: int) -> NDArray[np.uint64]:
+        """Return `count` uniform words, read-only."""
+        return np.frombuffer(self.read_bytes(8 * count), "<u8")
+
+    def read_signs(self, count: int) -> NDArray[np.int8]:
+        """Return `count` values that are 1 or -1."""
+        bits = np.unpackbits(np.frombuffer(self.read_bytes(math.ceil(count / 8)), np.uint8), count=count)
+        return (1 - 2 * bits.view(np.int8)).astype(np.int8, copy=False)
+
+    def read_normals(self, count: int) -> NDArray[np.float64]:
+        """Return `count` standard normal values, by the Box-Muller transform."""
+        radii, angles = ((self.read_uint64(2 * count) >> 11) / 2.0**53).reshape(2, count)
+        normals: NDArray[np.float64] = np.sqrt(-2 * np.log1p(-radii)) * np.cos(2 * np.pi * angles)
+        return normals
+
+    def read_permutation(self, count: int) -> NDArray[np.intp]:
+        """Return a random order of `range(count)`. It is the same on every machine, even if two keys tie."""
+        index_mask = np.uint64((1 << count.bit_length()) - 1)
+        keys = np.sort(self.read_uint64(count) & ~index_mask | np.arange(count, dtype=np.uint64))
+        return np.asarray(keys & index_mask, np.intp)

@@ -1,0 +1,235 @@
+"""Masked uploads add up to the sum of the updates, in few bits, and a sum that does not fit is noticed."""
+
+import itertools
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.privacy.masked_round import MaskedRound
+from fallowmere.codec.integer_sum import FRAME_LENGTH, IntegerSum
+from fallowmere.codec.layout import MAX_CONTRIBUTORS, PayloadError, Segment, UploadLayout
+from fallowmere.codec.norm_limits import INITIAL_LIMIT, assess_segment
+from fallowmere.codec.payload import encode_payload
+from fallowmere.errors import InputError
+from fallowmere.masking import field
+from fallowmere.masking.layout import MaskedLayout
+from fallowmere.masking.masked_sum import MaskedSum
+from fallowmere.masking.planning import update_estimates
+from fallowmere.masking.rotation import restore_integers, rotate_values
+from fallowmere.masking.rows import RowRange
+from fallowmere.masking.shares import Share, ShareFormat
+from fallowmere.masking.verification import Acceptance
+from fallowmere.row_values import RowValues
+from tests.masking.uploads import SOURCE, create_layout, create_upload, expand_table
+
+
+def add_uploads(layout, uploads, replica_count=1, seed=0):
+    masked_round = MaskedRound(layout, 2, replica_count, seed)
+    for index, upload in enumerate(uploads):
+        assert isinstance(
+            masked_round.receive_upload(masked_round.mask_upload(str(index), upload)), Acceptance
+        )
+    return masked_round.unmask_total().total
+
+
+def compute_relative_variance(actual, expected):
+    return np.square(actual - expected).sum() / np.square(expected).sum()
+
+
+@pytest.mark.parametrize("replica_count", [1, 3, 5])
+def test_sum_equals_that_of_the_updates(replica_count):
+    uploads = [create_upload(seed) for seed in range(4)]
+    total = add_uploads(create_layout(), uploads, replica_count)
+    sums = total.decode()
+    assert total.is_usable and total.layout == SOURCE and sums["empty"].size == 0
+    for name in ("direction", "statistics"):
+        np.testing.assert_allclose(sums[name], sum(upload[name] for upload in uploads), atol=0.01)
+    expected = sum(expand_table(upload["table"]) for upload in uploads)
+    np.testing.assert_allclose(expand_table(sums["table"])[:320], expected[:320], atol=0.01)
+
+
+def test_rotating_rows_give_each_row_its_whole_weight_over_one_period():
+    upload, period = create_upload(0), 3
+    assert create_layout().parts[-1].rows.period == period
+    totals = [add_uploads(create_layout(round_number=number), [upload]) for number in range(period)]
+    mean = sum(expand_table(total.decode()["table"]) for total in totals) / period
+    np.testing.assert_allclose(mean, expand_table(upload["table"]), atol=0.01)
+
+
+@pytest.mark.parametrize(("stop", "max_row_count"), [(5, 3), (6, 3), (17, 3), (18, 100)])
+def test_turns_partition_the_rows(stop, max_row_count):
+    period = RowRange.create_rotating(5, stop, max_row_count, 0).period
+    turns = [RowRange.create_rotating(5, stop, max_row_count, 11 + index) for index in range(period)]
+    assert sorted(itertools.chain(*(turn.list_indices() for turn in turns))) == list(range(5, stop))
+    assert max(turn.row_count for turn in turns) <= max_row_count
+
+
+@pytest.mark.parametrize(("bank_count", "expected_bits"), [(10, 8), (60, 9), (240, 10)])
+def test_words_follow_the_cohort_at_the_precision_of_the_plain_codec(bank_count, expected_bits):
+    uploads = [create_upload(seed) for seed in range(bank_count)]
+    estimates = update_estimates({}, add_uploads(create_layout(bank_count), uploads).measure_mean_norms())
+    layout = create_layout(bank_count, estimates)
+    total = add_uploads(layout, uploads)
+    assert layout.parts[0].bits == expected_bits and total.is_usable
+    expected = sum(upload["direction"] for upload in uploads)
+    assert compute_relative_variance(total.decode()["direction"], expected) < 0.025
+
+
+def test_rounding_has_no_bias_for_values_below_one_unit():
+    layout, upload = create_layout(60, {"direction": 0.07}), create_upload(0, 0.1)
+    assert layout.parts[0].unit > 0.1
+    mean = add_uploads(layout, [upload] * 100).decode()["direction"] / 100
+    assert mean @ upload["direction"] / np.square(upload["direction"]).sum() == pytest.approx(1, abs=0.01)
+
+
+@pytest.mark.parametrize("growth", [1, 2, 2.6, 3.5, 6, 12])
+def test_sum_is_accurate_or_unusable(growth):
+    layout = create_layout(60, {"direction": 0.04})
+    upload = create_upload(0)
+    upload["direction"] *= np.float32(growth * 0.04 * 100 / np.linalg.norm(upload["direction"]))
+    total = add_uploads(layout, [upload] * 60)
+    assert total.is_usable == (growth < 2.9)
+    if total.is_usable:
+        assert compute_relative_variance(total.decode()["direction"], 60 * upload["direction"]) < 0.05
+    else:
+        estimates = update_estimates({"direction": 0.04}, total.measure_mean_norms())
+        assert add_uploads(create_layout(60, estimates), [upload] * 60).is_usable
+
+
+def test_equal_updates_above_the_limit_are_clipped_counted_and_fit():
+    total = add_uploads(create_layout(), [create_upload(0, 1e30)] * 3 + [create_upload(0, 0)])
+    assert total.is_usable
+    for segment in SOURCE.segments[:2]:
+        assert np.linalg.norm(total.decode()[segment.name]) == pytest.approx(3 * segment.norm_limit, rel=1e-3)
+        assert assess_segment(segment, total.get_norm_histograms()[segment.name]).clipped_count == 3
+
+
+def test_calibration_round_has_the_plain_histogram_and_no_values():
+    source = UploadLayout((Segment("direction", 3000, 16, INITIAL_LIMIT, is_calibrating=True),), 7)
+    uploads = [{"direction": create_upload(seed, 3.0**-seed)["direction"]} for seed in range(8)]
+    plain, layout = IntegerSum(source), create_layout(source=source)
+    for seed, upload in enumerate(uploads):
+        plain.add_payload(encode_payload(source, upload, seed))
+    total = add_uploads(layout, uploads)
+    assert not total.is_usable and layout.payload_size < 1200
+    np.testing.assert_array_equal(
+        total.get_norm_histograms()["direction"], plain.get_norm_histograms()["direction"]
+    )
+
+
+@pytest.fixture(params=["plain", "masked"])
+def codec(request):
+    """A function that returns an empty sum, and four payloads for it."""
+    if request.param == "plain":
+        return lambda: IntegerSum(SOURCE), [
+            encode_payload(SOURCE, create_upload(seed), seed) for seed in range(4)
+        ]
+    layout = create_layout(estimates={"direction": 0.3})
+    masked_round = MaskedRound(layout, 2, 3, 0)
+    return lambda: MaskedSum(layout), [
+        masked_round.mask_upload(str(seed), create_upload(seed)).payload for seed in range(4)
+    ]
+
+
+def test_both_sums_are_equal_in_every_grouping(codec):
+    create_sum, payloads = codec
+    whole, left, right = create_sum(), create_sum(), create_sum()
+    for payload in payloads[:3]:
+        whole.add_payload(payload)
+    for total, payload in zip((left, right, left, right), reversed(payloads), strict=True):
+        total.add_payload(payload)
+    left.subtract_payload(payloads[3])
+    by_frames = left.copy()
+    for index in range(right.frame_count):
+        frame = right.encode_frame(index)[FRAME_LENGTH.size :]
+        assert len(frame) <= right.get_max_frame_size(index)
+        by_frames.add_frame(index, frame)
+    assert left.payload_count == 1
+    left.add_bytes(right.to_bytes(), 2)
+    assert left.to_bytes() == by_frames.to_bytes() == whole.to_bytes()
+
+
+def test_both_sums_refuse_malformed_input(codec):
+    create_sum, (payload, *_) = codec
+    total = create_sum()
+    total.add_payload(payload)
+    encoded = total.to_bytes()
+    for malformed in (b"", payload[:-1], payload + b"\0"):
+        with pytest.raises(PayloadError):
+            total.add_payload(malformed)
+    assert total.to_bytes() == encoded
+    for malformed, count in ((encoded, 2), (encoded[:-1], 1), (encoded + b"\0", 1), (b"", 1)):
+        with pytest.raises(PayloadError):
+            create_sum().add_bytes(malformed, count)
+    with pytest.raises(OverflowError, match=str(MAX_CONTRIBUTORS)):
+        create_sum().subtract_payload(payload)
+
+
+def test_masked_sum_cannot_be_read():
+    with pytest.raises(ValueError, match="is masked"):
+        MaskedSum(create_layout()).decode()
+
+
+@pytest.mark.parametrize(
+    ("changes", "kind"),
+    [
+        ({"direction": np.full(3000, np.nan, np.float32)}, "non_finite"),
+        ({"table": RowValues(np.array([2999]), np.array([[np.inf, 0]], np.float32))}, "non_finite"),
+        ({"direction": np.zeros(2999, np.float32)}, "malformed"),
+        ({"table": RowValues(np.array([3000]), np.zeros((1, 2), np.float32))}, "malformed"),
+        ({"table": np.zeros(6000, np.float32)}, "malformed"),
+        ({"other": np.zeros(1, np.float32)}, "malformed"),
+    ],
+)
+def test_bank_refuses_an_invalid_upload(changes, kind):
+    with pytest.raises(PayloadError) as caught:
+        MaskedRound(create_layout(), 2, 1, 0).mask_upload("a", create_upload(0) | changes)
+    assert caught.value.kind == kind
+
+
+def test_layout_survives_its_encoding():
+    layout = create_layout()
+    assert msgspec.json.decode(msgspec.json.encode(layout), type=MaskedLayout) == layout
+
+
+def test_histograms_are_refused():
+    with pytest.raises(InputError, match="'bins' holds histograms"):
+        create_layout(source=UploadLayout((Segment("bins", 8, 32, 1.0, histogram_shape=(4, 2)),), 0))
+
+
+@pytest.mark.parametrize("bits", range(8, 17))
+def test_packing_keeps_exactly_the_low_bits(bits):
+    rng, share_format = np.random.default_rng(bits), ShareFormat(((64, bits), (8, 9)), 3)
+    share = Share(
+        rng.integers(2**16, size=72, dtype=np.uint16), np.array([0, 2**40, field.PRIME - 1], np.uint64)
+    )
+    packed = share_format.pack_share(share)
+    unpacked = share_format.unpack_share(packed)
+    assert len(packed) == 8 * bits + 9 + 18
+    np.testing.assert_array_equal(unpacked.words, share.words % np.repeat([2**bits, 2**9], [64, 8]))
+    np.testing.assert_array_equal(unpacked.elements, share.elements)
+    with pytest.raises(PayloadError, match="field element"):
+        share_format.unpack_share(packed[:-6] + field.PRIME.to_bytes(6, "little"))
+
+
+def test_field_operations_are_exact_at_their_largest_arguments():
+    rng, prime = np.random.default_rng(0), field.PRIME
+    assert pow(2, prime - 1, prime) == pow(3, prime - 1, prime) == 1
+    elements = prime - 1 - rng.integers(1000, size=field.MAX_LENGTH, dtype=np.uint64)
+    integers, multiplier = elements.tolist(), 2**field.MULTIPLIER_BITS - 1
+    assert field.scale_elements(elements, multiplier).tolist() == [
+        value * multiplier % prime for value in integers
+    ]
+    square = sum(value * value for value in integers) % prime
+    assert field.compute_inner_products(elements, elements, np.array([0])) == [square]
+    signs = np.outer([1.0, -1.0], np.ones(len(elements)))
+    assert field.project_elements(signs, elements).tolist() == [sum(integers) % prime, -sum(integers) % prime]
+
+
+def test_rotation_spreads_one_value_over_all_blocks_and_is_inverted():
+    values = np.zeros(5 * 1024, np.float32)
+    values[3] = 1024
+    rotated = rotate_values(values, 1)
+    np.testing.assert_allclose(np.square(rotated).reshape(5, -1).mean(axis=1), 1024 / 5, rtol=0.01)
+    np.testing.assert_array_equal(restore_integers(rotated.astype(np.int16), 1), values)
