@@ -19,9 +19,16 @@ and a resumed run, whose tables are frozen, scored them wrongly. Records now hol
 round sets `version_one_spellings`. A resumed run keeps an average precision of 0.48; with e486f15 it fell to 0.06.
 A run that 9d71605 or e486f15 has converted was trained further on the trimmed text, so it keeps its scores and the warning.
 
-**Open, after a failed fix.** 232d923 also kept those spellings in a warm start. The independent tester of values (a model) showed that a bank
+**Failed fix.** 232d923 also kept those spellings in a warm start. The independent tester of values (a model) showed that a bank
 without padding, beside two with it, then shares no merchant and loses all for good (0.472 to 0.060). That is worse than learning the padded
-categories again, so this part is undone, and is an expected failure. Counting both spellings in the census was not tried.
+categories again, so this part is undone.
+
+**Third fix.** A warm start now moves those rows through [aliases in the census](warm-start-keeps-encoding.md).
+
+**Open.** A run that 9d71605 resumed has trained the trimmed spelling's row since then, and its export has no record of how long. Reading the
+padded row would change the scores of a stored export, and may be the worse row. So it scores as under 9d71605, and `predict` warns.
+`test_run_that_an_earlier_release_resumed_keeps_a_padded_category` is an expected failure. Exporting a round from before the resumption,
+and starting warm from that, recovers the categories.
 
 **Tests.** `tests/training/test_stored_encodings.py`, on scores that 8a9433c wrote for six tables, and
 `test_resumed_run_keeps_the_spellings_of_its_categories` in `tests/training/test_migration.py`.

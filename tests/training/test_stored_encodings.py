@@ -11,7 +11,6 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import scaling
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.rows import SOURCE_HASH_SEED, Spelling
 from fallowmere.serving.export import export_model, load_export
@@ -85,15 +84,20 @@ def test_warm_start_from_format_version_one_has_the_categories_of_a_bank_without
     assert known != unknown
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/stored-export-loses-categories.md"
+@pytest.mark.parametrize(
+    ("paddings", "trained_padding"), [(["  ", "  "], "  "), (["", "  ", "  "], "  "), (["", "", "  "], "")]
 )
-def test_warm_start_from_format_version_one_keeps_a_padded_category(tmp_path):
-    merchants, path = ["100000000011  "], str(EXPORT_DIRECTORY / "model.safetensors")
-    tables = [create_rows(merchant=merchants)] * 2
+def test_warm_start_from_format_version_one_keeps_the_most_common_padding(
+    tmp_path, paddings, trained_padding
+):
+    merchant, path = "100000000011", str(EXPORT_DIRECTORY / "model.safetensors")
+    [expected] = score_rows(
+        tmp_path, load_export(EXPORT_DIRECTORY), None, merchant=[merchant + trained_padding]
+    )
+    tables = [create_rows(merchant=[merchant + padding]) for padding in paddings]
     model = train_banks(tmp_path, *tables, round_count=1, warm_start=path).get_model()
-    expected = score_rows(tmp_path, load_export(EXPORT_DIRECTORY), None, merchant=merchants)
-    assert score_rows(tmp_path, model, None, merchant=merchants) == pytest.approx(expected, rel=1e-5)
+    scores = score_rows(tmp_path, model, None, merchant=[merchant, merchant + "  "])
+    np.testing.assert_allclose(scores, expected, rtol=1e-5)
 
 
 def test_warm_start_from_format_version_one_also_reads_the_trimmed_category(tmp_path):
@@ -106,35 +110,14 @@ def test_warm_start_from_format_version_one_also_reads_the_trimmed_category(tmp_
     assert padded == trimmed != unknown
 
 
-@pytest.mark.parametrize(
-    ("spelling", "is_warm_start"),
-    [
-        (Spelling.UNIFIED, False),
-        (Spelling.CURRENT, False),
-        pytest.param(
-            Spelling.UNIFIED,
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps the spelling"),
-        ),
-    ],
-)
-def test_only_new_models_convert_a_timestamp_to_utc(tmp_path, monkeypatch, spelling, is_warm_start):
-    get_hashes = encoding.get_hashes
-    monkeypatch.setattr(scaling, "SPLIT_VERSION", spelling.value)
-    monkeypatch.setattr(encoding, "get_hashes", lambda records, name, _: get_hashes(records, name, spelling))
+def test_timestamp_is_one_category_in_any_zone(tmp_path):
     times = pa.array([1_709_289_900_000, None], pa.timestamp("ms", "Europe/Berlin"))
     model = train_banks(tmp_path, *(create_rows(seed=seed, merchant=times) for seed in (0, 1))).get_model()
-    monkeypatch.undo()
-    if is_warm_start:
-        path = str(export_model(model, None, tmp_path / "export")[0])
-        tables = [create_rows(merchant=times)] * 2
-        model = train_banks(tmp_path / "next", *tables, warm_start=path).get_model()
     known, respelled, unknown = (
         score_rows(tmp_path, model, "bank-0", merchant=values)[0]
         for values in (times[:1], ["2024-03-01 11:45:00+01:00"], ["unknown"])
     )
-    assert known != unknown
-    assert respelled == (known if spelling == Spelling.CURRENT or is_warm_start else unknown)
+    assert known == respelled != unknown
 
 
 @pytest.mark.parametrize("name", ["merchant", "created_at"])
@@ -199,7 +182,7 @@ def test_warm_start_has_a_null_code_only_at_its_bank(tmp_path):
 
 @pytest.mark.parametrize("is_encrypted", [False, True])
 def test_warm_start_begins_with_the_scores_of_the_export(tmp_path, is_encrypted):
-    columns = {"merchant": ["CAFÉ", "café", "a  b", "shop", "Ö"], "segment": ["Überweisung", "debit"]}
+    columns = {"merchant": ["CAFÉ", "a  b", "shop", "Ö"], "segment": ["Überweisung", "debit"]}
     amounts = [*AMOUNTS, *[9999] * 10]
     exported, path = export_released_model(tmp_path / "first", is_encrypted, amount=amounts, **columns)
     expected = score_rows(tmp_path, exported, None, amount=amounts, **columns)
@@ -240,10 +223,45 @@ def test_warm_start_reads_another_spelling_as_the_one_that_the_bank_trained(tmp_
     assert known == respelled != unknown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/warm-start-keeps-encoding.md")
-def test_warm_start_merges_two_spellings_that_the_export_has_trained(tmp_path):
-    merchants = ["CAFÉ", "café", "other"]
-    _, path = export_released_model(tmp_path / "first", merchant=merchants)
-    model = train_banks(tmp_path, *[create_rows(merchant=merchants)] * 2, warm_start=path).get_model()
-    first, second, _ = score_rows(tmp_path, model, None, merchant=merchants)
-    assert first == pytest.approx(second, rel=1e-6)
+@pytest.mark.parametrize("is_encrypted", [False, True])
+@pytest.mark.parametrize("merchants", [["CAFÉ", "café", "other"], ["CAFÉ", "CafÉ\u200b", "other"]])
+def test_warm_start_merges_two_spellings_that_the_export_has_trained(tmp_path, merchants, is_encrypted):
+    exported, path = export_released_model(tmp_path / "first", is_encrypted, merchant=merchants)
+    *trained_scores, other_score = score_rows(tmp_path, exported, None, merchant=merchants)
+    assert trained_scores[0] != pytest.approx(trained_scores[1], rel=1e-3)
+    for name in ("second", "third"):
+        tables = [create_rows(merchant=merchants)] * 2
+        simulator = train_banks(tmp_path / name, *tables, round_count=1, warm_start=path)
+        first, second, other = score_rows(tmp_path, simulator.get_model(), None, merchant=merchants)
+        assert first == pytest.approx(second, rel=1e-6)
+        assert np.isclose(first, trained_scores, rtol=1e-4, atol=0).any()
+        assert other == pytest.approx(other_score, rel=1e-4)
+        model = (
+            read_model_blob(simulator.server.export_model(simulator.state))
+            if is_encrypted
+            else simulator.get_model()
+        )
+        path = str(export_model(model, None, tmp_path / name / "export")[0])
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_bank_with_another_spelling_gets_the_row_that_other_banks_trained(tmp_path, is_encrypted):
+    exported, path = export_released_model(tmp_path / "first", is_encrypted, merchant=["CAFÉ", "other"])
+    tables = (create_rows(merchant=[merchant, "other"]) for merchant in ("CAFÉ", "Café"))
+    model = train_banks(tmp_path, *tables, round_count=1, warm_start=path).get_model()
+    expected, unknown = score_rows(tmp_path, exported, None, merchant=["CAFÉ", "Café"])
+    assert expected != pytest.approx(unknown, rel=1e-3)
+    np.testing.assert_allclose(
+        score_rows(tmp_path, model, None, merchant=["CAFÉ", "Café"]), expected, rtol=1e-4
+    )
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_values_beyond_the_capacity_for_aliases_keep_their_rows(tmp_path, monkeypatch, is_encrypted):
+    merchants = [f"CAFÉ {index}" for index in range(6)]
+    exported, path = export_released_model(tmp_path / "first", is_encrypted, merchant=merchants)
+    monkeypatch.setattr(encoding, "choose_token_capacity", lambda _: 16)
+    tables = [create_rows(merchant=merchants)] * 2
+    model = train_banks(tmp_path, *tables, round_count=1, warm_start=path).get_model()
+    expected, scores = (score_rows(tmp_path, item, None, merchant=merchants) for item in (exported, model))
+    np.testing.assert_allclose(scores, expected, rtol=1e-4)

@@ -15,6 +15,7 @@ ALIASES = "vocabulary_aliases"
 TOKENS = "vocabulary_tokens"
 SALT = "vocabulary_salt"
 KEY_FINGERPRINT = "vocabulary_key_fingerprint"
+PREFERS_CURRENT_SPELLING = "vocabulary_prefers_current_spelling"  # An empty array; present or absent.
 BASE_PREFIX = "vocabulary_base_"
 
 Words = NDArray[np.uint32]
@@ -30,6 +31,8 @@ class Vocabulary:
         key_fingerprint: That of the tokens' key; None for plain hashes, and before the first census.
         base: The frozen tables of a warm start, which a bank adds when it decrypts (`privacy.base_tables`).
         aliases: Each of `values`, or its hash after `unify_spellings`. Only one bank's own copy has them.
+        prefers_current_spelling: Whether a value's current spelling decides its id, even if its earlier one
+            is known too (`privacy.migration`).
     """
 
     values: Words
@@ -37,6 +40,7 @@ class Vocabulary:
     key_fingerprint: int | None = None
     base: Mapping[str, Words] = field(default_factory=dict)
     aliases: Words | None = None
+    prefers_current_spelling: bool = False
 
     @property
     def is_encrypted(self) -> bool:
@@ -56,8 +60,12 @@ class Vocabulary:
         return np.where(positions < 0, column_indices, positions + column_count).view(np.uint32)
 
     def replace_unknown_hashes(self, category_hashes: Words, unified_hashes: Words) -> Words:
-        """Return `category_hashes`. An unknown one becomes the value whose alias is its unified hash."""
+        """Return `category_hashes`. An unknown one becomes the value whose alias is its unified hash.
+
+        With `prefers_current_spelling`, a known one does too.
+        """
         is_unknown = self.find_positions(category_hashes.ravel()).reshape(category_hashes.shape) < 0
+        is_unknown |= self.prefers_current_spelling
         positions = self._alias_vocabulary.find_positions(unified_hashes[is_unknown])
         result = category_hashes.copy()
         result.put(np.flatnonzero(is_unknown)[positions >= 0], self.values[positions[positions >= 0]])
@@ -77,10 +85,12 @@ class Vocabulary:
 
     def to_arrays(self) -> dict[str, NDArray[Any]]:
         """Return uint32 vectors for `from_arrays`."""
+        flags = {PREFERS_CURRENT_SPELLING: self.values[:0]} if self.prefers_current_spelling else {}
         if self.salt is None:
-            return {HASHES: self.values} | ({} if self.aliases is None else {ALIASES: self.aliases})
+            return {HASHES: self.values} | flags | ({} if self.aliases is None else {ALIASES: self.aliases})
         fingerprints = [] if self.key_fingerprint is None else [self.key_fingerprint]
         return {
+            **flags,
             TOKENS: self.values,
             SALT: np.frombuffer(self.salt, "<u4"),
             KEY_FINGERPRINT: np.array(fingerprints, np.uint32),
@@ -96,13 +106,18 @@ class Vocabulary:
                 raise InputError(f"the model's array {name} is missing or is not a uint32 vector")
             return arrays[name].copy()
 
+        prefers_current = PREFERS_CURRENT_SPELLING in arrays
         if has_encrypted_vocabulary(arrays):
             fingerprint = next(map(int, get_vector(KEY_FINGERPRINT)), None)
             base_names = (name for name in arrays if name.startswith(BASE_PREFIX))
             base = {name.removeprefix(BASE_PREFIX): get_vector(name) for name in base_names}
-            return cls(get_vector(TOKENS), get_vector(SALT).tobytes(), fingerprint, base)
+            return cls(
+                get_vector(TOKENS), get_vector(SALT).tobytes(), fingerprint, base, None, prefers_current
+            )
         aliases = get_vector(ALIASES) if ALIASES in arrays else None
-        return cls(get_vector(HASHES), aliases=aliases) if HASHES in arrays else None
+        if HASHES not in arrays:
+            return None
+        return cls(get_vector(HASHES), aliases=aliases, prefers_current_spelling=prefers_current)
 
     @cached_property
     def _index(self) -> tuple[Words, NDArray[np.int32], NDArray[np.int32], int]:

@@ -6,6 +6,7 @@ can add the two. The algorithm's prior cannot reach single base rows, so it shri
 """
 
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -13,15 +14,18 @@ from numpy.typing import NDArray
 
 from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import BASE_TABLE_SCALE, EFFECTS, EMBEDDING, Arrays
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.scaling import VERSION_ONE_SPELLINGS, Scaling
 from fallowmere.data.vocabulary import BASE_PREFIX, HASHES, Vocabulary, Words, has_encrypted_vocabulary
-from fallowmere.privacy.census import decrypt_scaling
+from fallowmere.privacy.census import decrypt_scaling, decrypt_vocabulary
 from fallowmere.privacy.keys import CategoryKey
 
 _TABLES = (EMBEDDING, EFFECTS)
 # The other arrays of `Vocabulary.base`: the export's vocabulary if it has one, the indices of the tables'
 # nonzero rows, and the numbers of categorical columns and of table rows.
 _HASHES, _INDICES, _SHAPE = "hashes", "indices", "shape"
+# Optional: pairs of a token and the token of its trained spelling, and an empty array that marks
+# `Spelling.VERSION_ONE` as that of the rows.
+_ALIASES, _VERSION_ONE = "aliases", "version_one"
 
 
 def detach_tables(
@@ -38,7 +42,10 @@ def detach_tables(
     base |= {_INDICES: indices.astype(np.uint32), _SHAPE: np.array([column_count, row_count], np.uint32)}
     if HASHES in scaling:
         base[_HASHES] = scaling[HASHES].view(np.uint32)
+    if VERSION_ONE_SPELLINGS in scaling:
+        base[_VERSION_ONE] = np.zeros(0, np.uint32)
     zeros = {name: np.zeros(table.size, np.float32) for name, table in tables.items()}
+    scaling = {name: array for name, array in scaling.items() if name != VERSION_ONE_SPELLINGS}
     return parameters | zeros, scaling | {BASE_PREFIX + name: array for name, array in base.items()}
 
 
@@ -50,7 +57,11 @@ def decrypt_model(parameters: Arrays, scaling: Scaling, key: CategoryKey | None)
     assert plain_scaling.vocabulary is not None
     column_count, row_count = base[_SHAPE].tolist()
     # Where several ids share a row, the first, which is the most widely held value, decides its base.
-    base_ids = _find_base_ids(base, plain_scaling.vocabulary.values, column_count)[:row_count]
+    base_ids = _find_base_ids(base, plain_scaling.vocabulary.values)
+    if _ALIASES in base:
+        _apply_base_aliases(base_ids, scaling.vocabulary, key)
+    column_ids = np.arange(column_count) if _HASHES in base else np.full(column_count, -1)
+    base_ids = np.concatenate([column_ids, base_ids])[:row_count]
     positions = np.full(row_count, -1, np.int32)
     positions[base[_INDICES]] = np.arange(len(base[_INDICES]))
     positions = np.where(base_ids < 0, -1, positions[base_ids % row_count])
@@ -71,14 +82,42 @@ def find_exported_hashes(
     assert vocabulary is not None
     assert scaling.vocabulary is not None
     base = scaling.vocabulary.base
-    if base and _HASHES not in base:  # Without a vocabulary, every hash has a row.
+    if has_hashed_base(scaling.vocabulary):
         return np.ones(category_hashes.shape, np.bool_)
     return np.isin(category_hashes, vocabulary.values) | np.isin(category_hashes, base.get(_HASHES, []))
 
 
-def _find_base_ids(base: Mapping[str, Words], category_hashes: Words, column_count: int) -> NDArray[np.int64]:
-    """Return the export's id for each id of a vocabulary of `category_hashes`, or -1 if it has none."""
+def has_hashed_base(vocabulary: Vocabulary) -> bool:
+    """Return whether `vocabulary` has the base tables of an export in which every hash has a row."""
+    return bool(vocabulary.base) and _HASHES not in vocabulary.base
+
+
+def has_version_one_base(vocabulary: Vocabulary) -> bool:
+    """Return whether the base tables of `vocabulary` were trained on `Spelling.VERSION_ONE`."""
+    return _VERSION_ONE in vocabulary.base
+
+
+def add_base_aliases(vocabulary: Vocabulary, current: Words, trained: Words) -> Vocabulary:
+    """Return `vocabulary`, in whose base tables the tokens `current` also have the rows of `trained`."""
+    if not vocabulary.base or not len(current):
+        return vocabulary
+    aliases = np.hstack([vocabulary.base.get(_ALIASES, current[:0]).reshape(2, -1), [current, trained]])
+    return replace(vocabulary, base={**vocabulary.base, _ALIASES: aliases.ravel()})
+
+
+def _apply_base_aliases(base_ids: NDArray[np.int64], vocabulary: Vocabulary, key: CategoryKey | None) -> None:
+    """Replace the export's ids of respelled values. Of two in its vocabulary, the lower had more holders."""
+    current, trained = vocabulary.base[_ALIASES].reshape(2, -1)
+    hashes = decrypt_vocabulary(replace(vocabulary, values=trained), key).values
+    positions, alias_ids = vocabulary.find_positions(current), _find_base_ids(vocabulary.base, hashes)
+    is_better = has_hashed_base(vocabulary) | (base_ids[positions] < 0) | (alias_ids < base_ids[positions])
+    is_used = is_better & (alias_ids >= 0)
+    base_ids[positions[is_used]] = alias_ids[is_used]
+
+
+def _find_base_ids(base: Mapping[str, Words], category_hashes: Words) -> NDArray[np.int64]:
+    """Return the export's id for each of `category_hashes`, or -1 if it has none."""
     if _HASHES not in base:
-        return np.concatenate([np.full(column_count, -1), category_hashes])
-    positions = Vocabulary(base[_HASHES]).find_positions(category_hashes)
-    return np.concatenate([np.arange(column_count), np.where(positions < 0, -1, positions + column_count)])
+        return category_hashes.astype(np.int64)
+    positions = Vocabulary(base[_HASHES]).find_positions(category_hashes).astype(np.int64)
+    return np.where(positions < 0, -1, positions + base[_SHAPE][0])

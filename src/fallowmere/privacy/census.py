@@ -52,10 +52,10 @@ def create_census(
 
     The columns share the capacity equally, so that a column of cards cannot displace one of merchants.
     """
-    key, salt = _check_key(vocabulary, key)
+    key, _ = _check_key(vocabulary, key)
     columns = [np.unique(column, return_counts=True) for column in category_hashes.T]
     columns.sort(key=lambda column: len(column[0]))
-    all_tokens = key.encrypt_hashes(np.concatenate([values for values, _ in columns]), salt)
+    all_tokens = encrypt_hashes(np.concatenate([values for values, _ in columns]), vocabulary, key)
     listed, remaining_count = [], token_capacity
     for index, (_, counts) in enumerate(columns):
         tokens, all_tokens = np.split(all_tokens, [len(counts)])
@@ -94,22 +94,37 @@ def extend_vocabulary(vocabulary: Vocabulary, sums: Mapping[str, RowValues], ban
     return replace(vocabulary, values=tokens[:MAX_VOCABULARY_SIZE], key_fingerprint=fingerprint)
 
 
+def encrypt_hashes(category_hashes: Words, vocabulary: Vocabulary, key: CategoryKey | None) -> Words:
+    """Return the tokens of `category_hashes` in the run of the encrypted `vocabulary`."""
+    key, salt = _check_key(vocabulary, key)
+    return key.encrypt_hashes(category_hashes, salt)
+
+
 def decrypt_scaling(scaling: Scaling, key: CategoryKey | None) -> Scaling:
     """Return `scaling` with a vocabulary of plain hashes, or raise `InputError` if `key` is not the run's."""
     vocabulary = scaling.vocabulary
     if vocabulary is None or not vocabulary.is_encrypted:
         return scaling
+    return replace(scaling, vocabulary=decrypt_vocabulary(vocabulary, key))
+
+
+def decrypt_vocabulary(vocabulary: Vocabulary, key: CategoryKey | None) -> Vocabulary:
+    """Return the encrypted `vocabulary` with plain hashes, and without its base tables."""
     if vocabulary.key_fingerprint is None and not len(vocabulary.values):
-        return replace(scaling, vocabulary=Vocabulary(vocabulary.values))
+        return Vocabulary(vocabulary.values, prefers_current_spelling=vocabulary.prefers_current_spelling)
     if key and vocabulary.key_fingerprint is not None:
         key = key.backups.get(vocabulary.key_fingerprint, key)
     key, salt = _check_key(vocabulary, key)
-    return replace(scaling, vocabulary=_decrypt_vocabulary(vocabulary.values.tobytes(), key, salt))
+    return _decrypt_tokens(vocabulary.values.tobytes(), key, salt, vocabulary.prefers_current_spelling)
 
 
-@lru_cache(maxsize=1)
-def _decrypt_vocabulary(tokens: bytes, key: CategoryKey, salt: bytes) -> Vocabulary:
-    return Vocabulary(key.decrypt_tokens(np.frombuffer(tokens, np.uint32), salt))
+# The run's vocabulary, and the aliases of its base tables.
+@lru_cache(maxsize=2)
+def _decrypt_tokens(
+    tokens: bytes, key: CategoryKey, salt: bytes, prefers_current_spelling: bool
+) -> Vocabulary:
+    hashes = key.decrypt_tokens(np.frombuffer(tokens, np.uint32), salt)
+    return Vocabulary(hashes, prefers_current_spelling=prefers_current_spelling)
 
 
 def _check_key(vocabulary: Vocabulary, key: CategoryKey | None) -> tuple[CategoryKey, bytes]:

@@ -15,7 +15,6 @@ from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment
 from fallowmere.data.bank import compute_index_histograms
-from fallowmere.data.index import BankIndex
 from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.scaling import (
     ENCODING_VERSION,
@@ -25,9 +24,8 @@ from fallowmere.data.scaling import (
     upgrade_scaling,
 )
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import HASHES, Vocabulary, Words, has_encrypted_vocabulary
+from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
-from fallowmere.privacy.base_tables import find_exported_hashes
 from fallowmere.privacy.census import (
     CENSUS_ROW_COUNT,
     FINGERPRINT_SEGMENT,
@@ -37,7 +35,7 @@ from fallowmere.privacy.census import (
     declare_census,
     extend_vocabulary,
 )
-from fallowmere.privacy.keys import CategoryKey
+from fallowmere.privacy.migration import ALIAS_SEGMENT, apply_aliases, create_aliases, declare_aliases
 from fallowmere.stages.histograms import create_histogram_segments, join_histograms, split_histograms
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
 from fallowmere.stages.states import EncodingState, TrainingState
@@ -77,9 +75,11 @@ class EncodingServer:
 
     def create_segments(self, state: RunState) -> tuple[Segment, ...]:
         """Return the segments of the histograms and of the census."""
+        declarations = declare_census(self.stage.token_capacity)
+        if _has_earlier_spellings(self.stage, state.scaling):
+            declarations |= declare_aliases(self.stage.token_capacity)
         census = (
-            create_segment(name, entry, entry.bits, entry.norm_limit)
-            for name, entry in declare_census(self.stage.token_capacity).items()
+            create_segment(name, entry, entry.bits, entry.norm_limit) for name, entry in declarations.items()
         )
         return *(create_histogram_segments(self.schema) if self.stage.needs_histograms else ()), *census
 
@@ -96,6 +96,8 @@ class EncodingServer:
         vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count)
         if vocabulary.key_fingerprint is None and len(fingerprints := tables[FINGERPRINT_SEGMENT].indices):
             return StageResult(replace(self.stage, tied_fingerprints=tuple(fingerprints.tolist())))
+        if ALIAS_SEGMENT in tables:
+            vocabulary = apply_aliases(vocabulary, tables)
         if not _has_numeric_part(scaling):
             scaling = fit_scaling(join_histograms(sums)).to_arrays()
         elif self.stage.needs_histograms:
@@ -112,8 +114,18 @@ class EncodingBank:
     def compute_upload(self, bank: Bank, task: BankTask) -> tuple[Segments, Arrays]:
         """Return the bank's census and, unless a warm start makes them needless, its histograms."""
         index, scaling, key = bank.get_index(), task.scaling, bank.category_key
-        category_hashes = _read_census_hashes(index, self.stage, scaling, key)
+        records = index.train.read_records(CENSUS_ROW_COUNT)
         upload: Segments = dict(create_empty_census())
+        if _has_earlier_spellings(self.stage, scaling):
+            # A round 0 that an earlier release has stored has no such segment.
+            capacity = sum(
+                item.row_capacity or 0 for item in task.layout.segments if item.name == ALIAS_SEGMENT
+            )
+            category_hashes, upload[ALIAS_SEGMENT] = create_aliases(
+                records, index.schema.segment_index, Scaling.from_arrays(scaling), key, capacity
+            )
+        else:
+            category_hashes = get_hashes(records, "categorical", Spelling.CURRENT)
         if key is None and self.stage.is_key_optional:
             warn_once(
                 "this bank has no category key, so the run learns no category but the segment. For "
@@ -130,21 +142,9 @@ class EncodingBank:
         return {segment.name: upload[segment.name] for segment in task.layout.segments}, task.private
 
 
-def _read_census_hashes(
-    index: BankIndex, stage: EncodingState, scaling: Arrays, key: CategoryKey | None
-) -> Words:
-    """Return a sample of unified hashes, except for the spellings that a warm start's export has trained."""
-    records = index.train.read_records(CENSUS_ROW_COUNT)
-    unified_hashes = get_hashes(records, "categorical", Spelling.CURRENT)
-    if not _has_numeric_part(scaling):
-        return unified_hashes
-    exported = Scaling.from_arrays(scaling)
-    hashes = get_hashes(records, "categorical", exported.spelling)
-    if not (exported.is_upgraded or stage.needs_histograms):
-        return hashes
-    is_kept = find_exported_hashes(hashes, exported, key)
-    is_kept[:, index.schema.segment_index] = True  # A segment outside the vocabulary also has a trained head.
-    return np.where(is_kept, hashes, unified_hashes)
+def _has_earlier_spellings(stage: EncodingState, scaling: Arrays) -> bool:
+    """Return whether the run is a warm start that descends from a model of 9d71605 or earlier."""
+    return _has_numeric_part(scaling) and (stage.needs_histograms or Scaling.from_arrays(scaling).is_upgraded)
 
 
 def _has_numeric_part(scaling: Arrays) -> bool:
