@@ -106,13 +106,13 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
         for name, array in tensors.items()
         if name.startswith(SCALING_PREFIX)
     }
-    # In those spellings, a bank that pads unlike the others would share no category with them.
-    scaling.pop(VERSION_ONE_SPELLINGS, None)
     scaling.pop(ALIASES, None)
     required = create_identity_scaling(schema).to_arrays()
     scaling = Scaling.from_arrays(scaling | read_group(SCALING_PREFIX, required)).to_arrays()
     if EFFECTS in parameters:
         return detach_tables(parameters | blocks, scaling, len(schema.categorical), parameters[EFFECTS].size)
+    # In those spellings, a bank that pads unlike the others would share no category with them.
+    scaling.pop(VERSION_ONE_SPELLINGS, None)
     if HASHES in scaling:  # The categories get new ids, which a custom table cannot follow.
         del blocks[EMBEDDING]
     return parameters | blocks, scaling
@@ -138,6 +138,8 @@ def _read_tensors(path: str, schema: Schema) -> Arrays:
                 f"warm_start {path} was trained with {role} = {getattr(exported, role)}, "
                 f"but the schema has {getattr(schema, role)}"
             )
+    if metadata.get("format_version") == "1":
+        tensors[SCALING_PREFIX + VERSION_ONE_SPELLINGS] = np.ones(1, np.float32)
     has_vocabulary = any(SCALING_PREFIX + name in tensors for name in (HASHES, TOKENS))
     if not has_vocabulary and settings.get("algorithm", "default") != "default":
         tensors[SCALING_PREFIX + FITTED_HELD_OUT_ROWS] = np.ones(1, np.float32)
