@@ -5,9 +5,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import indexer
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.index import find_id_column, open_index
+from fallowmere.data.index_loader import open_offline_index
 from fallowmere.data.schema import Schema
 
 SCHEMA = Schema(
@@ -60,7 +60,7 @@ def count_held_out_frauds(index):
     ("open_later_index", "cache_name"),
     [
         (open_index, "cache"),
-        (indexer.open_offline_index, "cache"),
+        (open_offline_index, "cache"),
         pytest.param(
             open_index,
             "empty",
@@ -68,8 +68,7 @@ def count_held_out_frauds(index):
         ),
     ],
 )
-def test_added_row_does_not_change_the_id_column(tmp_path, monkeypatch, open_later_index, cache_name):
-    monkeypatch.setattr(indexer, "DEBOUNCE_SECONDS", 0)
+def test_added_row_does_not_change_the_id_column(tmp_path, open_later_index, cache_name):
     write_charges(tmp_path, 500)
     expected = count_held_out_frauds(open_index(tmp_path, SCHEMA, tmp_path / "cache"))
     write_charges(tmp_path, 501)

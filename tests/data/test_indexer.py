@@ -1,7 +1,6 @@
 """The provisional index, the background build, and tables that change."""
 
 import shutil
-import threading
 import time
 from functools import partial
 from types import SimpleNamespace
@@ -13,11 +12,15 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.client.own_model import load_own_parameters
-from fallowmere.data import cache_builder, indexer, tables, versions
-from fallowmere.data.index import TableChangedError, list_entries, open_first_index, open_index
-from fallowmere.data.indexer import BankIndexer, open_offline_index
+from fallowmere.data import cache_builder, indexer, tables, versions, watcher
+from fallowmere.data.index import list_entries, open_first_index, open_index
+from fallowmere.data.index_loader import open_offline_index
+from fallowmere.data.indexer import BankIndexer
+from fallowmere.data.interruption import ReadInterruptedError
+from fallowmere.data.snapshot import TableChangedError, TableSnapshot
 from fallowmere.data.versions import has_changed, identify_data
 from fallowmere.errors import FallowmereError, InputError
+from tests.support.table_writers import SimulatedClock, append_bytes, split_csv
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
 
 ROW_COUNT, FRAUD_COUNT = 200_000, 4000
@@ -31,7 +34,13 @@ TABLE = replace_column(
 def lower_limits(monkeypatch):
     """Make a provisional cache read a tenth of TABLE."""
     monkeypatch.setattr(cache_builder, "PROVISIONAL_CELL_COUNT", TABLE.num_columns * ROW_COUNT // 10)
-    monkeypatch.setattr(indexer, "DEBOUNCE_SECONDS", 0.1)
+    monkeypatch.setattr(watcher, "QUIET_SECONDS", 0.1)
+
+
+@pytest.fixture
+def clock(monkeypatch, lower_limits):
+    monkeypatch.setattr(watcher, "QUIET_SECONDS", 5)
+    return SimulatedClock(monkeypatch)
 
 
 @pytest.fixture
@@ -203,111 +212,116 @@ def test_complete_index_is_that_of_the_current_tables(location, caplog):
     assert "indexed earlier" in caplog.text
 
 
-@pytest.mark.parametrize("is_offline", [False, True])
-@pytest.mark.parametrize("is_appended", [False, True])
-def test_first_index_of_a_changing_table_is_completed_if_files_are_only_added(
-    location, monkeypatch, is_offline, is_appended
-):
-    (directory := location[0] / "train").mkdir()
-    (location[0] / "train.parquet").rename(directory / "0.parquet")
+@pytest.fixture
+def train_directory(location, monkeypatch):
+    """The training table as a directory with one file. No background build starts."""
     monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
-    file_numbers = list(range(1, 10))
+    (directory := location[0] / "train").mkdir()
+    (location[0] / "train.parquet").rename(directory / "first.parquet")
+    return directory
 
-    def write_file(_):
-        pq.write_table(create_table(), directory / f"{file_numbers.pop() * is_appended}.parquet")
 
+def add_file(directory, number):
+    """Write a file that has one fraud."""
+    pq.write_table(create_table(10, 1), directory / f"{number}.parquet")
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize("change", ["added files", "added and expired files", "rewritten file"])
+def test_first_index_of_a_changing_table_is_completed_with_its_complete_files(
+    location, train_directory, clock, is_offline, change
+):
+    add_file(train_directory, "expired")
     with BankIndexer(*location) as bank_indexer:
         assert not bank_indexer.get_index().train.is_complete
-    # File times have the resolution of a kernel tick.
-    time.sleep(0.05)
-    write_file(0)
-    monkeypatch.setattr(time, "sleep", write_file)
-    get_index = partial(open_offline_index, *location) if is_offline else bank_indexer.get_complete_index
-    if is_appended:
-        assert count_classes(get_index()) == (FRAUD_COUNT, ROW_COUNT - FRAUD_COUNT)
-    else:
-        # A closed indexer does not wait for the table.
-        with pytest.raises(TableChangedError):
-            get_index()
+        if change != "added files":
+            (train_directory / "expired.parquet").unlink()
+        numbers = ["first"] * 100 if change == "rewritten file" else range(100)
+        clock.schedule_each(4, partial(add_file, train_directory), numbers)
+        clock.advance(4)
+        get_index = partial(open_offline_index, *location) if is_offline else bank_indexer.get_complete_index
+        if change == "rewritten file":
+            with pytest.raises(TableChangedError, match="is being written"):
+                get_index()
+        else:
+            index = get_index()
+            assert index.train.is_complete
+            # 14 of the files that were added in the minute of the wait are 5 s old.
+            assert index.train.count_rows(1) == FRAUD_COUNT + 14 + (change == "added files")
+
+
+def write_slowly(location, clock, interval_seconds, step):
+    """Make a validation table of 9 frauds and then 51 other rows grow from its first 9 rows."""
+    (location[0] / "validation.parquet").unlink()
+    start, parts = split_csv(create_table(60, 9), 9, step)
+    (path := location[0] / "validation.csv").write_bytes(start)
+    clock.schedule_each(interval_seconds, partial(append_bytes, path), parts)
 
 
 @pytest.mark.parametrize("is_offline", [False, True])
-def test_first_index_waits_for_the_last_write(location, monkeypatch, caplog, is_offline):
-    row_counts = list(range(60, 40, -1))
-
-    def write_rows(*_):
-        if row_counts:
-            write_train(location[0], create_table(row_counts.pop(), 9), row_group_size=1)
-
-    write_rows()
-    monkeypatch.setattr(indexer, "threading", create_threading_stub(write_rows))
+def test_first_index_waits_for_the_last_write(location, clock, monkeypatch, caplog, is_offline):
+    monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
+    write_slowly(location, clock, 4, step=2)
     with BankIndexer(*location) as bank_indexer:
         index = open_offline_index(*location) if is_offline else bank_indexer.get_index()
-    assert count_classes(index) == (9, 51)
+    assert index.validation.count_rows(0) == 51
     assert "is being written" in caplog.text
 
 
-def create_threading_stub(on_wait):
-    """Return a replacement for the module `threading` whose events call `on_wait` instead of waiting."""
-    return SimpleNamespace(Lock=threading.Lock, Event=type("Event", (threading.Event,), {"wait": on_wait}))
+def test_first_start_ends_if_a_file_keeps_growing(location, clock):
+    write_slowly(location, clock, 4, step=1)
+    with BankIndexer(*location) as bank_indexer, pytest.raises(TableChangedError, match=r"validation\.csv"):
+        bank_indexer.get_index()
+    assert not list(location[2].glob("*.cache"))
 
 
-def test_closed_indexer_does_not_wait_for_its_first_index(location, monkeypatch):
-    monkeypatch.setattr(indexer, "DEBOUNCE_SECONDS", 3600)
+def test_head_is_fitted_again_if_a_paused_writer_continues_during_the_fit(location, clock):
+    def fit_head(index):
+        clock.advance(100)
+        return index.validation.count_rows(0)
+
+    write_train(location[0], create_table())
+    write_slowly(location, clock, 50, step=51)
+    with BankIndexer(*location) as bank_indexer:
+        assert bank_indexer.get_index().validation.count_rows(0) == 0
+        assert bank_indexer.use_complete_index(fit_head) == 51
+
+
+def test_previous_rows_are_preferred_to_the_first_files_of_a_replacement(location, train_directory, clock):
+    previous = open_index(*location)
+    (train_directory / "first.parquet").unlink()
+    add_file(train_directory, "new")
+    clock.schedule_each(4, partial(add_file, train_directory), range(100))
+    assert open_offline_index(*location) == previous
+
+
+def test_indexed_text_table_needs_no_wait(location, clock):
+    write_slowly(location, clock, 1, step=51)
+    index, seconds = open_offline_index(*location), clock.seconds
+    assert (open_offline_index(*location), clock.seconds) == (index, seconds)
+
+
+@pytest.mark.parametrize("is_waiting", [False, True])
+def test_closed_indexer_neither_waits_for_its_first_index_nor_builds_it(location, monkeypatch, is_waiting):
+    monkeypatch.setattr(watcher, "QUIET_SECONDS", 3600)
+    if is_waiting:
+        (location[0] / "train.parquet").write_bytes(b"PAR1")
     with BankIndexer(*location) as bank_indexer:
         pass
-    with pytest.raises(TableChangedError, match="stopped before"):
+    with pytest.raises(ReadInterruptedError, match="stopped before"):
         bank_indexer.get_index()
 
 
-@pytest.mark.parametrize("is_ever_stable", [False, True])
-def test_first_index_omits_files_that_are_added_during_its_build(
-    location, monkeypatch, caplog, is_ever_stable
-):
-    (directory := location[0] / "train").mkdir()
-    (location[0] / "train.parquet").rename(directory / "first.parquet")
-    file_numbers, encode_footer = iter(range(100)), cache_builder.encode_footer
+def test_first_index_omits_files_that_are_added_during_its_build(location, train_directory, monkeypatch):
+    file_numbers, append_footer = iter(range(100)), cache_builder.append_footer
 
-    def add_file(*_):
-        # File times have the resolution of a kernel tick.
-        threading.Event().wait(0.02)
-        pq.write_table(create_table(10, 1), directory / f"{next(file_numbers)}.parquet")
+    def append_footer_slowly(*arguments):
+        add_file(train_directory, next(file_numbers))
+        append_footer(*arguments)
 
-    monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
-    monkeypatch.setattr(cache_builder, "encode_footer", lambda footer: add_file() or encode_footer(footer))
-    monkeypatch.setattr(time, "sleep", add_file)
-    if not is_ever_stable:
-        monkeypatch.setattr(indexer, "threading", create_threading_stub(add_file))
+    monkeypatch.setattr(cache_builder, "append_footer", append_footer_slowly)
     with BankIndexer(*location) as bank_indexer:
-        fraud_count, _ = count_classes(bank_indexer.get_complete_index())
-    assert fraud_count == FRAUD_COUNT + (0 if is_ever_stable else indexer.MAX_DEBOUNCE_COUNT)
-    assert ("keeps getting files" in caplog.text) != is_ever_stable
-
-
-@pytest.mark.parametrize("is_offline", [False, True])
-def test_growing_table_is_completed_after_a_file_of_its_first_index_is_deleted(
-    location, monkeypatch, is_offline
-):
-    (directory := location[0] / "train").mkdir()
-    (location[0] / "train.parquet").rename(directory / "first.parquet")
-    shutil.copy(directory / "first.parquet", directory / "expired.parquet")
-    file_numbers = iter(range(100))
-
-    def add_file(*_):
-        # File times have the resolution of a kernel tick.
-        threading.Event().wait(0.02)
-        pq.write_table(create_table(10, 0), directory / f"{next(file_numbers)}.parquet")
-
-    monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
-    with BankIndexer(*location) as bank_indexer:
-        assert not bank_indexer.get_index().train.is_complete
-        (directory / "expired.parquet").unlink()
-        monkeypatch.setattr(indexer, "threading", create_threading_stub(add_file))
-        monkeypatch.setattr(bank_indexer.closed, "wait", add_file)
-        monkeypatch.setattr(time, "sleep", add_file)
-        index = open_offline_index(*location) if is_offline else bank_indexer.get_complete_index()
-    assert index.train.is_complete
-    assert index.train.count_rows(1) == FRAUD_COUNT
+        assert len(bank_indexer.get_index().train.file_sizes) == 1
 
 
 @pytest.mark.parametrize("was_adopted", [False, True])
@@ -355,7 +369,6 @@ def test_build_is_repeated_after_a_transient_error(location, scheduling_policies
         write_train(location[0], create_table(60, 9))
         with monkeypatch.context() as patch:
             # Only the child process, which gets this path, cannot read the tables.
-            patch.setattr(bank_indexer, "_list_entries", lambda: list_entries(*location))
             patch.setattr(bank_indexer, "_bank_directory", location[0] / "unmounted")
             wait_until(lambda: bank_indexer.get_index() and "unmounted" in caplog.text)
         wait_until(lambda: count_classes(bank_indexer.get_index()) == (9, 51))
@@ -405,7 +418,7 @@ def test_start_during_a_rewrite_without_a_cache_is_an_error_that_a_restart_can_f
 
 
 @pytest.fixture(params=["missing", "truncated", "null label", "no rows", "growing"])
-def previous_index(request, location, monkeypatch):
+def previous_index(request, location):
     """The index of a training table that has since been replaced by an unusable one."""
     index, path = open_index(*location), location[0] / "train.parquet"
     write_train(location[0], replace_column(create_table(), "fraud", [None] + [0] * 59))
@@ -416,8 +429,11 @@ def previous_index(request, location, monkeypatch):
     elif request.param == "no rows":
         write_train(location[0], TABLE.slice(0, 0))
     elif request.param == "growing":
-        write_train(location[0], create_table(60))
-        monkeypatch.setattr(indexer.time, "sleep", lambda _: write_train(location[0], create_table(70)))
+        path.unlink()
+        start, parts = split_csv(create_table(70), 10)
+        path.with_suffix(".csv").write_bytes(start)
+        clock = request.getfixturevalue("clock")
+        clock.schedule_each(4, partial(append_bytes, path.with_suffix(".csv")), parts)
     return index
 
 
@@ -465,9 +481,7 @@ def test_offline_index_of_a_new_table_leaves_the_caches_of_the_client(location):
 
 
 def test_table_that_changes_while_it_is_read_leaves_no_cache(location, monkeypatch):
-    monkeypatch.setattr(
-        cache_builder, "compute_table_digest", lambda *_: write_train(location[0], create_table())
-    )
+    monkeypatch.setattr(TableSnapshot, "compute_digest", lambda _: write_train(location[0], create_table()))
     with pytest.raises(TableChangedError):
         open_index(*location)
     assert not list(location[2].glob("*.cache"))

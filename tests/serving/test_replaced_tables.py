@@ -1,7 +1,6 @@
 """Tables that are half written, empty or absent while `explain` or a client reads them."""
 
-import threading
-import time
+from functools import partial
 
 import pyarrow.parquet as pq
 import pytest
@@ -12,6 +11,7 @@ from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.explain import explain_labels
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
+from tests.support.table_writers import SimulatedClock, append_bytes, split_csv
 from tests.support.tables import SCHEMA, create_table, write_bank
 
 TABLE = create_table(2000, 100)
@@ -32,22 +32,15 @@ def simulator(tmp_path, bank):
 
 
 def test_explain_waits_for_a_half_written_table(simulator, bank, monkeypatch):
-    row_counts = list(range(2000, 1000, -100))
-
-    def write_more_rows(*_):
-        if row_counts:
-            pq.write_table(TABLE.slice(0, row_counts.pop()), bank.data_directory / "train.parquet")
-
-    write_more_rows()
-    monkeypatch.setattr(time, "sleep", write_more_rows)
-    monkeypatch.setattr(threading.Event, "wait", write_more_rows)
+    (bank.data_directory / "train.parquet").unlink()
+    start, parts = split_csv(TABLE, 1000, step=100)
+    (path := bank.data_directory / "train.csv").write_bytes(start)
+    SimulatedClock(monkeypatch).schedule_each(4, partial(append_bytes, path), parts)
     assert sum(source.row_count for source in explain_labels(simulator.get_model(), bank, 1).sources) == 2000
 
 
-def test_explain_refuses_a_table_that_has_lost_its_rows(simulator, bank, monkeypatch):
+def test_explain_refuses_a_table_that_has_lost_its_rows(simulator, bank):
     pq.write_table(TABLE.slice(0, 0), bank.data_directory / "train.parquet")
-    monkeypatch.setattr(time, "sleep", lambda _: None)
-    monkeypatch.setattr(threading.Event, "wait", lambda *_: False)
     with pytest.raises(InputError, match="has lost all its rows"):
         explain_labels(simulator.get_model(), bank, 1)
 

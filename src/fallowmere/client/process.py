@@ -3,12 +3,14 @@
 import asyncio
 import errno
 import os
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from fallowmere.bilevel.problem import Arrays
 from fallowmere.checked_files import write_with_digest_file
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.held_out_quality import write_held_out_quality
@@ -17,13 +19,15 @@ from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.own_run import check_final_model, read_own_progress
 from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.router import open_router
-from fallowmere.client.stable_table import read_stable_table
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile
 from fallowmere.client.worker import Worker
 from fallowmere.concurrency import open_task_group
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, NodeConfig
+from fallowmere.data.index import BankIndex
 from fallowmere.data.indexer import BankIndexer
+from fallowmere.data.interruption import interrupt_on
 from fallowmere.data.layout import TEST
+from fallowmere.data.watcher import TableWatcher, read_complete_table, watch_bank_table
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event, open_event_log
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
@@ -68,6 +72,7 @@ async def _run_client(node: NodeConfig) -> None:
         # Its token bucket for connections fills while the tables are indexed.
         meter = stack.enter_context(open_client_meter(directory, policy))
         indexer = stack.enter_context(BankIndexer(node.data_directory, run.schema, cache_directory))
+        test_watcher = watch_bank_table(node.data_directory, TEST)
         create_trainer = partial(
             ClientTrainer,
             run.training,
@@ -89,9 +94,7 @@ async def _run_client(node: NodeConfig) -> None:
             checks = group.create_task(worker.column_check.check_periodically())
             model_blob = await worker.run_rounds(router)
             checks.cancel()
-        # The head is stored for good, so the estimates of a provisional index must not calibrate it.
-        final_trainer = create_trainer(get_index=indexer.get_complete_index)
-        await _finish_run(worker, final_trainer, indexer, node.data_directory, model_blob)
+        await _finish_run(worker, create_trainer, indexer, test_watcher, node.data_directory, model_blob)
 
 
 def _load_progress(node: NodeConfig) -> Progress:
@@ -119,7 +122,12 @@ def _write_backup_key(directory: Path, key: CategoryKey) -> None:
 
 
 async def _finish_run(
-    worker: Worker, trainer: ClientTrainer, indexer: BankIndexer, data_directory: Path, model_blob: Buffer
+    worker: Worker,
+    create_trainer: Callable[..., ClientTrainer],
+    indexer: BankIndexer,
+    test_watcher: TableWatcher,
+    data_directory: Path,
+    model_blob: Buffer,
 ) -> None:
     directory = worker.node.state_directory
     worker.progress_file.flush()
@@ -128,10 +136,18 @@ async def _finish_run(
     round_number = worker.progress.highest_round
     await evaluate_failpoint(ClientPhase.PREDICT, round_number)
     model = read_model_blob(model_blob).decrypt_vocabulary(worker.node.load_category_key())
-    fit_parameters = partial(trainer.personalize_model, model, worker.progress.private_state)
-    parameters = await asyncio.to_thread(
-        load_own_parameters, model, directory, data_directory, fit_parameters
-    )
+
+    def fit_head(index: BankIndex) -> Arrays:
+        return create_trainer(get_index=lambda: index).personalize_model(model, worker.progress.private_state)
+
+    def load_head() -> Arrays:
+        test_watcher.observe_table()
+        # The head is stored for good, so the estimates of a provisional index must not calibrate it.
+        fit_parameters = partial(indexer.use_complete_index, fit_head)
+        with interrupt_on(indexer.closed):
+            return load_own_parameters(model, directory, data_directory, fit_parameters)
+
+    parameters = await asyncio.to_thread(load_head)
     log_event("model_ready", round=round_number)
     worker.column_check.scaling_arrays = model.scaling.to_arrays()
     output_path = worker.node.predictions_path or directory / PREDICTIONS_FILE_NAME
@@ -140,16 +156,15 @@ async def _finish_run(
         # Other clients on this machine may still be fitting their heads. This affects only this thread.
         os.nice(SCORING_NICENESS)
         worker.column_check.check_columns()
-        write_held_out_quality(directory, indexer.get_complete_index(), model, parameters)
+        if not (index := indexer.get_index()).train.is_complete:
+            index = indexer.get_complete_index()
+        write_held_out_quality(directory, index, model, parameters)
         # The state directory has more files than at the start.
         if worker.node.predictions_path is not None:
             check_predictions_path(worker.node, output_path)
-        read_stable_table(
-            data_directory,
-            TEST,
-            partial(trainer.write_predictions, model, parameters, output_path),
-            indexer.closed,
-        )
+        write_predictions = partial(create_trainer().write_predictions, model, parameters, output_path)
+        with interrupt_on(indexer.closed):
+            read_complete_table(test_watcher, lambda _: write_predictions())
 
     await asyncio.to_thread(score_tables)
     log_event("run_finished", round=round_number)

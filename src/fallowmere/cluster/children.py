@@ -18,11 +18,14 @@ from fallowmere.cluster.tasks import NodeTask, PrepareTask
 from fallowmere.concurrency import count_cores, run_until_terminated
 from fallowmere.config import load_node, load_run
 from fallowmere.coordinator.process import run_coordinator
-from fallowmere.data.index import open_first_index
-from fallowmere.data.layout import TEST, find_table
+from fallowmere.data.index_loader import IndexLoader
+from fallowmere.data.layout import TEST
 from fallowmere.data.reader import has_labels, iterate_rows
 from fallowmere.data.scaling import create_identity_scaling
-from fallowmere.errors import FallowmereError
+from fallowmere.data.schema import Schema
+from fallowmere.data.snapshot import TableChangedError, TableSnapshot
+from fallowmere.data.watcher import read_complete_table, watch_bank_table
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.failpoints import ClientPhase, RoundPhase, failpoint_handler
 from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.training.warmup import compile_kernels
@@ -51,13 +54,25 @@ def run_task(directory: RunDirectory, encoded_task: bytes) -> None:
 
 def _prepare_banks(directory: RunDirectory, task: PrepareTask) -> None:
     schema = load_run(directory.config_path).schema
-    scaling = create_identity_scaling(schema)
-    for bank in task.banks:
-        bank_directory = Path(task.data_directory) / bank
-        open_first_index(bank_directory, schema, directory.get_cache_directory(bank))
-        if path := find_table(bank_directory, TEST):
-            for _ in iterate_rows(path, schema, scaling, with_label=has_labels(path, schema)):
-                pass
+    # All banks are observed from now on, so their waits overlap.
+    loaders = {
+        bank: IndexLoader(Path(task.data_directory, bank), schema, directory.get_cache_directory(bank))
+        for bank in task.banks
+    }
+    for bank, loader in loaders.items():
+        try:
+            loader.use_first_index(lambda *_: None)
+            # This only finds invalid values early. The client waits for the table that it scores.
+            watcher = watch_bank_table(Path(task.data_directory, bank), TEST, is_presumed_complete=True)
+            read_complete_table(watcher, partial(_check_test_table, schema))
+        except TableChangedError as error:
+            raise InputError(str(error)) from error
+
+
+def _check_test_table(schema: Schema, table: TableSnapshot) -> None:
+    if table.files:
+        for _ in iterate_rows(table, schema, create_identity_scaling(schema), has_labels(table, schema)):
+            pass
 
 
 async def _run_node(directory: RunDirectory, task: NodeTask) -> None:

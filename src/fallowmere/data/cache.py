@@ -1,27 +1,39 @@
 """The cache file: a table's records, split into strata and shuffled once (journal/row-sampling.md).
 
 Consecutive records of a shuffled stratum are a uniform sample of it, so drawing a batch is one read per
-stratum, whatever the size of the table. A file is the records, a JSON footer, and the footer's size.
+stratum, whatever the size of the table. A file is the records, a JSON footer, and a trailer: the footer's
+size, the digest of the footer, and the digest of the records and the footer.
 """
 
+import logging
 import os
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from functools import lru_cache
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from fallowmere.data.rows import Records, create_record_dtype
 from fallowmere.data.schema import Schema
+from fallowmere.data.snapshot import FileSizes
 from fallowmere.errors import FallowmereError
+from fallowmere.events import log_event
+from fallowmere.hashing import DIGEST_LENGTH, compute_digest
 
-CACHE_FORMAT_VERSION = 4
-_FOOTER_SIZE = struct.Struct("<Q")
+CACHE_FORMAT_VERSION = 5
+_TRAILER = struct.Struct(f"<Q{DIGEST_LENGTH}s{DIGEST_LENGTH}s")
+_BLOCK_BYTES = 1 << 20
 
 Counts = Sequence[int] | NDArray[np.integer]
+
+_logger = logging.getLogger(__name__)
 
 
 class Extent(msgspec.Struct, frozen=True):
@@ -49,6 +61,7 @@ class Footer(msgspec.Struct, frozen=True):
         split_extents: In a validation table, the extents under each version of the held-out split.
         id_column: In a validation table, the column that splits rows with equal features. It is empty if
             their order does, and None if no rows had to be split so far.
+        file_sizes: Those of the `TableSnapshot`.
     """
 
     extents: tuple[Extent, ...]
@@ -56,6 +69,7 @@ class Footer(msgspec.Struct, frozen=True):
     exact_columns: tuple[bool, ...]
     split_extents: tuple[tuple[Extent, ...], ...]
     id_column: str | None = None
+    file_sizes: FileSizes = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,6 +86,7 @@ class TableCache:
     exact_columns: tuple[bool, ...]
     split_extents: tuple[tuple[Extent, ...], ...]
     id_column: str | None
+    file_sizes: FileSizes = field(compare=False)
 
     @property
     def is_complete(self) -> bool:
@@ -142,20 +157,61 @@ class TableCache:
         return self.sample_classes(np.random.default_rng(0), positive_count, negative_count)
 
 
-def encode_footer(footer: Footer) -> bytes:
-    """Return the bytes that follow the records."""
-    encoded = msgspec.json.encode(footer)
-    return encoded + _FOOTER_SIZE.pack(len(encoded))
+def append_footer(file: BinaryIO, footer: Footer) -> None:
+    """Complete `file`, whose position is the end of its records."""
+    file.write(encoded := msgspec.json.encode(footer))
+    digest = _hash_prefix(file, file.tell())
+    file.write(_TRAILER.pack(len(encoded), compute_digest(encoded).encode(), digest))
+
+
+def read_footer(path: Path) -> Footer | None:
+    """Return the footer of the cache in `path` if it is intact, even if the records are not."""
+    try:
+        with path.open("rb") as file:
+            end = file.seek(-_TRAILER.size, os.SEEK_END)
+            size, digest, _ = _TRAILER.unpack(file.read())
+            file.seek(max(end - size, -1))
+            encoded = file.read(size)
+    except OSError:
+        return None
+    return msgspec.json.decode(encoded, type=Footer) if compute_digest(encoded).encode() == digest else None
 
 
 def load_cache(path: Path, schema: Schema) -> TableCache | None:
-    """Return the cache in `path`, or None if the file is absent or truncated."""
-    try:
-        with path.open("rb") as file:
-            end = file.seek(-_FOOTER_SIZE.size, os.SEEK_END)
-            [size] = _FOOTER_SIZE.unpack(file.read())
-            file.seek(max(end - size, -1))
-            footer = msgspec.json.decode(file.read(size), type=Footer)
-    except (OSError, msgspec.DecodeError):
+    """Return the cache in `path`, or None if the file is absent or damaged."""
+    if not is_intact(path) or (footer := read_footer(path)) is None:
         return None
     return TableCache(path, create_record_dtype(schema), **msgspec.structs.asdict(footer))
+
+
+def is_intact(path: Path) -> bool:
+    """Return whether the cache in `path` has its digests. It is read again only after a write to it."""
+    try:
+        status = path.stat()
+        return _verify_file(path, status.st_ino, status.st_size, status.st_ctime_ns)
+    except FileNotFoundError:
+        return False
+
+
+def forget_verified_caches() -> None:
+    """Make `is_intact` read each file again, since a failing disk changes no metadata."""
+    _verify_file.cache_clear()
+
+
+@lru_cache(maxsize=1 << 14)
+def _verify_file(path: Path, *_version: int) -> bool:
+    with path.open("rb") as file, suppress(OSError):
+        end = file.seek(-_TRAILER.size, os.SEEK_END)
+        *_, digest = _TRAILER.unpack(file.read())
+        if _hash_prefix(file, end) == digest and read_footer(path):
+            return True
+    log_event("cache_damaged", name=path.name)
+    _logger.warning("%r is damaged, and is built again from its table", str(path))
+    return False
+
+
+def _hash_prefix(file: BinaryIO, size: int) -> bytes:
+    hasher = blake3()
+    for offset in range(file.seek(0), size, _BLOCK_BYTES):
+        hasher.update(file.read(min(_BLOCK_BYTES, size - offset)))
+    return hasher.hexdigest().encode()

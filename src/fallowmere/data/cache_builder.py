@@ -14,10 +14,9 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fallowmere.data.ages import compute_age_days, convert_times, find_newest_time
-from fallowmere.data.cache import Extent, Footer, encode_footer
+from fallowmere.data.cache import Extent, Footer, append_footer
 from fallowmere.data.chunks import Chunk, ChunkedTable, select_chunks
 from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_spellings
-from fallowmere.data.fingerprints import compute_table_digest
 from fallowmere.data.held_out import find_stopping_rows, hash_numbers, list_splits
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import (
@@ -29,6 +28,7 @@ from fallowmere.data.rows import (
     create_record_dtype,
 )
 from fallowmere.data.schema import Schema
+from fallowmere.data.snapshot import TableSnapshot
 from fallowmere.data.tables import Batch
 from fallowmere.errors import InputError
 
@@ -52,20 +52,15 @@ class CacheBuilder:
     """Writes the cache of a training table, or of a validation table if not `with_source`."""
 
     def __init__(
-        self,
-        table_path: Path,
-        schema: Schema,
-        with_source: bool,
-        max_ctime_ns: int | None = None,
-        id_column: str | None = None,
+        self, snapshot: TableSnapshot, schema: Schema, with_source: bool, id_column: str | None = None
     ) -> None:
-        self._table_path, self._schema, self._max_ctime_ns = table_path, schema, max_ctime_ns
+        self._snapshot, self._schema = snapshot, schema
         self._strata_names = [schema.label, *([schema.source] if with_source else [])]
         self._names = [*schema.feature_columns, *self._strata_names]
         self._time_name = schema.time if with_source else None
         if self._time_name and self._time_name not in self._names:
             self._names.append(self._time_name)
-        self._table = ChunkedTable(table_path, schema, self._names, max_ctime_ns)
+        self._table = ChunkedTable(snapshot, schema, self._names)
         self._newest_time = self._find_newest_time(self._time_name) if self._time_name else math.nan
         # A CSV file has no statistics, so only reading it shows which values it holds.
         self._can_skip_chunks = with_source and all(
@@ -73,9 +68,7 @@ class CacheBuilder:
         )
         self._groups: dict[tuple[int, int], int] = {}
         self._sources: dict[int, tuple[int, ...]] = {}
-        self._splits, used_column = (
-            ([], None) if with_source else list_splits(table_path, schema, id_column, max_ctime_ns)
-        )
+        self._splits, used_column = ([], None) if with_source else list_splits(snapshot, schema, id_column)
         # A column that this table lacks may return.
         self._id_column = id_column or used_column
         self._is_held_out: NDArray[np.bool_] | None = None
@@ -97,9 +90,10 @@ class CacheBuilder:
         else:
             extents, digest = self._write_records(file, scratch_directory, can_estimate)
         exact_columns = tuple(name not in self._table.float32_names for name in self._schema.numeric)
-        file.write(
-            encode_footer(footer := Footer(extents, digest, exact_columns, split_extents, self._id_column))
+        footer = Footer(
+            extents, digest, exact_columns, split_extents, self._id_column, self._snapshot.file_sizes
         )
+        append_footer(file, footer)
         pa.default_memory_pool().release_unused()
         return footer
 
@@ -114,7 +108,7 @@ class CacheBuilder:
         if chunks is not None and class_counts.any(axis=0).all():
             limits, digest = MAX_PROVISIONAL_RECORD_COUNTS, None
         else:
-            limits, digest = MAX_RECORD_COUNTS, compute_table_digest(self._table_path, self._max_ctime_ns)
+            limits, digest = MAX_RECORD_COUNTS, self._snapshot.compute_digest()
             names = [*self._strata_names, *sorted(self._table.fallible_names)]
             row_counts, class_counts = self._count_rows(self._table.chunks, names)
             chunks, class_counts = self._select_sufficient_chunks(class_counts)
@@ -231,7 +225,7 @@ class CacheBuilder:
             declared = msgspec.json.decode(text, type=tuple[_RowCount, _RowCount])
         except msgspec.DecodeError as error:
             raise InputError(
-                f"{self._table_path}: {ROW_COUNTS_KEY.decode()} must be [frauds, legitimate rows]: {error}"
+                f"{self._snapshot.path}: {ROW_COUNTS_KEY.decode()} must be [frauds, legitimate rows]: {error}"
             ) from error
         by_class = row_counts.reshape(2, -1)
         scaled: Vector = by_class * (declared / by_class.sum(axis=1).clip(1))[:, None]

@@ -14,8 +14,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fallowmere.data.columns import hash_categories
-from fallowmere.data.layout import list_file_constants
 from fallowmere.data.schema import Schema
+from fallowmere.data.snapshot import TableSnapshot
 from fallowmere.data.tables import Batch, EmptyTableError, ParquetFile, TableFile
 
 # A small kind, such as the frauds of a table that is sorted by label, may take this part of the budget.
@@ -53,19 +53,17 @@ class ChunkedTable:
         footer_metadata: The key-value metadata of a table that is one Parquet file.
     """
 
-    def __init__(
-        self, table_path: Path, schema: Schema, names: Sequence[str], max_ctime_ns: int | None = None
-    ) -> None:
+    def __init__(self, snapshot: TableSnapshot, schema: Schema, names: Sequence[str]) -> None:
         self._schema = schema
-        constants = list_file_constants(table_path, max_ctime_ns)
-        self._open_file = lru_cache(1)(partial(_open_file, constants, schema, names))
+        table_path, paths = snapshot.path, [file.path for file in snapshot.files]
+        self._open_file = lru_cache(1)(partial(_open_file, snapshot, schema, names))
         self.fallible_names: set[str] = set()
         self.float32_names: set[str] = set()
         self.footer_metadata: dict[bytes, bytes] = {}
         self._partition_values: dict[str, set[str | None]] = {}
         self._category_ranges: dict[tuple[str, type], list[tuple[Any, Any]]] = {}
-        self.chunks = [chunk for path in constants for chunk in self._list_chunks(path)]
-        if not self.chunks and all(self._open_file(path).is_empty for path in constants):
+        self.chunks = [chunk for path in paths for chunk in self._list_chunks(path)]
+        if not self.chunks and all(self._open_file(path).is_empty for path in paths):
             raise EmptyTableError(table_path)
         if table_path.is_file() and isinstance(reader := self._open_file(table_path).reader, ParquetFile):
             self.footer_metadata = reader.metadata.metadata or {}
@@ -155,10 +153,8 @@ def _read_ranges(
     }
 
 
-def _open_file(
-    constants: Mapping[Path, Mapping[str, str | None]], schema: Schema, names: Sequence[str], path: Path
-) -> TableFile:
-    file = TableFile(path, constants[path], names, schema=schema)
+def _open_file(snapshot: TableSnapshot, schema: Schema, names: Sequence[str], path: Path) -> TableFile:
+    file = TableFile(snapshot, path, names, schema=schema)
     if isinstance(file.reader, ParquetFile):
         file.reader.keep_dictionaries(
             [file.stored_names.get(name, "") for name in (schema.source, schema.segment)]

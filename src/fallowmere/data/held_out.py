@@ -17,6 +17,7 @@ from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import Records, Spelling, get_hashes, restore_round_amounts
 from fallowmere.data.scaling import SPLIT_VERSION
 from fallowmere.data.schema import Schema, normalize_column_name
+from fallowmere.data.snapshot import TableSnapshot, take_snapshot
 from fallowmere.data.tables import Batch, DuplicateColumnError, list_column_names, read_batches
 from fallowmere.errors import InputError
 
@@ -36,17 +37,14 @@ Keys = NDArray[np.uint64]
 
 @dataclass(frozen=True)
 class _Table:
-    path: Path
+    snapshot: TableSnapshot
     schema: Schema
-    max_ctime_ns: int | None
 
     def read_batches(self, *extra_names: str) -> Iterator[Batch]:
-        return read_batches(
-            self.path, self.schema.feature_columns, extra_names, self.schema, self.max_ctime_ns
-        )
+        return read_batches(self.snapshot, self.schema.feature_columns, extra_names, self.schema)
 
     def list_column_names(self) -> list[str]:
-        return list_column_names(self.path, self.schema, self.max_ctime_ns)
+        return list_column_names(self.snapshot, self.schema)
 
 
 def find_held_out_rows(
@@ -61,7 +59,7 @@ def find_held_out_rows(
     Raises:
         InputError: The table needs `id_column` and lacks it.
     """
-    splits, used_column = list_splits(validation_path, schema, id_column)
+    splits, used_column = list_splits(take_snapshot(validation_path), schema, id_column)
     if version == SPLIT_VERSION and id_column not in (None, used_column):
         raise InputError(
             f"{validation_path} has no valid column {id_column!r}, which selected the held-out rows in "
@@ -71,13 +69,13 @@ def find_held_out_rows(
 
 
 def list_splits(
-    validation_path: Path, schema: Schema, id_column: str | None = None, max_ctime_ns: int | None = None
+    snapshot: TableSnapshot, schema: Schema, id_column: str | None = None
 ) -> tuple[list[NDArray[np.bool_]], str | None]:
     """Return `find_held_out_rows` of each version, and the `TableCache.id_column` of the last.
 
     Version 1 uses no ids, and 1 and 2 depend on the file format. `id_column` stays if the table has it.
     """
-    table = _Table(validation_path, schema, max_ctime_ns)
+    table = _Table(snapshot, schema)
 
     def add_row_ids(keys: Keys, mask: NDArray[np.bool_]) -> Keys:
         nonlocal id_column

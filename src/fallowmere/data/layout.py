@@ -117,18 +117,15 @@ def _is_hidden(path: Path) -> bool:
     return path.name.startswith(".") or path.name == "lost+found"
 
 
-def list_files(table_path: Path, max_ctime_ns: int | None = None) -> list[Path]:
+def list_files(table_path: Path) -> list[Path]:
     """Return each data file of a table once, in natural order: `part.2` precedes `part.10`."""
-    return list(list_file_constants(table_path, max_ctime_ns))
+    return list(list_file_constants(table_path))
 
 
-def list_file_constants(
-    table_path: Path, max_ctime_ns: int | None = None
-) -> dict[Path, dict[str, str | None]]:
+def list_file_constants(table_path: Path) -> dict[Path, dict[str, str | None]]:
     """Return `list_files`, each with the value of each column that the file itself need not store.
 
     A directory name such as `channel=online` gives one, and so does the log of a Delta Lake table.
-    Files of a directory that were written after `max_ctime_ns` are omitted.
     """
     try:
         if table_path.is_file():
@@ -137,15 +134,11 @@ def list_file_constants(
             raise InputError(f"{table_path} is a pipe or a device; a table must be a file or a directory")
         for parent in table_path.resolve().parents:
             check_plain_directory(parent, table_path)
-        constants = {
-            path: values
-            for path, values in _walk_directory(table_path, {})
-            if max_ctime_ns is None or path.stat().st_ctime_ns <= max_ctime_ns
-        }
+        constants = dict(_walk_directory(table_path, {}))
     except OSError as error:
         raise InputError(f"cannot read {error.filename or table_path}: {error.strerror}") from error
     paths = sorted(constants, key=_get_natural_key)
-    if not paths and max_ctime_ns is None:
+    if not paths:
         raise InputError(f"{table_path} is neither a file nor a directory with data files")
     _check_distinct_files(paths)
     return {path: _merge_constants(path.relative_to(table_path), constants[path]) for path in paths}

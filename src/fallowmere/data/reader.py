@@ -22,6 +22,7 @@ from fallowmere.data.csv_output import format_csv_column
 from fallowmere.data.rows import AGE_FIELD, SOURCE_HASH_SEED, Records, Rows, Spelling, create_record_dtype
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
+from fallowmere.data.snapshot import TableSnapshot
 from fallowmere.data.tables import Batch, read_batches
 from fallowmere.errors import InputError
 from fallowmere.files import open_atomically
@@ -61,10 +62,12 @@ def encode_batch(batch: Batch, schema: Schema, is_version_one: bool = False) -> 
     return records
 
 
-def iterate_rows(path: Path, schema: Schema, scaling: Scaling, with_label: bool = False) -> Iterator[Rows]:
-    """Yield all rows of the table at `path`, in order and in batches of bounded size."""
+def iterate_rows(
+    table: Path | TableSnapshot, schema: Schema, scaling: Scaling, with_label: bool = False
+) -> Iterator[Rows]:
+    """Yield all rows of `table`, in order and in batches of bounded size."""
     names = (*schema.feature_columns, schema.label) if with_label else schema.feature_columns
-    for batch in read_batches(path, names, schema=schema):
+    for batch in read_batches(table, names, schema=schema):
         yield from split_records(
             encode_batch(batch, schema, scaling.has_version_one_spellings), schema, scaling
         )
@@ -76,9 +79,9 @@ def split_records(records: Records, schema: Schema, scaling: Scaling) -> Iterato
         yield scaling.transform_records(records[start : start + SCORING_ROW_COUNT], schema)
 
 
-def has_labels(path: Path, schema: Schema) -> bool:
-    """Return whether the table at `path` has a label column that is not just a placeholder of nulls."""
-    batch = next(read_batches(path, schema.feature_columns, [schema.label], schema), None)
+def has_labels(table: Path | TableSnapshot, schema: Schema) -> bool:
+    """Return whether `table` has a label column that is not just a placeholder of nulls."""
+    batch = next(read_batches(table, schema.feature_columns, [schema.label], schema), None)
     return (
         batch is not None
         and schema.label in batch.columns.column_names

@@ -12,8 +12,9 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fallowmere.data.csv_files import CSV_ERRORS, CsvFile
-from fallowmere.data.layout import list_file_constants
+from fallowmere.data.interruption import check_interruption
 from fallowmere.data.schema import Schema, normalize_column_name
+from fallowmere.data.snapshot import TableSnapshot, take_snapshot
 from fallowmere.data.subtotal_sums import SubtotalSearch
 from fallowmere.data.text_numbers import DecimalMarks
 from fallowmere.data.totals import (
@@ -117,13 +118,14 @@ class TableFile:
 
     def __init__(
         self,
+        snapshot: TableSnapshot,
         path: Path,
-        partition: Mapping[str, str | None],
         column_names: Sequence[str],
         optional_names: Sequence[str] = (),
         schema: Schema | None = None,
     ) -> None:
         """With `schema`, the header and the decimal marks are the same whichever columns are requested."""
+        partition = snapshot.constants[path]
         self.path, self.partition = path, partition
         names = list(
             dict.fromkeys([*column_names, *optional_names, *(schema.feature_columns if schema else ())])
@@ -195,32 +197,35 @@ class TableFile:
 
 
 def read_batches(
-    table_path: Path,
+    table: Path | TableSnapshot,
     column_names: Sequence[str],
     optional_names: Sequence[str] = (),
     schema: Schema | None = None,
-    max_ctime_ns: int | None = None,
 ) -> Iterator[Batch]:
     """Yield the columns `column_names` of a table, and those of `optional_names` that it has.
 
-    Names match whatever their letter case and order. `schema` is as for `TableFile`, and `max_ctime_ns`
-    as for `list_file_constants`.
+    Names match whatever their letter case and order. `schema` is as for `TableFile`.
+
+    Raises:
+        TableChangedError: The table changed before the last batch was consumed.
     """
-    has_header = False
-    for path, partition in list_file_constants(table_path, max_ctime_ns).items():
-        file = TableFile(path, partition, column_names, optional_names, schema)
+    snapshot, has_header = take_snapshot(table), False
+    for path, *_ in snapshot.files:
+        file = TableFile(snapshot, path, column_names, optional_names, schema)
         has_header |= not file.is_empty
         names = dict.fromkeys([*column_names, *optional_names])
         yield from file.read_batches([name for name in names if name in file.stored_names])
+    snapshot.verify()
     if not has_header:
-        raise EmptyTableError(table_path)
+        raise EmptyTableError(snapshot.path)
 
 
-def list_column_names(table_path: Path, schema: Schema, max_ctime_ns: int | None = None) -> list[str]:
+def list_column_names(table: Path | TableSnapshot, schema: Schema) -> list[str]:
     """Return the names of the columns that any file of a table has."""
+    snapshot = take_snapshot(table)
     names: dict[str, str] = {}
-    for path, partition in list_file_constants(table_path, max_ctime_ns).items():
-        for name in filter(str.strip, TableFile(path, partition, (), schema=schema).available_names):
+    for path, *_ in snapshot.files:
+        for name in filter(str.strip, TableFile(snapshot, path, (), schema=schema).available_names):
             names.setdefault(normalize_column_name(name), name)
     return list(names.values())
 
@@ -244,6 +249,7 @@ def _read_columns(
     )
     with _translate_errors(path):
         for stored_columns, row_numbers in batches:
+            check_interruption()
             columns = {
                 name: _replace_view(stored_columns[stored_names[name]])
                 if stored_names[name] in in_file
