@@ -172,6 +172,11 @@ def watch_bank_table(bank_directory: Path, name: str, is_presumed_complete: bool
     return TableWatcher(list_table, is_presumed_complete=is_presumed_complete)
 
 
+def watch_table(table_path: Path) -> TableWatcher:
+    """Start to observe a table that the user has named, and that is therefore presumed complete."""
+    return TableWatcher(partial(take_snapshot, table_path), is_presumed_complete=True)
+
+
 def wait_for_tables(
     watchers: Sequence[TableWatcher], timeout_seconds: float, can_omit_files: bool = True
 ) -> list[TableSnapshot]:
