@@ -14,9 +14,11 @@ from fallowmere.codec.payload import encode_abstention, encode_payload
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.data.bank import BankData
 from fallowmere.data.index import BankIndex, open_index
-from fallowmere.data.layout import TEST, find_table
+from fallowmere.data.layout import TEST
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
+from fallowmere.data.snapshot import TableSnapshot
+from fallowmere.data.watcher import take_bank_snapshot
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.privacy.census import decrypt_scaling
@@ -151,20 +153,22 @@ class ClientTrainer:
             own = problem.calibrate(parameters)
         return own | bank.train.scaling.list_own_arrays(model.scaling)
 
-    def write_predictions(self, model: SharedModel, parameters: Arrays, output_path: Path) -> None:
-        """Score the bank's test table, if it has one, with the result of `personalize_model`."""
+    def write_predictions(
+        self, model: SharedModel, parameters: Arrays, output_path: Path, table: TableSnapshot | None = None
+    ) -> None:
+        """Score the bank's test table, or its version `table`, with the result of `personalize_model`."""
         # Imported here so that an idle client does not load pyarrow.
         from fallowmere.data.reader import iterate_rows, write_scores
 
-        test_path = find_table(self._bank_directory, TEST)
-        if test_path is None:
+        table = table or take_bank_snapshot(self._bank_directory, TEST)
+        if not table.files:
             _rename_outdated_predictions(output_path)
             return
         learner = self._learner.resize(model.header.dimensions)
         check_block_sizes(self._settings, learner.model, parameters)
         self._probe.check_scores(model.header.probe_scores)
         scaling = decrypt_scaling(model.scaling, self._category_key).restore_null_codes(parameters)
-        batches = iterate_rows(test_path, self._schema, scaling)
+        batches = iterate_rows(table, self._schema, scaling)
         output_path.parent.mkdir(parents=True, exist_ok=True)
         with learner.limit_threads():
             write_scores(output_path, (learner.model.score(parameters, rows) for rows in batches))
