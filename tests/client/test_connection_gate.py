@@ -1,12 +1,16 @@
 """The order and the rate of a bank's connections before its catch-up."""
 
 import asyncio
-from contextlib import AsyncExitStack, suppress
+import math
+import time
+from contextlib import AsyncExitStack, closing, suppress
 
 import pytest
 
+from fallowmere.client import connection_gate
 from fallowmere.client.connection_gate import ConnectionGate
-from fallowmere.client.meter import get_start_reserve, open_client_meter
+from fallowmere.client.meter import Meter, get_start_reserve, open_client_meter
+from fallowmere.errors import InputError
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.provision import provision
 from tests.client.test_unknown_usage import HANDSHAKE_BYTES, create_policy
@@ -53,3 +57,22 @@ async def test_refused_certificate_leaves_a_connection_to_its_replacement(gate, 
     exit_code, output = await run_command("provision", "renew", tmp_path, "bank-a")
     assert exit_code == 0, output
     assert await asyncio.wait_for(retry, 30)
+
+
+@pytest.mark.parametrize("remedy", ["new certificate", "another aggregator"])
+async def test_revocation_is_final_unless_it_is_remedied_in_time(tmp_path, monkeypatch, remedy):
+    provision(create_run(), tmp_path)
+    with closing(Meter(tmp_path, create_policy(10**9))) as meter:
+        gate = ConnectionGate(meter, get_member_credentials(tmp_path, "bank-a"))
+        with pytest.raises(RefusalError):
+            await send_handshake(gate, "leaf-0", Reason.CERTIFICATE_REVOKED)
+        gate.check_revocation(disconnected_at=-math.inf)
+        monkeypatch.setattr(connection_gate, "REVOCATION_TIMEOUT_SECONDS", 0)
+        with pytest.raises(InputError, match="certificate is revoked"):
+            gate.check_revocation(disconnected_at=-math.inf)
+        gate.check_revocation(disconnected_at=time.monotonic() + 60)
+        if remedy == "new certificate":
+            assert (await run_command("provision", "rekey", tmp_path, "bank-a"))[0] == 0
+        else:
+            assert await send_handshake(gate, "leaf-1")
+        gate.check_revocation(disconnected_at=-math.inf)

@@ -40,6 +40,7 @@ class Cluster(Deployment):
 
     async def revoke_member(self, name):
         """Revoke `name`, and return the first round that was not committed when the command returned."""
+        self.revoked_banks |= {name} & set(self.banks)
         arguments = "provision", "revoke", self.output_directory, name, "--timeout", 200
         exit_code, output = await run_command(*arguments)
         assert exit_code == 0, output

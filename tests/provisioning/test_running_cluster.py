@@ -95,8 +95,8 @@ async def test_banks_join_reconnect_renew_and_are_revoked_during_a_run(tmp_path)
             assert await list_preflight_failures(deployment, "root") == set()
             for name in (PROXIED_BANK, "leaf", "coordinator-0"):
                 assert deployment.list_events(name, "certificate_reloaded")
-            await check_revocation(deployment)
-            await check_readmission(deployment)
+            await check_revocation(deployment, data[KEY_HOLDER])
+            await check_readmission(deployment, data[KEY_HOLDER])
 
         for name in list(deployment.processes):
             assert await deployment.stop_process(name) == 0
@@ -112,7 +112,7 @@ async def renew_all_certificates(deployment):
         deployment.copy_bundle(name, "*.pem")
 
 
-async def check_revocation(deployment):
+async def check_revocation(deployment, data_directory):
     """The revocation must outlive the leader and the aggregator, whose bundles do not list it."""
 
     def count_refusals():
@@ -121,19 +121,25 @@ async def check_revocation(deployment):
             (event["peer"], event["reason"]) == (KEY_HOLDER, "certificate_revoked") for event in events
         )
 
+    deployment.revoked_banks.add(KEY_HOLDER)
     exit_code, output = await run_command(
         "provision", "revoke", deployment.output_directory, KEY_HOLDER, "--timeout", 200
     )
     assert exit_code == 0, output
     await deployment.wait_until(count_refusals)
     first_round_without_bank = len(deployment.list_commits()) + 2
+    await deployment.wait_until(deployment.processes[KEY_HOLDER].poll)
+    assert await deployment.stop_process(KEY_HOLDER) == 2
+    assert "certificate is revoked" in (deployment.get_bundle(KEY_HOLDER) / "output.log").read_text()
 
     await deployment.wait_until(deployment.are_replicas_serving)
     await deployment.stop_process(find_leader(deployment), signal.SIGKILL)
     await deployment.stop_process("leaf", signal.SIGKILL)
     refusal_count = count_refusals()
     deployment.start_process("aggregator", "leaf")
+    deployment.start_process("client", KEY_HOLDER, "--data", data_directory)
     await deployment.wait_until(lambda: count_refusals() > refusal_count)
+    await deployment.stop_process(KEY_HOLDER)
     for _ in range(2):
         await deployment.wait_for_contribution(LATE_BANK)
     assert await list_preflight_failures(deployment, KEY_HOLDER) == {"certificate_revoked"}
@@ -141,7 +147,9 @@ async def check_revocation(deployment):
     assert {entry.bank for record in records for entry in record.contributions} == {PROXIED_BANK, LATE_BANK}
 
 
-async def check_readmission(deployment):
+async def check_readmission(deployment, data_directory):
     assert (await run_command("provision", "rekey", deployment.output_directory, KEY_HOLDER))[0] == 0
     deployment.copy_bundle(KEY_HOLDER, "*.pem")
+    deployment.revoked_banks.clear()
+    deployment.start_process("client", KEY_HOLDER, "--data", data_directory)
     await deployment.wait_for_contribution(KEY_HOLDER)

@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from fallowmere.cluster.addresses import PortReservations
 from fallowmere.cluster.replicas import list_phases
 from fallowmere.config import AggregatorConfig, CoordinatorConfig
+from fallowmere.errors import INPUT_ERROR_EXIT_CODE
 from fallowmere.events import read_events
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.toml_files import encode_toml
@@ -32,6 +33,7 @@ class Deployment(ExitStack):
         super().__init__()
         self.directory = directory
         self.output_directory = directory / "consortium"
+        self.revoked_banks = set()
         self.processes = {}
         self.program = (sys.executable, "-m", module)
         self._ports = self.enter_context(PortReservations())
@@ -119,7 +121,10 @@ class Deployment(ExitStack):
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             while not condition():
                 for name, process in self.processes.items():
-                    assert not process.poll(), (self.get_bundle(name) / "output.log").read_text()
+                    allowed_codes = (
+                        (None, 0, INPUT_ERROR_EXIT_CODE) if name in self.revoked_banks else (None, 0)
+                    )
+                    assert process.poll() in allowed_codes, (self.get_bundle(name) / "output.log").read_text()
                 await asyncio.sleep(poll_seconds)
 
     async def wait_for_contribution(self, bank):

@@ -1,12 +1,15 @@
 """Shares the meter's allowance for new connections among a bank's endpoints."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from functools import partial
+from typing import NamedTuple
 
 from fallowmere.client.meter import Meter
 from fallowmere.concurrency import Signal, wait_for_event
+from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.window import CONNECTION_BYTES, MAX_START_WAIT_SECONDS, REQUEST_OVERHEAD_BYTES
@@ -14,8 +17,18 @@ from fallowmere.transport.identity import CredentialLoader, Credentials
 from fallowmere.transport.tls import load_context
 
 CERTIFICATE_POLL_SECONDS = 1.0
+# A revoked certificate may be replaced within this time, or be accepted by another aggregator.
+REVOCATION_TIMEOUT_SECONDS = 20.0
 
 _CERTIFICATE_REFUSALS = (Reason.CERTIFICATE_EXPIRED, Reason.CERTIFICATE_REVOKED)
+
+
+class _Revocation(NamedTuple):
+    """The first refusal of the TLS `context` as revoked since the latest successful connection."""
+
+    context: object
+    refused_at: float
+    detail: str
 
 
 class ConnectionGate:
@@ -28,6 +41,7 @@ class ConnectionGate:
         self._meter = meter
         self._contexts = CredentialLoader(credentials, partial(load_context, credentials, server_side=False))
         self._refused_context: object = None
+        self._revocation: _Revocation | None = None
         self._lock = asyncio.Lock()
         self._changes = Signal()
         # For each aggregator with a connection in setup, the bytes that the setup may still send.
@@ -43,14 +57,28 @@ class ConnectionGate:
         self._pending_bytes[aggregator] = CONNECTION_BYTES
         try:
             yield
-            self._refused_context = None
+            self._refused_context = self._revocation = None
         except RefusalError as error:
             if error.reason in _CERTIFICATE_REFUSALS:
                 self._refused_context = context
+            is_known = self._revocation is not None and self._revocation.context is context
+            if error.reason is Reason.CERTIFICATE_REVOKED and not is_known:
+                self._revocation = _Revocation(context, time.monotonic(), error.detail)
             raise
         finally:
             del self._pending_bytes[aggregator]
             self._changes.notify()
+
+    def check_revocation(self, disconnected_at: float) -> None:
+        """Raise `InputError` if the certificate is revoked and the bank has had no channel for too long."""
+        revocation = self._revocation
+        if revocation is None or revocation.context is not self._contexts.get_current():
+            return
+        if time.monotonic() > max(revocation.refused_at, disconnected_at) + REVOCATION_TIMEOUT_SECONDS:
+            raise InputError(
+                f"this bank's certificate is revoked ({revocation.detail!r}). To join again, get "
+                "new *.pem files from the operator (`provision rekey`), and start the client again"
+            )
 
     def count_bytes(self, aggregator: str, byte_count: int) -> None:
         """Meter `byte_count` bytes that are about to be sent to `aggregator`."""

@@ -8,10 +8,10 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import NoReturn
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel
-from fallowmere.client.connection_gate import ConnectionGate
+from fallowmere.client.connection_gate import CERTIFICATE_POLL_SECONDS, ConnectionGate
 from fallowmere.client.endpoint import ChannelReplacedError, Endpoint
 from fallowmere.client.meter import Meter
-from fallowmere.concurrency import Signal, open_task_group
+from fallowmere.concurrency import Signal, open_task_group, wait_for_event
 from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.routing import MAX_JITTER, SilenceEstimator, rank_aggregators
@@ -37,7 +37,7 @@ async def open_router(node: NodeConfig, job: str, meter: Meter) -> AsyncIterator
         for endpoint in endpoints:
             stack.push_async_callback(endpoint.close)
         async with open_task_group() as group:
-            router = Router(node, endpoints, group)
+            router = Router(node, endpoints, gate, group)
             task = group.create_task(router.maintain_channel())
             yield router
             task.cancel()
@@ -48,7 +48,10 @@ async def open_router(node: NodeConfig, job: str, meter: Meter) -> AsyncIterator
 class Router:
     """Leaves an aggregator only for one that has proved healthy, so nothing moves when all are slow."""
 
-    def __init__(self, node: NodeConfig, endpoints: Sequence[Endpoint], group: asyncio.TaskGroup) -> None:
+    def __init__(
+        self, node: NodeConfig, endpoints: Sequence[Endpoint], gate: ConnectionGate, group: asyncio.TaskGroup
+    ) -> None:
+        self._gate = gate
         self._node = node
         self._endpoints = {endpoint.name: endpoint for endpoint in endpoints}
         self._group = group
@@ -57,9 +60,11 @@ class Router:
         self._failback = Backoff(MIN_FAILBACK_SECONDS, MAX_FAILBACK_SECONDS)
 
     async def wait_for_channel(self) -> Channel:
-        """Return the current channel once there is one without an error."""
+        """Return the current channel once there is one without an error, unless the bank is revoked."""
+        disconnected_at = time.monotonic()
         while self._channel is None or self._channel.error:
-            await self._changes.next_change.wait()
+            self._gate.check_revocation(disconnected_at)
+            await wait_for_event(self._changes.next_change, CERTIFICATE_POLL_SECONDS)
         return self._channel
 
     async def maintain_channel(self) -> NoReturn:
