@@ -114,7 +114,7 @@ PLANTED_BUGS = {
         "at_most_once", Mutation(f"{_LEADER}._get_bank_state", "if grant.bank == bank", "if False")
     ),
     "revoked_contribution_is_merged": PlantedBug(
-        "revocation", Mutation(_TALLY, "not in revoked_serials", "")
+        "revocation", Mutation(_TALLY, "], revoked_serials)", "], frozenset())")
     ),
     "revocation_returns_during_a_merge": PlantedBug(
         "revocation",

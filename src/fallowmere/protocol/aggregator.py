@@ -13,6 +13,7 @@ from fallowmere.protocol.messages import BankState, Directive, Grant, Report, St
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import Policy
+from fallowmere.serial_numbers import is_revoked
 
 RECENT_VIEW_COUNT = 1024
 
@@ -99,7 +100,9 @@ class AggregatorCore:
             if previous is None or grant.sequence > previous.sequence:
                 self._add_grant(grant, now)
         for bank, contribution in list(self._contributions.items()):
-            if self._is_stale(contribution.attempt) or self._serials[bank] in directive.revoked_serials:
+            if self._is_stale(contribution.attempt) or is_revoked(
+                bank, self._serials[bank], directive.revoked_serials
+            ):
                 del self._contributions[bank], self._serials[bank]
                 self.batch = None
         is_unsealed = previous is not None and previous.is_sealed and not directive.is_sealed
@@ -340,7 +343,7 @@ class AggregatorCore:
             self._accounts.close_grant(grant)
 
     def _check_serial(self, bank: str, serial: int) -> None:
-        if self.directive and serial in self.directive.revoked_serials:
+        if self.directive and is_revoked(bank, serial, self.directive.revoked_serials):
             raise RefusalError(
                 Reason.CERTIFICATE_REVOKED, f"certificate {serial} of bank {bank!r} is revoked"
             )

@@ -37,6 +37,7 @@ from fallowmere.protocol.tree import (
     walk_requests,
 )
 from fallowmere.protocol.window import get_request_bound
+from fallowmere.serial_numbers import is_revoked
 
 # A leader without commits records statements and its ledger time this often. A failover loses that time.
 ENTRY_INTERVAL_SECONDS = 1.0
@@ -448,7 +449,7 @@ class Leader:
     # The open round
 
     def _check_report(self, aggregator: str, serial: int, report: Report) -> None:
-        if serial in self.revoked_serials:
+        if is_revoked(aggregator, serial, self.revoked_serials):
             raise RefusalError(Reason.CERTIFICATE_REVOKED, f"aggregator {aggregator} is revoked")
         if report.job != self._policy.job:
             raise RefusalError(

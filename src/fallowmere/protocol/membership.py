@@ -1,11 +1,12 @@
 """Which aggregators the leader uses, and where each bank is. Only progress depends on this, never safety."""
 
 import math
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fallowmere.protocol.messages import Candidate, Report
+from fallowmere.serial_numbers import is_revoked
 
 HEARTBEAT_SECONDS = 0.25
 LIVENESS_TIMEOUT_SECONDS = 1.5
@@ -135,9 +136,13 @@ class Membership:
         if member := self.members.get(aggregator):
             member.live_until = -math.inf
 
-    def remove_revoked(self, serials: Collection[int]) -> None:
-        """Forget the aggregators whose certificates have one of `serials`."""
-        self.members = {name: member for name, member in self.members.items() if member.serial not in serials}
+    def remove_revoked(self, serials: frozenset[int]) -> None:
+        """Forget the aggregators whose certificates `serials` covers."""
+        self.members = {
+            name: member
+            for name, member in self.members.items()
+            if not is_revoked(name, member.serial, serials)
+        }
 
     def get_suspension(self, member: Member, now: float) -> str | None:
         """Return why `member` is suspended. No suspension applies while all live aggregators have one."""

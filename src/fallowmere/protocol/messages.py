@@ -1,8 +1,6 @@
 """What the servers send each other. docs/protocol.md describes the exchanges."""
 
-from typing import Annotated
-
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from fallowmere.protocol.records import CommitRecord, Contribution
 
@@ -191,9 +189,3 @@ class Hello(Struct, frozen=True, kw_only=True):
     protocol_version: int
     job: str
     time: float
-
-
-class Revocation(Struct, frozen=True):
-    """An operator's request to refuse the certificates with these serial numbers from now on."""
-
-    serials: tuple[Annotated[int, Meta(ge=1, le=2**63 - 1)], ...]

@@ -2,13 +2,14 @@
 
 import math
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS, Latency, Member
 from fallowmere.protocol.messages import Grant, Report
 from fallowmere.protocol.records import Contribution
+from fallowmere.serial_numbers import is_revoked
 
 
 class Holding(NamedTuple):
@@ -34,7 +35,7 @@ class Tally:
         grants: Iterable[Grant],
         round_number: int,
         oldest_attempt: int,
-        revoked_serials: Container[int],
+        revoked_serials: frozenset[int],
     ) -> None:
         self.members = members
         self.held = {
@@ -43,7 +44,7 @@ class Tally:
             if member.report.head_round == round_number - 1
             for contribution in member.report.contributions
             if contribution.attempt >= oldest_attempt
-            and member.report.serials[contribution.bank] not in revoked_serials
+            and not is_revoked(contribution.bank, member.report.serials[contribution.bank], revoked_serials)
         }
         self.working = {
             grant.bank: grant for grant in grants if grant.bank not in self.held and self._is_active(grant)
