@@ -35,6 +35,12 @@ NOISE = "noise"  # How each source's wrong labels depend on the features.
 CORRECTION = "correction"  # What the trusted rows add to a head that is fitted on noisy ones.
 SOURCE_WEIGHTS = "source_weights"  # The logit of the rate at which each source's fraud labels are drawn.
 OFFSET_MEANS = "offset_means"  # The consortium's mean of the banks' private intercepts.
+HEAD_PRECISION = "head_precision"  # The prior precision of a private head's difference from the shared one.
+BANK_COUNT = "bank_count"  # In an evaluated model: the number of banks whose data it has learned.
+
+# Optional among the parameters with which one bank scores.
+FLOOR_LOGIT = "floor_logit"  # The logarithm of what is added to every row's odds.
+RANGE_LIMITS = "range_limits"  # Each numeric column's largest scaled value, then what replaces a larger one.
 
 # Optional among the initial parameters: a head that stays fixed, toward which private heads are shrunk.
 HEAD_PRIOR = "head_prior"
@@ -53,7 +59,10 @@ RATE_CALIBRATION = "rate_calibration"
 
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)
-EXPORTED_BLOCKS = (*SCORED_BLOCKS, EFFECTS, WEIGHTING, NOISE, SOURCE_WEIGHTS, OFFSET_MEANS)
+EXPORTED_BLOCKS = (
+    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS),
+    *(WEIGHTING, NOISE, SOURCE_WEIGHTS, OFFSET_MEANS, BANK_COUNT),
+)
 
 
 @dataclass(frozen=True)

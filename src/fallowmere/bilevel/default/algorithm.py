@@ -234,25 +234,33 @@ class Fallowmere:
         self, model: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
     ) -> Arrays:
         """Return the blocks that scoring reads. A private head is fitted without `private_state`."""
-        settings = self._settings
-        if POSITIVE_RATIO in model and settings.head == "global":  # Format version 1.
+        if POSITIVE_RATIO in model and self._settings.head == "global":  # Format version 1.
             return select_blocks(model, (*SCORED_BLOCKS, POSITIVE_RATIO))
+        point, context = self.create_fit_inputs(model)
+        fitted = _get_source(problem).fit_head(point, context, rng)
+        return _replace_dense_parts(select_blocks(model, SCORED_BLOCKS) | context.tables, fitted)
+
+    def create_fit_inputs(self, model: Arrays) -> tuple[Arrays, RoundContext]:
+        """Return the dense parts of `model`, and the context in which a bank fits its head to them."""
+        settings = self._settings
         sizes = settings.get_layout(_measure_blocks(model)).block_sizes
         point = {name: model[name][:size] for name, size in sizes.items() if name != AUXILIARY}
-        model_tables = settings.select_tables(model)
-        context = RoundContext(
+        return point, RoundContext(
             settings.head,
             settings.local_steps,
             settings.options,
-            model_tables,
+            settings.select_tables(model),
             model[settings.structure.weighting_block],
             model[OFFSET_MEANS],
             get_scalar(model, HEAD_PRECISION),
             private={},
             revision=_get_revision(model),
         )
-        fitted = _get_source(problem).fit_head(point, context, rng)
-        return _replace_dense_parts(select_blocks(model, SCORED_BLOCKS) | model_tables, fitted)
+
+    def get_progress(self, state: Arrays) -> tuple[int, float, census.Census]:
+        """Return the number of steps taken, the horizon, and the census."""
+        current = unpack_state(ServerState, state)
+        return current.round, server.compute_horizon(self._settings, current), current.census
 
     def convert_state(self, arrays: Arrays) -> Arrays:
         """Return a warm start from the model of a state of format version 1."""
