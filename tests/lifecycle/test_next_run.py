@@ -1,8 +1,11 @@
 """The state of one run is never taken for that of the next, and an extended run stays the same run."""
 
 import pytest
+from msgspec.structs import replace
 
+from fallowmere.config import load_run
 from fallowmere.privacy.keys import read_category_key
+from fallowmere.runs.spec import find_committed_spec
 from tests.support.consortium import Consortium
 
 
@@ -47,6 +50,36 @@ async def test_bank_that_starts_before_the_servers_refuses_the_earlier_model(con
     consortium.start_members(coordinator)
     assert await consortium.wait_for_exit(coordinator) == [2]
     assert "training.warm_start was unset" in consortium.read_output(coordinator)
+
+
+@pytest.mark.parametrize("is_renamed", [False, True], ids=["warm_start", "name"])
+async def test_bank_with_the_next_bundle_neither_joins_nor_exports_the_unfinished_run(consortium, is_renamed):
+    await consortium.provision_run(10**6)
+    late_bank, *banks = consortium.banks
+    consortium.start_members(*consortium.servers, *banks)
+    await consortium.wait_until(lambda: len(consortium.list_commits()) > 2)
+    await consortium.stop_members(*banks)
+    run = load_run(consortium.directory / "run.toml")
+    training = (
+        run.training if is_renamed else replace(run.training, warm_start=await consortium.export_warm_start())
+    )
+    await consortium.provision(
+        name="challenger" if is_renamed else run.name, banks=run.banks, schema=run.schema, training=training
+    )
+    consortium.copy_bundle(late_bank)
+    consortium.start_members(late_bank)
+    assert await consortium.wait_for_exit(late_bank) == [2]
+    records = consortium.list_commits()
+    assert {record.spec_id for record in records} == {find_committed_spec(records[:1]).id, run.get_spec().id}
+    expected_message = f"the servers have another run, {records[0].spec_id}"
+    assert expected_message in consortium.read_output(late_bank)
+    assert not consortium.list_events(late_bank, "payload_computed")
+    assert expected_message in (await consortium.export_model(late_bank))[1]
+
+    # The refusal has not bound the bank's state directory to the earlier run.
+    await consortium.provision_run(len(records) + 1)
+    await consortium.stop_members(*consortium.servers)
+    await consortium.finish_run(late_bank, banks[0])
 
 
 async def test_state_of_an_earlier_run_with_equal_settings_is_refused(consortium):
@@ -118,11 +151,10 @@ async def test_run_keeps_its_category_key_after_an_undone_edit(consortium):
     await consortium.provision_run(3, seed=1)
     consortium.banks = (first_bank, added_bank)
     await consortium.provision_run(5)
-    # A new run with these bundles would not use the key that the departed bank holds.
-    assert (consortium.get_bundle(added_bank) / "category.key").read_text() != key
+    for bank in consortium.banks:
+        assert (consortium.get_bundle(bank) / "category.key").read_text() == key
     await consortium.finish_run(*consortium.banks)
     assert {entry.bank for entry in consortium.list_commits()[5].contributions} == set(consortium.banks)
-    assert "earlier category key" in consortium.read_output(added_bank)
     assert "Exported round 5" in (await consortium.export_model(added_bank))[1]
 
 

@@ -1,12 +1,55 @@
 import pyarrow.parquet as pq
+import pytest
 
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.layout import list_banks
 from fallowmere.data.schema import load_schema
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE
+from fallowmere.privacy.keys import CategoryKey, encode_category_key
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
 from tests.support.deployment import Deployment, run_command
 from tests.support.tables import SCHEMA, write_bank
+
+
+def set_key_path(deployment, bank, path):
+    with (deployment.get_bundle(bank) / "node.toml").open("a") as file:
+        file.write(f'category_key_path = "{path}"\n')
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+async def test_majority_with_another_key_sends_nothing_and_does_not_choose_the_key(tmp_path, is_declared):
+    write_bank(tmp_path / "data")
+    holder, *others = banks = ("bank-a", "bank-b", "bank-c")
+    own_key, other_key = CategoryKey.from_seed(1), CategoryKey.from_seed(2)
+    with Deployment(tmp_path, coordinator_count=1) as deployment:
+        await deployment.provision(
+            banks=banks,
+            schema=SCHEMA,
+            rounds=RoundSettings(count=2, cohort_size=1),
+            category_key_fingerprint=f"{own_key.fingerprint:08X}" if is_declared else None,
+        )
+        deployment.start_servers()
+        for bank in banks:
+            deployment.copy_bundle(bank)
+            key_path = deployment.get_bundle(bank) / ("own.key" if is_declared else "category.key")
+            if is_declared:
+                set_key_path(deployment, bank, key_path.name)
+            if is_declared or bank != holder:
+                key_path.write_bytes(encode_category_key(own_key if bank == holder else other_key))
+
+        async def run_clients(*names):
+            for name in names:
+                deployment.start_process("client", name, "--data", tmp_path / "data")
+            processes = [deployment.processes.pop(name) for name in names]
+            await deployment.wait_until(lambda: all(process.poll() is not None for process in processes))
+            return {process.returncode for process in processes}
+
+        assert await run_clients(*others) == {INPUT_ERROR_EXIT_CODE}
+        for bank in others:
+            output = (deployment.get_bundle(bank) / "output.log").read_text()
+            assert f"has fingerprint {other_key.fingerprint:08x}, but run" in output
+            assert not deployment.list_events(bank, "payload_computed")
+        assert await run_clients(holder) == {0}
 
 
 async def test_only_holders_of_the_banks_own_key_train_and_score(tmp_path):
@@ -27,8 +70,7 @@ async def test_only_holders_of_the_banks_own_key_train_and_score(tmp_path):
         for bank in banks:
             deployment.copy_bundle(bank)
         for bank in holders:
-            with (deployment.get_bundle(bank) / "node.toml").open("a") as file:
-                file.write('category_key_path = "../../banks.key"\n')
+            set_key_path(deployment, bank, "../../banks.key")
             deployment.start_process("client", bank, "--data", data_directory / bank)
         await deployment.wait_until(lambda: len(deployment.list_commits()) > 3)
 
@@ -63,10 +105,11 @@ async def test_run_adopts_neither_of_two_tied_keys_and_trains_once_they_are_corr
         deployment.start_servers()
         for bank in keys:
             deployment.copy_bundle(bank)
+            set_key_path(deployment, bank, "own.key")
 
         async def run_clients(keys):
             for bank, key in keys.items():
-                (deployment.get_bundle(bank) / "category.key").write_text(key)
+                (deployment.get_bundle(bank) / "own.key").write_text(key)
                 deployment.start_process("client", bank, "--data", tmp_path / "data")
             processes = [deployment.processes.pop(bank) for bank in keys]
             await deployment.wait_until(lambda: all(process.poll() is not None for process in processes))

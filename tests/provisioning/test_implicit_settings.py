@@ -1,7 +1,6 @@
 """`provision` fills in the same options as `simulate`, and keeps them while the run lasts."""
 
 import pytest
-from msgspec.structs import replace
 
 from fallowmere.cluster.run_directory import create_manifest
 from fallowmere.cluster.settings import SimulationSettings
@@ -40,10 +39,10 @@ def test_extended_run_keeps_its_options_and_the_next_run_gets_its_own(tmp_path):
     assert (first.options["pretraining_rounds"], next_run.options["pretraining_rounds"]) == (40, 80)
 
 
-@pytest.mark.parametrize(("algorithm", "is_kept"), [("fednest", True), ("fedavg", False)])
-def test_embedding_step_is_kept_only_where_it_is_a_default(tmp_path, algorithm, is_kept):
+@pytest.mark.parametrize("algorithm", ["fednest", "fedavg"])
+def test_deleted_option_is_not_taken_for_a_default(tmp_path, algorithm):
     first = provision_run(tmp_path, 60, algorithm=algorithm, options={"embedding_step": 1.5})
-    assert (provision_run(tmp_path, 60, algorithm=algorithm) == first) == is_kept
+    assert provision_run(tmp_path, 60, algorithm=algorithm) != first
 
 
 def test_lower_round_count_never_cuts_the_fine_tuning_silently(tmp_path):
@@ -84,15 +83,3 @@ def test_damaged_history_is_named_and_the_latest_run_survives_its_deletion(tmp_p
     path.unlink()
     provision_run(tmp_path, 100, seed=1)
     assert provision_run(tmp_path, 100, algorithm="fedadam-finetune") == first
-
-
-def test_upgrade_keeps_the_coordinators_that_no_state_directory_has_recorded(tmp_path):
-    provision_run(tmp_path, 60)
-    (tmp_path / "consortium" / "authority" / "runs.json").unlink()
-    run, path = create_run(), tmp_path / "changed.toml"
-    path.write_bytes(encode_toml(replace(run, coordinators=(replace(run.coordinators[0], name="other"),))))
-    arguments = "provision", path, "--output", tmp_path / "consortium"
-    for _ in range(2):
-        assert "could lose committed rounds" in run_command(*arguments, exit_code=1)
-    provision_run(tmp_path, 60)
-    run_command(*arguments)

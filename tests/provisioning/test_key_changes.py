@@ -139,21 +139,28 @@ def test_bank_that_leaves_a_second_time_lacks_the_next_category_key(output):
     assert key not in (None, load_member(output, "bank-a").load_category_key())
 
 
-@pytest.mark.parametrize("is_undone_edit", [False, True])
-def test_dropped_warm_start_replaces_the_category_key_only_for_a_new_run(output, is_undone_edit):
-    fingerprint = load_member(output, "bank-a").load_category_key().fingerprint if is_undone_edit else None
-    provision(create_run(banks=("bank-a",), training=TrainingSettings(warm_start="/model")), output)
-    result = provision(create_run(banks=("bank-a",)), output, run_key_fingerprint=fingerprint)
-    assert result.has_replaced_category_key != is_undone_edit
+@pytest.mark.parametrize("seed", [0, 1], ids=["undone", "new_run"])
+def test_dropped_warm_start_replaces_the_category_key_only_for_a_new_run(output, seed):
+    provision(
+        create_run(banks=("bank-a",), training=TrainingSettings(seed=seed, warm_start="/model")), output
+    )
+    result = provision(create_run(banks=("bank-a",), training=TrainingSettings(seed=seed)), output)
+    assert result.has_replaced_category_key == bool(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undone edit looks like a third run")
-def test_undone_edit_of_the_training_settings_restores_the_category_key(output):
+@pytest.mark.parametrize("correction", [TrainingSettings(), TrainingSettings(seed=1, warm_start="/model")])
+def test_undone_edit_of_the_training_settings_restores_the_category_key(output, correction):
     key = load_member(output, "bank-a").load_category_key()
     revoke_members(output, ["bank-b"])
     provision(create_run(training=TrainingSettings(seed=1)), output)
-    provision(create_run(), output, run_key_fingerprint=key.fingerprint)
-    assert load_member(output, "bank-a").load_category_key() == key
+    next_key = load_member(output, "bank-a").load_category_key()
+    for training, expected in ((correction, key), (TrainingSettings(seed=1), next_key), (correction, key)):
+        result = provision(create_run(banks=("bank-a", "bank-c"), training=training), output)
+        assert not result.has_replaced_category_key
+        for name in ("bank-a", "bank-c"):
+            assert load_member(output, name).load_category_key() == expected
+        assert load_member(output, "coordinator-0").run.get_spec().key_fingerprint == expected.fingerprint
+    assert result.category_key_holders == ("bank-b",)
 
 
 @pytest.mark.parametrize("correction", [(0, None), (1, "/model")], ids=["undone", "forgotten_warm_start"])

@@ -26,12 +26,14 @@ from fallowmere.audit.reads import ReadChecker
 from fallowmere.audit.receipts import ReceiptChecker
 from fallowmere.audit.report import AuditReport, Findings, Promise, Verdict
 from fallowmere.audit.settings_history import Budget, RoundLimits, SettingsHistory
+from fallowmere.bilevel.registry import list_size_dependent_options
 from fallowmere.config import RUN_FILE_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.run_layout import RunLayout
-from fallowmere.training.blobs import JobDigests, find_stored_settings
-from fallowmere.training.descriptions import describe_differences, describe_settings
+from fallowmere.runs.migration import describe_record_differences, import_training_settings
+from fallowmere.runs.spec import describe_spec_differences, find_committed_spec
+from fallowmere.training.blobs import JobDigests
 from fallowmere.transport.identity import Role
 
 # A promise is inconclusive if there is not one item of this kind to check.
@@ -98,16 +100,30 @@ class _Audit:
 
     def _resolve_training_settings(self, records: Sequence[CommitRecord]) -> None:
         """Add what `provision` fills in, and raise `InputError` unless the result is the job of `records`."""
-        training = find_stored_settings(self._run.training, self._run.schema, records)
+        if not records:
+            return
+        configured = self._run.get_spec()
+        if stored := find_committed_spec(records):
+            filled_names = list_size_dependent_options(configured.training.algorithm)
+            filled = {name: value for name, value in stored.training.options.items() if name in filled_names}
+            configured = replace(
+                configured,
+                training=replace(configured.training, options=filled | configured.training.options),
+            )
+        training = import_training_settings(configured, records)
         self._run = replace(self._run, training=training)
         jobs = JobDigests(training, self._run.schema)
         for record in records:
             if record.job != (jobs.version_one if record.format_version == 1 else jobs.current):
-                stored, configured = records[0].settings, describe_settings(training, self._run.schema)
-                differences = describe_differences(stored or configured, configured)
+                spec = self._run.get_spec()
+                differences = (
+                    describe_spec_differences(stored, spec)
+                    if stored
+                    else describe_record_differences(records[0], record.job, spec)
+                )
                 raise InputError(
                     f"the commit log has other training settings or another schema than {RUN_FILE_NAME}: "
-                    f"{differences or jobs.describe_differences(record.job) or f'see round {record.round}'}"
+                    f"{differences or f'see round {record.round}'}"
                 )
 
     def _check_replica_count(self, chain: Chain, logs: Mapping[str, NodeLog]) -> None:
@@ -194,7 +210,7 @@ class _Audit:
         from fallowmere.audit.replay import Replayer
         from fallowmere.training.server import ServerTrainer
 
-        trainer = ServerTrainer(self._run.training, self._run.schema)
+        trainer = ServerTrainer(self._run.training, self._run.schema, round_count=self._run.rounds.count)
         clients_directory = self._layout.get_role_directory(Role.CLIENT)
         Replayer(trainer, self._replicas.values(), clients_directory, leaders, findings).replay_rounds(
             records

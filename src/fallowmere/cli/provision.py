@@ -10,12 +10,10 @@ from fallowmere.config import load_run
 from fallowmere.plurals import format_count
 from fallowmere.provisioning import lifecycle
 from fallowmere.provisioning.provision import (
-    AUTHORITY_DIRECTORY_NAME,
     BUNDLES_DIRECTORY_NAME,
     DEFAULT_LIFETIME,
     provision,
 )
-from fallowmere.provisioning.run_history import ProvisionedRun, record_run
 
 _days_option = click.option(
     "--days",
@@ -59,22 +57,18 @@ def create_bundles(
 ) -> None:
     """Create or update a bundle for each node and bank in CONFIG. No member's key is ever replaced."""
     # The import compiles kernels, which must not delay a revocation or a signing request.
-    from fallowmere.provisioning.implicit_settings import check_warm_start_needs_no_key, complete_run
+    from fallowmere.provisioning.run_defaults import complete_run
     from fallowmere.training.job import create_learner
 
     run = load_run(config)
     # Rejects an unknown model, algorithm or option before any bundle is handed out.
     create_learner(run.training, run.schema)
-    if new_category_key and run.training.warm_start:
-        check_warm_start_needs_no_key(run.training.warm_start)
     signing_requests = lifecycle.find_signing_requests(requests) if requests else None
-    completed_run, note, key_fingerprint = complete_run(run, output)
-    result = provision(completed_run, output, signing_requests, lifetime, new_category_key, key_fingerprint)
-    directory = output / AUTHORITY_DIRECTORY_NAME
-    record_run(directory, ProvisionedRun.from_run(completed_run, directory, run.training.options))
+    completed_run, origin, note = complete_run(run, output)
+    result = provision(completed_run, output, signing_requests, lifetime, new_category_key, origin)
     click.echo(
         f"Issued {format_count(len(result.issued), 'certificate')} and kept {len(result.unchanged)}. "
-        f"The bundles are in {output / BUNDLES_DIRECTORY_NAME}."
+        f"The bundles of run {result.run_id} are in {output / BUNDLES_DIRECTORY_NAME}."
     )
     if note:
         click.echo(note, err=True)

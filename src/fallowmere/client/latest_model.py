@@ -8,12 +8,7 @@ from pathlib import Path
 from fallowmere.checked_files import DamagedFileError, read_with_digest_file
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel, get_signed_blob
 from fallowmere.client.meter import open_export_meter
-from fallowmere.client.own_run import (
-    check_final_model,
-    describe_foreign_state,
-    find_model_differences,
-    read_own_progress,
-)
+from fallowmere.client.own_run import find_run_conflict, read_own_progress
 from fallowmere.client.router import open_router
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
 from fallowmere.codec.container import ContainerError
@@ -23,6 +18,7 @@ from fallowmere.hashing import Buffer
 from fallowmere.protocol.bank_messages import Finished, ModelRequest, Prefetch
 from fallowmere.protocol.participant import Progress
 from fallowmere.protocol.refusals import ProtocolViolationError
+from fallowmere.runs.migration import describe_model_differences
 from fallowmere.training.blobs import SharedModel, read_model_blob, read_model_header
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import ViewCache
@@ -51,7 +47,7 @@ def load_latest_model(node: NodeConfig, round_number: int | None = None) -> Shar
     progress = read_own_progress(node) or Progress(job="")
     if blob is None or progress.highest_round not in (0, stored_round):
         return read_model_blob(asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS)))
-    if differences := find_model_differences(node, blob):
+    if not progress.spec_id and (differences := describe_model_differences(blob, node.run.get_spec())):
         raise InputError(
             f"{path} is the model of another run: {differences}. To use it, pass --round {stored_round}"
         )
@@ -138,17 +134,15 @@ async def _request_model(node: NodeConfig, progress: Progress, job: str, channel
     if not isinstance(notice, Finished | Prefetch):
         raise ProtocolViolationError(f"ModelRequest was answered with {type(notice).__name__}")
     statement = RoundVerifier(node.credentials, job).verify_proof(notice.proof)
-    if progress.run_id not in (None, statement.run_id):
-        raise InputError(describe_foreign_state(node))
+    if conflict := find_run_conflict(node, node.run.get_spec().id, progress, statement):
+        raise InputError(conflict)
     if statement.round < progress.highest_round:
         raise FallowmereError(
             f"the coordinators are at round {statement.round}, but bank {node.name!r} has seen "
             f"round {progress.highest_round}; they have lost rounds"
         )
     if isinstance(notice, Finished):
-        blob = get_signed_blob(blobs, statement.model)
-        check_final_model(node, progress, blob)
-        return blob
+        return get_signed_blob(blobs, statement.model)
     views = ViewCache()
     views.update(get_signed_blob(blobs, statement.view), blobs)
     view = views.get_view()

@@ -16,7 +16,7 @@ from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.meter import open_client_meter
 from fallowmere.client.own_model import load_own_parameters
-from fallowmere.client.own_run import check_final_model, read_own_progress
+from fallowmere.client.own_run import read_own_progress
 from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.router import open_router
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile
@@ -131,7 +131,6 @@ async def _finish_run(
 ) -> None:
     directory = worker.node.state_directory
     worker.progress_file.flush()
-    check_final_model(worker.node, worker.progress, model_blob)
     write_with_digest_file(directory / MODEL_FILE_NAME, model_blob)
     round_number = worker.progress.highest_round
     await evaluate_failpoint(ClientPhase.PREDICT, round_number)

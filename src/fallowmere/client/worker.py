@@ -10,12 +10,13 @@ import msgspec
 from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel, get_signed_blob
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.meter import Meter
-from fallowmere.client.own_run import describe_foreign_state
+from fallowmere.client.own_run import check_category_key, find_run_conflict
 from fallowmere.client.router import Router
 from fallowmere.client.storage import ProgressFile, retain_payload
 from fallowmere.codec.container import ContainerError
 from fallowmere.codec.payload import is_abstention
 from fallowmere.config import NodeConfig
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
@@ -59,6 +60,7 @@ class Worker:
 
     def __post_init__(self) -> None:
         self._verifier = RoundVerifier(self.node.credentials, self.policy.job)
+        self._spec_id = self.node.run.get_spec().id
         self._views = ViewCache()
         self._view_digest: str | None = None
         self._view_channel: Channel | None = None
@@ -113,13 +115,15 @@ class Worker:
                     return get_signed_blob(blobs, statement.model)
 
     def _verify_proof(self, proof: bytes) -> RoundStatement:
-        """Return the statement of `proof`, which must be of the same run as every earlier one."""
+        """Return the statement of `proof`, which must be of the bundle's run, like every earlier one."""
         statement = self._verifier.verify_proof(proof)
-        if self.progress.run_id not in (None, statement.run_id):
+        if conflict := find_run_conflict(self.node, self._spec_id, self.progress, statement):
             # Once the run is confirmed, an aggregator that replays an earlier run must not end the client.
             error_type = ProtocolViolationError if self._has_confirmed_run else InputError
-            raise error_type(describe_foreign_state(self.node))
-        self.progress = msgspec.structs.replace(self.progress, run_id=statement.run_id)
+            raise error_type(conflict)
+        self.progress = msgspec.structs.replace(
+            self.progress, run_id=statement.run_id, spec_id=statement.spec.id if statement.spec else ""
+        )
         self._has_confirmed_run = True
         return statement
 
@@ -233,7 +237,7 @@ class Worker:
         work_share = self._work_shares.get_work_share(assignment.max_seconds)
         await evaluate_failpoint(ClientPhase.COMPUTE, round_number)
         started_at, view = time.monotonic(), self._views.get_view()
-        self._check_key_tie(view)
+        self._check_category_key(view, base)
         # Round 1 only fits the scaling.
         has_lost_state = self.progress.private_state is None and self._last_contribution_round > 1
         payload, private_state = await asyncio.to_thread(
@@ -257,15 +261,20 @@ class Worker:
         self.progress_file.write_progress(self.progress)
         return pending
 
-    def _check_key_tie(self, view: View) -> None:
-        """Leave a tied census to other banks or corrected keys: the same banks would tie in every round."""
-        fingerprints = stage.tied_fingerprints if isinstance(stage := view.stage, EncodingState) else ()
-        if view.header.round == self._merged_round and fingerprints:
+    def _check_category_key(self, view: View, base: RoundStatement) -> None:
+        """Raise `InputError` if this bank's key must not enter the census that fixes the run's key."""
+        stage, vocabulary = view.stage, Vocabulary.from_arrays(view.scaling)
+        if not isinstance(stage, EncodingState) or (vocabulary and vocabulary.key_fingerprint is not None):
+            return
+        if base.spec and check_category_key(self.node, base.spec):
+            return
+        # Banks with different keys of their own would repeat the census forever.
+        if view.header.round == self._merged_round and stage.tied_fingerprints:
             raise InputError(
                 f"the banks of round {view.header.round} have different category keys, with fingerprints "
-                f"{', '.join(f'{fingerprint:08x}' for fingerprint in fingerprints)}. It was a tie, so the "
+                f"{', '.join(f'{fingerprint:08x}' for fingerprint in stage.tied_fingerprints)}, so the "
                 "run has adopted none. Give all banks the same key (`fallowmere preflight` prints its "
-                "fingerprint), and start the client again"
+                "fingerprint), have the operator set category_key_fingerprint, and start the client again"
             )
 
     async def _wait_for_budget(self, channel: Channel, pending: Pending) -> bool:

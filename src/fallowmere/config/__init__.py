@@ -26,7 +26,7 @@ from fallowmere.config.node import (
     get_etcd_credentials,
     load_node,
 )
-from fallowmere.config.run import RunConfig, load_run
+from fallowmere.config.run import ProvisionedValues, RunConfig, load_run
 
 __all__ = [
     "CATEGORY_KEY_FILE_NAME",
@@ -45,6 +45,7 @@ __all__ = [
     "DeploymentConfig",
     "NodeConfig",
     "NodeSettings",
+    "ProvisionedValues",
     "RunConfig",
     "ServerConfig",
     "format_address",

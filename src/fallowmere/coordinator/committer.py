@@ -13,7 +13,7 @@ from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.leader import Seal
-from fallowmere.protocol.records import CommitRecord, Contribution, compute_record_digest
+from fallowmere.protocol.records import CommitRecord, Contribution, RunIdentity, compute_record_digest
 from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.replica import Replica
@@ -54,10 +54,10 @@ class Committer:
         trainer: ServerTrainer,
         replica: Replica,
         leadership: Leadership,
-        new_run_id: str = "",
+        identity: RunIdentity | None = None,
     ) -> None:
-        """`new_run_id` identifies the run if this epoch commits its round 0."""
-        self._new_run_id = new_run_id
+        """The first record of this epoch takes from `identity` what its parent lacks."""
+        self._identity = identity or RunIdentity()
         self._policy = policy
         self._trainer = trainer
         self._replica = replica
@@ -117,8 +117,9 @@ class Committer:
         is_final = self._policy.is_final_round(round_number, result.metrics)
         record = CommitRecord(
             job=self._policy.job,
-            run_id=parent.run_id if parent else self._new_run_id,
-            settings=result.settings,
+            run_id=parent.run_id if parent else self._identity.run_id,
+            spec_id=self._identity.spec_id,
+            spec="" if parent and parent.spec_id else self._identity.spec,
             round=round_number,
             attempt=attempt,
             epoch=self._leadership.epoch,

@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import secrets
 from contextlib import suppress
 from functools import partial
 
@@ -12,17 +11,18 @@ from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_
 from fallowmere.config import NodeConfig
 from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.epoch import EpochRunner, create_leader
+from fallowmere.coordinator.proofs import create_signer
 from fallowmere.coordinator.status import CoordinatorStatus
 from fallowmere.coordinator.stored_run import StoredRunCheck
 from fallowmere.coordinator.sums import collect_total
 from fallowmere.events import log_event
 from fallowmere.protocol.leader import Leader
+from fallowmere.protocol.records import RunIdentity
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Leadership, LeadershipLostError
 from fallowmere.replication.replica import Replica
 from fallowmere.training.server import ServerTrainer
-from fallowmere.transport.signatures import RoundSigner
 
 TAKEOVER_RETRY_SECONDS = 1.0
 # A new leader looks for each bank's last merged round in this many latest rounds.
@@ -41,8 +41,8 @@ class Election:
         self._policy = policy
         self._replica = replica
         self._fetch_total = partial(collect_total, session, node.run.aggregator_urls)
-        self._signer = RoundSigner(node.credentials, policy.job)
-        self._trainer = ServerTrainer(node.run.training, node.run.schema)
+        self._signer = create_signer(node)
+        self._trainer = ServerTrainer(node.run.training, node.run.schema, round_count=policy.round_count)
         self._trainer.conversion_budget_bytes = policy.budget_bytes
         self._epoch_starts = Signal()
         self._started_at = get_loop_time()
@@ -52,11 +52,13 @@ class Election:
         while True:
             leadership = await self._replica.wait_for_leadership()
             try:
-                await self.stored_run.check_head(await leadership.read_head())
+                await self.stored_run.check_head(head := await leadership.read_head())
                 if self.stored_run.conflict:
                     leadership.resign("the stored run is not the configured one")
                     continue
-                self.runner = await self._create_runner(leadership)
+                self.runner = await self._create_runner(
+                    leadership, await self.stored_run.create_identity(head)
+                )
                 self._epoch_starts.notify()
                 async with open_task_group() as group:
                     group.create_task(self._load_last_merged_rounds(self.runner.leader))
@@ -83,9 +85,9 @@ class Election:
         metrics = head.metrics if head else {}
         return CoordinatorStatus(self._replica.get_status(), leader, metrics, self.stored_run.conflict)
 
-    async def _create_runner(self, leadership: Leadership) -> EpochRunner:
+    async def _create_runner(self, leadership: Leadership, identity: RunIdentity) -> EpochRunner:
         policy = self.stored_run.policy
-        committer = Committer(policy, self._trainer, self._replica, leadership, secrets.token_hex(16))
+        committer = Committer(policy, self._trainer, self._replica, leadership, identity)
         revocations = self.node.revocations
         leader = await create_leader(
             policy, self.node.run.parents, leadership, committer, revocations.serials, random.Random()

@@ -1,11 +1,20 @@
 """Reads the state directories of earlier releases, which store no replica set or no run spec."""
 
+import asyncio
 from contextlib import suppress
 from pathlib import Path
 
+from safetensors import SafetensorError, safe_open
+
+from fallowmere.bilevel.problem import ENCODER
 from fallowmere.events import read_events
+from fallowmere.protocol.records import CommitRecord
+from fallowmere.replication.replica import Replica
 from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.replication.witness import get_witness_path, read_peer_names
+from fallowmere.runs.migration import describe_model_differences, describe_record_differences
+from fallowmere.runs.spec import RunSpec
+from fallowmere.training.warm_start import PARAMETERS_PREFIX
 
 
 def list_witnessed_peers(state_directory: Path) -> set[str]:
@@ -27,3 +36,30 @@ def has_committed_alone(state_directory: Path, name: str) -> bool:
     # A leader that is killed during a commit logs no event for it.
     head_round = records[-1].round
     return acknowledgements.get(head_round, acknowledgements.get(head_round - 1)) == [name]
+
+
+async def describe_imported_differences(
+    replica: Replica, first_record: CommitRecord, head: CommitRecord, spec: RunSpec
+) -> str:
+    """Return how the run of `head`, which has no spec yet, differs from `spec`, or ``""``."""
+    if not first_record.settings and head.model:
+        return describe_model_differences(await replica.get_blob(head.model), spec)
+    differences = describe_record_differences(first_record, head.job, spec)
+    if differences or first_record.settings or (path := spec.training.warm_start) is None:
+        return differences
+    # The records of an unfinished run before format version 3 do not name the warm start. Round 0 holds it.
+    encoder = await asyncio.to_thread(_read_encoder, path)
+    if encoder is None or not replica.is_committed_blob(first_record.state):
+        return ""
+    if encoder in bytes(await replica.get_blob(first_record.state)):
+        return ""
+    return (
+        f"round 0 has another model than the file {path!r} of training.warm_start (if a later export has "
+        "overwritten that file, move it away: the run no longer needs it)"
+    )
+
+
+def _read_encoder(path: str) -> bytes | None:
+    with suppress(OSError, SafetensorError), safe_open(path, framework="numpy") as file:
+        return bytes(file.get_tensor(PARAMETERS_PREFIX + ENCODER).tobytes())
+    return None

@@ -68,7 +68,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         add_hello_route(app, node.role, node.name, policy.job)
         add_peer_routes(app, replica)
         add_replica_set_route(app, replica_set)
-        add_proof_route(app, node.credentials, replica, policy.job)
+        add_proof_route(app, node, replica, election.stored_run)
         telemetry.add_routes(app)
         app.router.add_get(LINK_PATH, partial(handle_link, election))
         app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, replica))

@@ -7,6 +7,7 @@ import msgspec
 
 from fallowmere.protocol.records import CommitRecord, compute_record_digest
 from fallowmere.protocol.settings import is_final_round
+from fallowmere.runs.spec import RunSpec, decode_spec
 
 TIMED_ROUND_COUNT = 30
 
@@ -28,8 +29,9 @@ class History(msgspec.Struct):
     Attributes:
         merged_counts: How many rounds have merged a contribution of each bank.
         last_merged_rounds: The latest of those rounds.
-        origin, settings: The digest and the settings of the record of round 0.
-        first_record: That record, if its format is too old to have settings.
+        origin: The digest of the record of round 0.
+        spec: The run's committed spec.
+        first_record: The record of round 0, if an earlier release committed it.
         head_digest, head_epoch, head_job, has_model: Of the latest record.
     """
 
@@ -37,7 +39,7 @@ class History(msgspec.Struct):
     merged_counts: dict[str, int] = {}
     last_merged_rounds: dict[str, int] = {}
     origin: str | None = None
-    settings: dict[str, str] = {}
+    spec: RunSpec | None = None
     first_record: CommitRecord | None = None
     head_job: str = ""
     head_digest: str | None = None
@@ -80,5 +82,7 @@ class History(msgspec.Struct):
         self.head_digest, self.head_epoch = compute_record_digest(record), record.epoch
         self.head_job, self.has_model = record.job, record.model is not None
         if record.round == 0:
-            self.origin, self.settings = self.head_digest, record.settings
-            self.first_record = record if record.format_version in (1, 2) else None
+            self.origin = self.head_digest
+            self.first_record = record if record.format_version <= 3 else None
+        if record.spec:
+            self.spec = decode_spec(record.spec)

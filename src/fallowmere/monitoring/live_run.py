@@ -16,8 +16,8 @@ from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.servers import REQUEST_ERRORS, Monitor, ServerHealth, ServerReport
 from fallowmere.protocol.records import compute_record_digest
 from fallowmere.replication.reports import get_majority
-from fallowmere.training.descriptions import describe_differences, describe_settings
-from fallowmere.training.record_settings import describe_record_differences
+from fallowmere.runs.migration import describe_record_differences
+from fallowmere.runs.spec import describe_spec_differences
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
 
@@ -27,10 +27,10 @@ CONCURRENT_RECORD_REQUESTS = 16
 
 
 class _Cache(msgspec.Struct):
-    """What was observed while the operator's bundle had `settings`."""
+    """What was observed while the operator's bundle was for the run `spec_id`."""
 
-    format_version: Literal[2] = 2
-    settings: dict[str, str] = {}
+    format_version: Literal[3] = 3
+    spec_id: str = ""
     history: History = msgspec.field(default_factory=History)
     answer_times: dict[str, float] = {}
     refusals: dict[str, RefusalsByPeer] = {}
@@ -43,11 +43,11 @@ class LiveRun:
     def __init__(self, monitor: Monitor) -> None:
         self._monitor = monitor
         self._cache_path = monitor.operator.state_directory / CACHE_FILE_NAME
-        run = monitor.operator.run
-        self._cache = _Cache(settings=describe_settings(run.training, run.schema))
+        self._spec = monitor.operator.run.get_spec()
+        self._cache = _Cache(spec_id=self._spec.id)
         with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
             stored = msgspec.json.decode(self._cache_path.read_bytes(), type=_Cache)
-            if stored.settings == self._cache.settings:
+            if stored.spec_id == self._spec.id:
                 self._cache = stored
         self._saved_at = -math.inf
         self._was_finished = False
@@ -135,11 +135,11 @@ class LiveRun:
     def _find_run_conflict(self, reports: list[ServerReport]) -> str | None:
         history = self._cache.history
         conflicts = [report.run_conflict for report in reports if report.run_conflict]
-        run, differences = self._monitor.operator.run, ""
-        if history.settings:
-            differences = describe_differences(history.settings, self._cache.settings)
+        differences = ""
+        if history.spec:
+            differences = describe_spec_differences(history.spec, self._spec)
         elif record := history.first_record:
-            differences = describe_record_differences(record, history.head_job, run.training, run.schema)
+            differences = describe_record_differences(record, history.head_job, self._spec)
         if differences:
             conflicts.append(
                 f"the run that was last seen, at round {history.committed_rounds}, has other settings than "

@@ -35,6 +35,7 @@ class Progress(Struct, frozen=True, kw_only=True):
 
     Attributes:
         run_id: That of the first proof that the bank has accepted, or None before that.
+        spec_id: The id of the `RunSpec` that the bank has joined. Empty before that, and in earlier releases.
         highest_round: The highest committed round seen.
         private_state: The algorithm's state at this bank, as of its latest merged contribution.
         pending: The only payload that this bank sends for the round after `highest_round`, until it is stale.
@@ -43,6 +44,7 @@ class Progress(Struct, frozen=True, kw_only=True):
     format_version: int = PROGRESS_FORMAT_VERSION
     job: str
     run_id: str | None = None
+    spec_id: str = ""
     highest_round: int = 0
     private_state: bytes | None = None
     pending: Pending | None = None

@@ -8,7 +8,7 @@ from fallowmere.codec.view_parts import ViewPart
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 
-COMMIT_FORMAT_VERSION = 3
+COMMIT_FORMAT_VERSION = 4
 MAX_PERMANENT_SNAPSHOT_BYTES = 4 << 20
 
 
@@ -26,6 +26,14 @@ class Contribution(Struct, frozen=True, order=True, array_like=True):
     attempt: int
 
 
+class RunIdentity(Struct, frozen=True):
+    """The values of `CommitRecord` for a leader that begins a run, or imports one of an earlier release."""
+
+    run_id: str = ""
+    spec_id: str = ""
+    spec: str = ""
+
+
 class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One committed round. Round 0 is the initial state and has no parent and no contributions.
 
@@ -34,9 +42,11 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     Attributes:
         job: The digest of the training settings and the schema.
-        run_id: Drawn at random for round 0, and the same in all rounds. Empty in a run that began before
-            version 3.
-        settings: In round 0, the training settings and the schema by key.
+        run_id: Drawn at random for round 0, and the same in all rounds, so it distinguishes two executions
+            of one spec. Empty in a run that began before version 3.
+        spec_id: The id of the run's `RunSpec`. Empty before version 4.
+        spec: The JSON text of that spec, in the first record that has `spec_id`.
+        settings: In round 0 of version 3, the training settings and the schema by key.
         attempt: How many attempts at this round were aborted.
         epoch: The epoch of the leader that committed it.
         parent: The digest of the previous round's record.
@@ -59,6 +69,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     format_version: int = msgspec.field(default_factory=lambda: COMMIT_FORMAT_VERSION)
     job: str
     run_id: str = ""
+    spec_id: str = ""
+    spec: str = ""
     settings: dict[str, str] = {}
     round: int
     attempt: int

@@ -98,15 +98,16 @@ def _create_issuance(certificate: x509.Certificate, etcd_certificate_path: Path)
 
 def _create_role_files(authority: Authority, run: RunConfig) -> dict[Role, dict[str, bytes]]:
     """Return the contents of the files that are the same in all bundles of a role, by file name."""
+    header = f"# Run {run.get_spec().id}\n".encode()
     common = {
         CA_FILE_NAME: authority.signer.certificate.public_bytes(PEM),
-        RUN_FILE_NAME: encode_toml(run),
+        RUN_FILE_NAME: header + encode_toml(run),
         REVOCATIONS_FILE_NAME: encode_revocation_list(authority.list_revoked_serials()),
     }
     files_by_role = {
         Role.COORDINATOR: common | {ETCD_CA_FILE_NAME: authority.etcd_signer.certificate.public_bytes(PEM)},
         Role.AGGREGATOR: dict(common),
-        Role.CLIENT: common | {RUN_FILE_NAME: encode_toml(_create_bank_run(run))},
+        Role.CLIENT: common | {RUN_FILE_NAME: header + encode_toml(_create_bank_run(run))},
     }
     for role, files in files_by_role.items():
         files[f"fallowmere-{role}.service"] = format_unit(role, run).encode()

@@ -62,16 +62,17 @@ def read_key_fingerprint(authority_directory: Path) -> int | None:
         return None
 
 
-def withdraw_other_key(authority_directory: Path, bundles_directory: Path, fingerprint: int | None) -> bool:
-    """Set aside the bundles' key if it would overwrite the banks' only copies of the key `fingerprint`."""
-    if fingerprint is None or fingerprint == read_key_fingerprint(authority_directory):
-        return False
-    paths = list(bundles_directory.glob(f"*/{CATEGORY_KEY_FILE_NAME}"))
-    if not paths or any(get_backup_path(path, fingerprint).exists() for path in paths):
-        return False
-    discard_category_key(authority_directory, bundles_directory)
+def return_to_category_key(authority_directory: Path, bundles_directory: Path, fingerprint: int) -> None:
+    """Make the key `fingerprint` the present one, also if an interrupted command has partly set it aside.
+
+    A bundle without a copy of it gets no key, so that it cannot overwrite the copy at the bank.
+    """
+    if read_key_fingerprint(authority_directory) != fingerprint:
+        discard_category_key(authority_directory, bundles_directory)
+    for path in (bundle / CATEGORY_KEY_FILE_NAME for bundle in bundles_directory.glob("*/")):
+        if not path.exists() and (backup_path := get_backup_path(path, fingerprint)).exists():
+            backup_path.replace(path)
     write_atomically(authority_directory / FINGERPRINT_FILE_NAME, b"%08x\n" % fingerprint)
-    return True
 
 
 def supply_category_key(authority_directory: Path, key_paths: Sequence[Path], executor: Executor) -> None:
@@ -82,9 +83,9 @@ def supply_category_key(authority_directory: Path, key_paths: Sequence[Path], ex
     aside are copied with it, because the run that a bank joins may have begun with one of them.
     """
     missing_paths = {path for path in key_paths if not path.exists()}
-    if not missing_paths:
-        return
     fingerprint_path = authority_directory / FINGERPRINT_FILE_NAME
+    if not key_paths or (not missing_paths and fingerprint_path.exists()):
+        return
     if source_path := next((path for path in key_paths if path not in missing_paths), None):
         key = read_category_key(source_path)
     elif fingerprint_path.exists():
@@ -92,12 +93,13 @@ def supply_category_key(authority_directory: Path, key_paths: Sequence[Path], ex
     else:
         key = CategoryKey.generate()
         (authority_directory / RETAINED_KEY_MARKER_NAME).touch()
-    bundles = next(iter(missing_paths)).parents[1].glob("*/")
+    bundles = key_paths[0].parents[1].glob("*/")
     earlier_keys = {
         entry for bundle in bundles for entry in read_backup_keys(bundle / CATEGORY_KEY_FILE_NAME).values()
     }
 
     def write_keys(path: Path) -> None:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         for entry in earlier_keys.difference(read_backup_keys(path).values()):
             write_atomically(get_backup_path(path, entry.fingerprint), encode_category_key(entry))
         write_atomically(path, encode_category_key(key))

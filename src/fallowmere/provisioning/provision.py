@@ -4,13 +4,14 @@ OUTPUT/authority/        the authorities' keys and the registry; stays with the 
 OUTPUT/bundles/<name>/   one for each coordinator, aggregator and bank, and `operator`
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
+from msgspec.structs import replace
 
 from fallowmere.config import (
     CA_FILE_NAME,
@@ -19,10 +20,10 @@ from fallowmere.config import (
     OPERATOR_NAME,
     RUN_FILE_NAME,
     NodeConfig,
+    ProvisionedValues,
     RunConfig,
     get_credentials,
     load_node,
-    load_run,
 )
 from fallowmere.errors import InputError
 from fallowmere.provisioning.authority import (
@@ -34,14 +35,17 @@ from fallowmere.provisioning.authority import (
 )
 from fallowmere.provisioning.bundles import update_registry, write_bundles
 from fallowmere.provisioning.category_keys import (
-    FINGERPRINT_FILE_NAME,
     check_key_is_replaceable,
     discard_category_key,
     list_departed_serials,
+    read_key_fingerprint,
+    return_to_category_key,
     supply_category_key,
-    withdraw_other_key,
 )
 from fallowmere.provisioning.certificates import load_or_create_key, load_requested_key
+from fallowmere.provisioning.migration import read_run_registry
+from fallowmere.provisioning.run_registry import ProvisionedRun, RunRegistry, write_run_registry
+from fallowmere.runs.spec import RunSpec, compute_run_id
 from fallowmere.transport.identity import Role
 
 AUTHORITY_DIRECTORY_NAME = "authority"
@@ -51,8 +55,21 @@ DEFAULT_LIFETIME = timedelta(days=365)
 KEY_WRITER_COUNT = 16
 
 
+class RunOrigin(msgspec.Struct, frozen=True):
+    """What the operator's machine knows about a run besides its completed settings.
+
+    Attributes:
+        explicit_options: The keys of `training.options` that the operator's file sets.
+        parent_digest, parent_key_fingerprint: Those of `training.warm_start`, if this machine has the file.
+    """
+
+    explicit_options: frozenset[str] = frozenset()
+    parent_digest: str | None = None
+    parent_key_fingerprint: int | None = None
+
+
 class ProvisionResult(msgspec.Struct, frozen=True):
-    """Names of members by what happened to them.
+    """The id of the run, and the names of members by what happened to them.
 
     Attributes:
         issued: Got a new certificate.
@@ -64,6 +81,7 @@ class ProvisionResult(msgspec.Struct, frozen=True):
         category_key_holders: Have left or were revoked, and may hold the category key that is in use.
     """
 
+    run_id: str
     issued: tuple[str, ...]
     unchanged: tuple[str, ...]
     revoked: tuple[str, ...]
@@ -87,24 +105,40 @@ def load_operator(target: Path) -> NodeConfig:
     return node
 
 
+def load_run_registry(output_directory: Path) -> RunRegistry:
+    """Return the runs that were provisioned into `output_directory`."""
+    operator_run_path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
+    return read_run_registry(output_directory / AUTHORITY_DIRECTORY_NAME, operator_run_path)
+
+
 def provision(
     run: RunConfig,
     output_directory: Path,
     signing_requests: Mapping[str, Path] | None = None,
     lifetime: timedelta = DEFAULT_LIFETIME,
     replaces_category_key: bool = False,
-    run_key_fingerprint: int | None = None,
+    origin: RunOrigin | None = None,
 ) -> ProvisionResult:
     """Create or update the bundles of `run`. A member's key is never replaced.
 
     The category key is replaced if a bank that held it has left, and `run` is a new run without a warm start.
+    A run that was provisioned before gets the key that it had then.
 
     Args:
         signing_requests: Request files by name, of the members that keep their own key.
         lifetime: The validity period of the certificates that this call issues.
         replaces_category_key: Replace the category key in any case.
-        run_key_fingerprint: That of the category key with which `run` was provisioned before.
     """
+    spec, origin = run.get_spec(), origin or RunOrigin()
+    if replaces_category_key and origin.parent_key_fingerprint is not None:
+        raise InputError(
+            f"warm_start {run.training.warm_start} is a coordinator's export, which only its own category "
+            "key can read. Omit --new-category-key, or remove training.warm_start"
+        )
+    if replaces_category_key and spec.is_key_declared:
+        raise InputError(
+            "a new key cannot match category_key_fingerprint. Remove it, or omit --new-category-key"
+        )
     members = {member.name: member for member in list_members(run)}
     keys = {name: load_requested_key(path) for name, path in (signing_requests or {}).items()}
     if unknown_names := sorted(keys.keys() - members.keys()):
@@ -112,6 +146,8 @@ def provision(
     _check_authority_is_present(output_directory)
     authority_directory = output_directory / AUTHORITY_DIRECTORY_NAME
     with open_authority(authority_directory) as authority:
+        # An import from an earlier release is stored before the key that it names can change.
+        write_run_registry(authority_directory, registry := load_run_registry(output_directory))
         update_registry(output_directory / BUNDLES_DIRECTORY_NAME, authority)
         new_names = [name for name in members if not authority.get_issuances(name) and name not in keys]
         keys |= _create_keys(output_directory, new_names)
@@ -120,63 +156,101 @@ def provision(
             for name, member in members.items()
             if _update_member(authority, member, keys.get(name), lifetime)
         ]
-        departed_serials = list_departed_serials(authority, run)
-        # A bank that is listed again gets the present key.
-        authority.departed_serials &= departed_serials
-        had_key = (authority_directory / FINGERPRINT_FILE_NAME).exists()
-        is_key_exposed = had_key and departed_serials - authority.departed_serials
-        if (
-            is_key_exposed
-            and not replaces_category_key
-            and _is_new_cold_start(output_directory, run, run_key_fingerprint is not None)
-        ):
-            copies = (output_directory / BUNDLES_DIRECTORY_NAME).glob(f"*/{CATEGORY_KEY_FILE_NAME}")
-            check_key_is_replaceable(authority_directory, copies)
-            replaces_category_key = True
-        if replaces_category_key:
-            discard_category_key(authority_directory, output_directory / BUNDLES_DIRECTORY_NAME)
-        if replaces_category_key or not had_key:
-            authority.departed_serials = departed_serials
-        elif withdraw_other_key(
-            authority_directory, output_directory / BUNDLES_DIRECTORY_NAME, run_key_fingerprint
-        ):
-            authority.departed_serials = frozenset()
-        holder_serials = departed_serials - authority.departed_serials
+        stored = registry.find_run(spec.id)
+        # The banks replace a key of their own themselves.
+        is_new_cold_start = not (stored or run.training.warm_start or spec.is_key_declared)
+        earlier_key = _find_earlier_key(registry, spec, origin)
+        has_replaced_key = _choose_category_key(
+            output_directory, authority, run, earlier_key, is_new_cold_start, replaces_category_key
+        )
+        holder_serials = list_departed_serials(authority, run) - authority.departed_serials
         holders = {
             entry.member.name for entry in authority.list_issuances() if entry.serial in holder_serials
         }
         authority.save_registry()
-        write_bundles(output_directory / BUNDLES_DIRECTORY_NAME, authority, run)
         valid = authority.get_valid_issuances()
-        key_paths = {
-            name: get_bundle_directory(output_directory, name) / CATEGORY_KEY_FILE_NAME
-            for name in run.banks
-            if name in valid
-        }
-        with ThreadPoolExecutor(KEY_WRITER_COUNT) as executor:
-            supply_category_key(authority_directory, list(key_paths.values()), executor)
+        banks_without_key = _supply_category_key(
+            output_directory, (name for name in run.banks if name in valid)
+        )
+        fingerprint = read_key_fingerprint(authority_directory)
+        values = ProvisionedValues(
+            parent_digest=origin.parent_digest,
+            key_fingerprint=None if fingerprint is None else f"{fingerprint:08x}",
+        )
+        run = replace(run, provisioned=values)
+        entry = stored or ProvisionedRun(spec, origin.explicit_options)
+        entry = replace(
+            entry, spec=run.get_spec(), explicit_options=entry.explicit_options & origin.explicit_options
+        )
+        write_run_registry(authority_directory, registry.add_run(entry))
+        write_bundles(output_directory / BUNDLES_DIRECTORY_NAME, authority, run)
     return ProvisionResult(
+        run_id=spec.id,
         issued=tuple(issued),
         unchanged=tuple(sorted(members.keys() & valid.keys() - set(issued))),
         revoked=tuple(sorted(members.keys() - valid.keys())),
         unlisted=tuple(sorted(valid.keys() - members.keys())),
-        without_category_key=tuple(
-            name for name in issued if name in key_paths and not key_paths[name].exists()
-        ),
-        has_replaced_category_key=had_key and replaces_category_key,
+        without_category_key=tuple(name for name in issued if name in banks_without_key),
+        has_replaced_category_key=has_replaced_key,
         category_key_holders=tuple(sorted(holders)),
     )
 
 
-def _is_new_cold_start(output_directory: Path, run: RunConfig, was_provisioned: bool) -> bool:
-    """Return whether `run` cannot continue the run that was provisioned last, and needs nothing of it."""
-    path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
-    if run.training.warm_start or not path.exists():
-        return False
-    previous = load_run(path)
-    # Otherwise a `warm_start` that was added by mistake is being removed.
-    drops_warm_start = bool(previous.training.warm_start) and not was_provisioned
-    return drops_warm_start or previous.get_policy().job != run.get_policy().job
+def _find_earlier_key(registry: RunRegistry, spec: RunSpec, origin: RunOrigin) -> int | None:
+    """Return the fingerprint of the provisioned key that the run `spec` needs, or None if any key will do."""
+    if stored := registry.find_run(spec.id):
+        specs = [stored.spec]
+    elif spec.training.warm_start is None:
+        return None
+    elif origin.parent_key_fingerprint is not None:
+        specs = [
+            run.spec for run in registry.runs if run.spec.key_fingerprint == origin.parent_key_fingerprint
+        ]
+    else:
+        # The parent is from the latest run, unless that is this one with a forgotten `warm_start`.
+        cold_id = compute_run_id(spec.name, replace(spec.training, warm_start=None), spec.schema)
+        specs = [run.spec for run in registry.runs if run.spec.id != cold_id]
+    return next((entry.key_fingerprint for entry in specs if not entry.is_key_declared), None)
+
+
+def _choose_category_key(
+    output_directory: Path,
+    authority: Authority,
+    run: RunConfig,
+    earlier_key: int | None,
+    is_new_cold_start: bool,
+    is_requested: bool,
+) -> bool:
+    """Set aside the present key if `run` needs another, and return whether a new one must replace it."""
+    directories = output_directory / AUTHORITY_DIRECTORY_NAME, output_directory / BUNDLES_DIRECTORY_NAME
+    departed_serials = list_departed_serials(authority, run)
+    # A bank that is listed again gets the present key.
+    authority.departed_serials &= departed_serials
+    present_key = read_key_fingerprint(directories[0])
+    is_exposed = present_key is not None and departed_serials != authority.departed_serials
+    if is_requested or (is_exposed and is_new_cold_start):
+        if not is_requested:
+            check_key_is_replaceable(directories[0], directories[1].glob(f"*/{CATEGORY_KEY_FILE_NAME}"))
+        discard_category_key(*directories)
+        authority.departed_serials = departed_serials
+        return present_key is not None
+    if earlier_key is not None:
+        if earlier_key != present_key:
+            # Stored first, so that an interruption cannot hide who may hold the earlier key.
+            authority.departed_serials = frozenset()
+            authority.save_registry()
+        return_to_category_key(*directories, earlier_key)
+    elif present_key is None:
+        authority.departed_serials = departed_serials
+    return False
+
+
+def _supply_category_key(output_directory: Path, banks: Iterable[str]) -> set[str]:
+    """Give the bundles of `banks` the present key, and return those that remain without one."""
+    paths = {name: get_bundle_directory(output_directory, name) / CATEGORY_KEY_FILE_NAME for name in banks}
+    with ThreadPoolExecutor(KEY_WRITER_COUNT) as executor:
+        supply_category_key(output_directory / AUTHORITY_DIRECTORY_NAME, list(paths.values()), executor)
+    return {name for name, path in paths.items() if not path.exists()}
 
 
 def _check_authority_is_present(output_directory: Path) -> None:

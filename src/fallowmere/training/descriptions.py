@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 import msgspec
+from safetensors import SafetensorError
 from safetensors.numpy import load_file
 
 from fallowmere.data.schema import Schema
@@ -32,6 +33,14 @@ def describe_settings(settings: TrainingSettings, schema: Schema) -> dict[str, s
 def compute_warm_start_digest(path: str) -> str:
     """Return the digest of the tensors in `path`. The order of an export's metadata varies."""
     return compute_digest(*(tensor.tobytes() for _, tensor in sorted(load_file(path).items())))
+
+
+def find_warm_start_digest(path: str) -> str | None:
+    """Return `compute_warm_start_digest`, or None if this machine has no readable export at `path`."""
+    try:
+        return compute_warm_start_digest(path)
+    except (OSError, SafetensorError, TypeError):
+        return None
 
 
 def describe_differences(stored: Mapping[str, str], configured: Mapping[str, str]) -> str:

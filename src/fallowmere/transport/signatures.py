@@ -30,6 +30,14 @@ _TAG_BYTES = 8
 _RUN_SEPARATOR = "/"
 
 
+class SignedSpec(msgspec.Struct, frozen=True, array_like=True):
+    """The fields of the `RunSpec` that a bank checks before it takes part."""
+
+    id: str
+    key_fingerprint: int | None
+    is_key_declared: bool
+
+
 class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
     """What a coordinator signs about a committed round. It names no bank.
 
@@ -37,6 +45,7 @@ class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
         run: The job digest, followed by a slash and the run's id if it has one.
         contribution_tags: A short hash of the bank and the payload digest of each applied contribution.
         revoked_serials: The certificates that were revoked when the statement was signed.
+        spec: None only if a coordinator of an earlier release signed it.
     """
 
     run: str
@@ -46,6 +55,7 @@ class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
     model: str | None
     contribution_tags: frozenset[bytes]
     revoked_serials: frozenset[int]
+    spec: SignedSpec | None = None
 
     @property
     def job(self) -> str:
@@ -74,10 +84,10 @@ class _SigningKey(msgspec.Struct, frozen=True):
 
 
 class RoundSigner:
-    """Signs with a coordinator's `credentials`. `job` replaces the digest in a record of an older format."""
+    """Signs with a coordinator's `credentials`. `job` and `spec` also stand for records of older formats."""
 
-    def __init__(self, credentials: Credentials, job: str) -> None:
-        self._job = job
+    def __init__(self, credentials: Credentials, job: str, spec: SignedSpec | None = None) -> None:
+        self._job, self._spec = job, spec
         self._revocations = credentials.revocations
         self._loader = CredentialLoader(credentials, lambda: _load_signing_key(credentials))
         self._latest_inputs: tuple[CommitRecord, frozenset[int], _SigningKey] | None = None
@@ -88,7 +98,7 @@ class RoundSigner:
         serials, signing_key = self._revocations.serials, self._loader.get_current()
         if (record, serials, signing_key) != self._latest_inputs:
             statement = msgspec.msgpack.encode(
-                _create_statement(self._job, record, serials), order="deterministic"
+                _create_statement(self._job, self._spec, record, serials), order="deterministic"
             )
             signature = signing_key.key.sign(_CONTEXT + statement, *_get_scheme(signing_key.key))
             self._latest_proof = msgspec.msgpack.encode(_Proof(statement, signing_key.certificate, signature))
@@ -136,11 +146,15 @@ def _verify_signer(
     return statement, signer
 
 
-def _create_statement(job: str, record: CommitRecord, revoked_serials: frozenset[int]) -> RoundStatement:
+def _create_statement(
+    job: str, spec: SignedSpec | None, record: CommitRecord, revoked_serials: frozenset[int]
+) -> RoundStatement:
     applied = () if record.is_skipped else record.contributions
     tags = frozenset(_compute_tag(entry.bank, entry.digest) for entry in applied)
     run = _RUN_SEPARATOR.join(filter(None, (job, record.run_id)))
-    return RoundStatement(run, record.round, record.state, record.view, record.model, tags, revoked_serials)
+    return RoundStatement(
+        run, record.round, record.state, record.view, record.model, tags, revoked_serials, spec
+    )
 
 
 def _compute_tag(bank: str, digest: str) -> bytes:
