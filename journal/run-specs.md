@@ -48,7 +48,8 @@ an error that names both fingerprints; declaring the fingerprint confines that t
 There are no steps to interrupt at a coordinator or a bank. The spec is part of an ordinary commit, and a bank's `spec_id` of an ordinary write
 of its progress. Until then, `runs/migration.py` and `coordinator/migration.py` compare the stored run with the spec. For an unfinished warm
 start before record format 3, that means finding the file's encoder in the state of round 0. `provision` stores the imported `runs.json` before it
-touches a key, and the new spec before any bundle.
+touches a key, and the new spec before any bundle. A test that interrupts it at every rename and deletion found one
+loss at once: after a kill between setting the keys aside and deleting their fingerprint, undoing the edit left the bundles without a key.
 
 **Given up.** An emptied coordinator no longer compares the `warm_start` file with a run that it has fetched. That caught a rolling
 restart with new content and unchanged settings, which the documents already forbade, and it kept a replaced replica from ever leading
@@ -57,5 +58,13 @@ after a later export had overwritten the file. Round 0 now checks the file inste
 **Limits.** If a coordinator lacks the file, or has pruned round 0, it cannot tell which warm start an unfinished run before format 3 had. A bank whose
 old bundle omits the run's `warm_start` is now refused, and needs the current `run.toml`.
 
-**Tests.** `tests/runs/`, `tests/lifecycle/test_next_run.py`, `test_warm_start_copies.py`, `tests/provisioning/test_key_changes.py` and
+## Types for submitted runs
+
+`RunStatus`, `ModelSeries` and `ApprovalPolicy` are pure and have no caller yet. Three choices in them matter to the scheduler that will use them.
+Every event may be repeated, because a request is retried after a lost answer; for the same reason a rollback names the version that it undoes. A version becomes
+current only by a comparison with the version that is current at that moment. A bank approves a column together with its role, because a column
+that it offered as `id` would be listed in the census as a categorical one.
+
+**Tests.** `tests/runs/`, `tests/coordinator/test_imported_runs.py`, `tests/provisioning/test_interrupted_provision.py`,
+`tests/lifecycle/test_next_run.py`, `test_warm_start_copies.py`, `tests/provisioning/test_key_changes.py` and
 `tests/privacy/test_deployed_key.py`.
