@@ -4,9 +4,9 @@ from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
-from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
+from fallowmere.training.tensor_files import encode_tensor_file, read_tensor_file
 from tests.support.consortium import Consortium
 
 
@@ -120,11 +120,11 @@ async def test_majority_that_stored_round_zero_accepts_the_run_with_another_warm
         await consortium.stop_members(*consortium.servers)
         consortium.delete_state(*consortium.servers, *consortium.banks)
         names = [replica.name for replica in consortium.coordinators]
-        with safe_open(path, "numpy") as file:
-            metadata = file.metadata()
+        tensors, metadata = read_tensor_file(Path(path))
         for index, name in enumerate(names):
             monkeypatch.chdir(consortium.get_bundle(name))
-            save_file(load_file(path) | {"unused": np.array([index])}, "warm.safetensors", metadata)
+            content = encode_tensor_file(tensors | {"unused": np.array([index])}, metadata)
+            (consortium.get_bundle(name) / "warm.safetensors").write_bytes(content)
             consortium.start_members(name)
         await consortium.wait_until(lambda: all(is_checked(consortium, name) for name in names))
         assert sum(not consortium.list_events(name, "stored_run_differs") for name in names) >= 2
