@@ -8,6 +8,7 @@ from fallowmere.data.rows import Records, hash_category, restore_round_amounts
 from fallowmere.data.scaling import ColumnProfile, Scaling, compute_magnitude
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import Vocabulary
+from fallowmere.intervals import compute_share_interval
 
 # Fewer rows say nothing about a column's distribution.
 MIN_ROW_COUNT = 20
@@ -19,6 +20,8 @@ _MAX_CODE_COUNT = 300
 _MAX_MAGNITUDE_RATIO = 15
 _MAX_NULL_SHARE_INCREASE = 0.6
 _OUTLIER_DEVIATIONS = 5
+# A column has a usual sign if zero is this many deviations from its mean, so that 3 of 4 values have it.
+_MIN_SIGN_DEVIATIONS, _MIN_SIGN_SHARE = 0.7, 0.75
 # The magnitudes of the years 1990 to 2060.
 _TIME_ENCODINGS = {
     "days since 1970": (7.3e3, 3.28e4),
@@ -37,8 +40,9 @@ def find_disagreements(records: Records, schema: Schema, scaling: Scaling) -> di
         return {}
     numbers = restore_round_amounts(records["numeric"])
     scaled = scaling.scale_numbers(numbers)
+    signs = _find_usual_signs(scaling)
     descriptions = {
-        name: _describe_numbers(numbers[:, index], scaled[:, index], scaling.get_profile(index))
+        name: _describe_numbers(numbers[:, index], scaled[:, index], scaling.get_profile(index), signs[index])
         for index, name in enumerate(schema.numeric)
     }
     hashes = scaling.get_category_hashes(records)
@@ -60,8 +64,29 @@ def _describe_categories(hashes: NDArray[np.uint32], seed: int, vocabulary: Voca
     return None
 
 
+def _find_usual_signs(scaling: Scaling) -> NDArray[np.floating]:
+    """Return the sign of most of the consortium's values in each numeric column, or 0 if none is usual."""
+    scaled_zeros = (np.arcsinh(-scaling.center / scaling.width) - scaling.mean) / scaling.deviation
+    return np.where(np.abs(scaled_zeros) >= _MIN_SIGN_DEVIATIONS, -np.sign(scaled_zeros), 0)
+
+
+def _describe_signs(numbers: NDArray[np.float32], usual_sign: float) -> str | None:
+    """Report `numbers`, which are not null, if clearly most of those that have a sign have the other one."""
+    signs = np.sign(numbers[numbers != 0])
+    if not usual_sign or len(signs) < MIN_ROW_COUNT:
+        return None
+    share = float(np.mean(signs != usual_sign))
+    if compute_share_interval(share, len(signs))[0] < _MIN_SIGN_SHARE:
+        return None
+    actual, expected = ("negative", "positive") if usual_sign > 0 else ("positive", "negative")
+    return (
+        f"is {actual} in {share:.0%} of its nonzero values, but mostly {expected} in the consortium; "
+        "check its sign"
+    )
+
+
 def _describe_numbers(
-    column: NDArray[np.float32], scaled: NDArray[np.float32], profile: ColumnProfile | None
+    column: NDArray[np.float32], scaled: NDArray[np.float32], profile: ColumnProfile | None, usual_sign: float
 ) -> str | None:
     is_null = np.isnan(column)
     if is_null.all():
@@ -74,6 +99,9 @@ def _describe_numbers(
         return description
     values, _, is_sentinel = value_counts
     is_regular = ~is_null & ~np.isin(column, values[is_sentinel])
+    # A null code has the scaled value 0.
+    if description := _describe_signs(column[is_regular & (scaled != 0)], usual_sign):
+        return description
     if is_regular.sum() >= MIN_ROW_COUNT and np.median(np.abs(scaled[is_regular])) > _OUTLIER_DEVIATIONS:
         return f"has values around {np.median(column[is_regular]):.4g}, far outside the consortium's range"
     return None
