@@ -10,7 +10,7 @@ from fallowmere.monitoring.forecast import estimate_remaining_seconds, get_round
 from fallowmere.monitoring.formatting import format_duration
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.progress import RunState, assess_progress
-from fallowmere.monitoring.quality import ModelQuality, Verdict, assess_quality
+from fallowmere.monitoring.quality import ModelQuality, Verdict, assess_quality, format_interval
 from fallowmere.monitoring.refusals import sum_refusals
 from fallowmere.monitoring.servers import ServerHealth
 from fallowmere.plurals import format_count
@@ -108,8 +108,12 @@ def list_key_figures(overview: Overview) -> list[KeyFigure]:
     if (measurement := overview.quality.measurement) and overview.quality.verdict is not Verdict.UNMEASURED:
         if measurement.recall is not None:
             note = f"at {MAX_FALSE_POSITIVE_RATE:.0%} false positives"
+            if measurement.recall_interval:
+                note += f"; {format_interval(measurement.recall_interval, '.1%')}"
             figures.append(KeyFigure("Frauds caught", f"{measurement.recall:.1%}", note))
         note = f"random: {measurement.random_average_precision:.3f}"
+        if measurement.average_precision_interval:
+            note += f"; {format_interval(measurement.average_precision_interval, '.3f')}"
         figures.append(KeyFigure("Average precision", f"{measurement.average_precision:.3f}", note))
     is_finished = overview.state is RunState.FINISHED
     note = format_count(overview.aborted_attempts, "aborted attempt")

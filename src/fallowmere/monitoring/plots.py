@@ -11,8 +11,8 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, MaxNLocator
 
 from fallowmere.bilevel.default.monitor import REFERENCE_FRAUD_RATE
+from fallowmere.monitoring.measurement import PRECISION_METRIC
 from fallowmere.monitoring.observation import Observation
-from fallowmere.monitoring.quality import PRECISION_METRIC
 
 LOSS_METRIC = "outer_loss"
 _SMOOTHING = 0.2

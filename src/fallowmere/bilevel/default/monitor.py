@@ -13,7 +13,7 @@ _BIN_COUNT = len(_LOGIT_EDGES) + 1
 LOSS, HISTOGRAMS = "held_out_loss", "held_out_histograms"
 SEGMENTS = {LOSS: Dense(2, 32, 4.0), HISTOGRAMS: Dense(2 * _BIN_COUNT, 16, 2.0)}
 REFERENCE_FRAUD_RATE, REFERENCE_FALSE_POSITIVE_RATE = 0.01, 0.01
-_DECAY = 0.85
+DECAY = 0.85
 
 
 @dataclass(frozen=True)
@@ -41,7 +41,7 @@ def report_scores(scores: HeldOutScores, rng: np.random.Generator) -> Arrays:
 
 def update_monitor(state: MonitorState, sums: Arrays) -> tuple[MonitorState, dict[str, float]]:
     """Return the next state and the metrics."""
-    histograms = update_average(state.histograms, np.maximum(sums[HISTOGRAMS], 0), _DECAY)
+    histograms = update_average(state.histograms, np.maximum(sums[HISTOGRAMS], 0), DECAY)
     negatives, positives = np.split(histograms, 2)
     metrics: dict[str, float] = {}
     # Without a new report, the average describes an earlier model.
