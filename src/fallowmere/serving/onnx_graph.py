@@ -24,7 +24,7 @@ from fallowmere.data.scaling import (
     Scaling,
 )
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import HASHES
+from fallowmere.data.vocabulary import HASHES, PREFERS_CURRENT_SPELLING
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 
 NUMERIC_INPUT, CATEGORICAL_INPUT, SCORE_OUTPUT = "numeric", "categorical", "score"
@@ -103,6 +103,8 @@ def build_onnx_model(
     if scaling.is_upgraded and scaling.vocabulary is not None:
         known_hashes = np.unique(np.concatenate(list(scaling.vocabulary.to_arrays().values())))
         metadata = {**metadata, HASHES: json.dumps(known_hashes.tolist())}
+        if scaling.vocabulary.prefers_current_spelling:
+            metadata = {**metadata, PREFERS_CURRENT_SPELLING: "1"}
     helper.set_model_props(model, {**metadata, ENCODING_VERSION: str(scaling.split_version)})
     return model
 

@@ -14,7 +14,7 @@ from fallowmere.data.rows import Spelling, restore_round_amounts
 from fallowmere.data.scaling import ENCODING_VERSION, EXACT_CODES, VERSION_ONE_SPELLINGS
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, read_batches
-from fallowmere.data.vocabulary import HASHES, Vocabulary
+from fallowmere.data.vocabulary import HASHES, PREFERS_CURRENT_SPELLING, Vocabulary
 
 
 def read_onnx_inputs(
@@ -24,7 +24,10 @@ def read_onnx_inputs(
     schema = msgspec.json.decode(metadata["schema"], type=Schema)
     is_version_one = metadata.get("format_version") == "1" or VERSION_ONE_SPELLINGS in metadata
     spelling = Spelling.VERSION_ONE if is_version_one else Spelling(int(metadata.get(ENCODING_VERSION, "1")))
-    vocabulary = Vocabulary(np.array(msgspec.json.decode(metadata.get(HASHES, "[]")), np.uint32))
+    vocabulary = Vocabulary(
+        np.array(msgspec.json.decode(metadata.get(HASHES, "[]")), np.uint32),
+        prefers_current_spelling=PREFERS_CURRENT_SPELLING in metadata,
+    )
     exact_codes = msgspec.json.decode(metadata.get(EXACT_CODES, "null"))
     for batch in read_batches(Path(table_path), schema.feature_columns, schema=schema):
         numeric = np.empty((len(batch.columns), len(schema.numeric)), np.float32)
