@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from fallowmere.bilevel.problem import EXPORTED_BLOCKS, SCORED_BLOCKS, WEIGHTING
+from fallowmere.bilevel.problem import CORRECTION, EXPORTED_BLOCKS, SCORED_BLOCKS, WEIGHTING
 from fallowmere.checked_files import DamagedFileError
 from fallowmere.client.own_model import read_head_id_column
 from fallowmere.data.output_paths import check_outside_tables
@@ -64,6 +64,8 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
     parameters = model.parameters if bank is None else bank.personalize_model(model)
     scaling = model.scaling.restore_null_codes(parameters)
     blocks = model.parameters | parameters
+    if bank is not None:  # The bank's head includes it.
+        blocks.pop(CORRECTION, None)
     if WEIGHTING in model.parameters:  # Only a warm start reads it.
         blocks[WEIGHTING] = model.parameters[WEIGHTING]
     tensors = {PARAMETERS_PREFIX + name: blocks[name] for name in EXPORTED_BLOCKS if name in blocks}

@@ -13,7 +13,7 @@ import onnx
 from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
-from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, HEAD, Arrays
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, FLOOR_LOGIT, HEAD, RANGE_LIMITS, Arrays
 from fallowmere.data.group_ranks import list_spare_ranks
 from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
 from fallowmere.data.scaling import (
@@ -71,6 +71,8 @@ def build_onnx_model(
         effects = graph.add_node("Identity", parameters[EFFECTS])
         terms += [graph.add_node("Gather", effects, column) for column in indices]
     logits = graph.add_node("Sum", *terms)
+    if FLOOR_LOGIT in parameters:
+        logits = _add_floor(graph, logits, parameters[FLOOR_LOGIT])
     if network.dimensions.compresses_tail:
         excess = graph.add_node("Max", graph.add_node("Sub", logits, TAIL_LOGIT - 1), 1.0)
         logits = graph.add_node(
@@ -109,13 +111,23 @@ def build_onnx_model(
     return model
 
 
-def _add_scaling(graph: _GraphBuilder, scaling: Scaling) -> tuple[str, str]:
-    """Return the scaled values and the null indicators."""
+def _add_floor(graph: _GraphBuilder, logits: str, floor: ArrayLike) -> str:
+    """Return `logaddexp(logits, floor)`."""
+    larger = graph.add_node("Max", logits, floor)
+    ratio = graph.add_node("Exp", graph.add_node("Sub", graph.add_node("Min", logits, floor), larger))
+    return graph.add_node("Add", larger, graph.add_node("Log", graph.add_node("Add", ratio, 1.0)))
+
+
+def _add_scaling(graph: _GraphBuilder, scaling: Scaling, parameters: Arrays) -> tuple[str, str]:
+    """Return the scaled values after `apply_range_limits`, and the null indicators."""
     value = graph.add_node("Div", graph.add_node("Sub", NUMERIC_INPUT, scaling.center), scaling.width)
     value = graph.add_node("Sub", graph.add_node("Asinh", value), scaling.mean)
     value = graph.add_node(
         "Clip", graph.add_node("Div", value, scaling.deviation), -SCALED_LIMIT, SCALED_LIMIT
     )
+    if RANGE_LIMITS in parameters:
+        limits, substitutes = parameters[RANGE_LIMITS].reshape(2, -1)
+        value = graph.add_node("Where", graph.add_node("Greater", value, limits), substitutes, value)
     is_null = graph.add_node("IsNaN", NUMERIC_INPUT)
     for codes in scaling.list_null_codes():
         is_null = graph.add_node("Or", is_null, graph.add_node("Equal", NUMERIC_INPUT, codes))
@@ -169,7 +181,7 @@ def _add_ids(graph: _GraphBuilder, hashes: list[str], scaling: Scaling) -> list[
 def _add_encoder(
     graph: _GraphBuilder, network: Network, parameters: Arrays, scaling: Scaling, indices: list[str]
 ) -> str:
-    values, null_indicators = _add_scaling(graph, scaling)
+    values, null_indicators = _add_scaling(graph, scaling, parameters)
     table = graph.add_node("Identity", parameters[EMBEDDING].reshape(-1, network.dimensions.embedding_width))
     embedded = [graph.add_node("Gather", table, column) for column in indices]
     ramps = [
