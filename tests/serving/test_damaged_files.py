@@ -16,7 +16,7 @@ from fallowmere.client.held_out_quality import (
     write_held_out_quality,
 )
 from fallowmere.client.own_model import HEADS_DIRECTORY_NAME, load_own_parameters
-from fallowmere.data.indexer import open_offline_index
+from fallowmere.data.index_loader import open_offline_index
 from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model, load_export, read_export
 from fallowmere.serving.onnx_file import read_onnx_model

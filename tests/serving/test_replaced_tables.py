@@ -1,7 +1,9 @@
 """Tables that are half written, empty or absent while `explain` or a client reads them."""
 
+from dataclasses import replace
 from functools import partial
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
@@ -9,6 +11,7 @@ from fallowmere.data.index import open_index
 from fallowmere.errors import InputError
 from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.explain import explain_labels
+from fallowmere.serving.predict import predict_table
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 from tests.support.table_writers import SimulatedClock, append_bytes, split_csv
@@ -43,6 +46,34 @@ def test_explain_refuses_a_table_that_has_lost_its_rows(simulator, bank):
     pq.write_table(TABLE.slice(0, 0), bank.data_directory / "train.parquet")
     with pytest.raises(InputError, match="has lost all its rows"):
         explain_labels(simulator.get_model(), bank, 1)
+
+
+def test_head_of_a_growing_table_is_replaced_once_the_table_is_complete(simulator, bank, monkeypatch, caplog):
+    model, clock = simulator.get_model(), SimulatedClock(monkeypatch)
+    expected = replace(bank, state_directory=bank.state_directory.with_name("other")).personalize_model(model)
+    (bank.data_directory / "validation.parquet").unlink()
+    start, parts = split_csv(TABLE, 150, step=20)
+    (path := bank.data_directory / "validation.csv").write_bytes(start)
+    # The writer pauses for so long that the client indexes the start, which is mostly fraud.
+    open_index(bank.data_directory, SCHEMA, bank.state_directory / "cache")
+    clock.schedule_each(4, partial(append_bytes, path), parts)
+    clock.advance(4)
+    early_heads = [bank.personalize_model(model)["head"] for _ in range(2)]
+    np.testing.assert_array_equal(*early_heads)
+    assert not np.allclose(early_heads[0], expected["head"])
+    assert "still being written" in caplog.text
+    clock.advance(1000)
+    np.testing.assert_array_equal(bank.personalize_model(model)["head"], expected["head"])
+    append_bytes(path, b"".join(parts))
+    np.testing.assert_array_equal(bank.personalize_model(model)["head"], expected["head"])
+
+
+def test_predict_waits_for_the_writer_of_its_table(simulator, tmp_path, monkeypatch):
+    start, parts = split_csv(TABLE, 150)
+    (path := tmp_path / "new.csv").write_bytes(start)
+    with path.open("ab") as file:
+        SimulatedClock(monkeypatch).schedule(10, lambda: (file.writelines(parts), file.close()))
+        assert predict_table(simulator.get_model(), path, tmp_path / "scores.csv").row_count == 2000
 
 
 def test_earlier_predictions_do_not_stay_without_a_test_table(simulator, tmp_path):

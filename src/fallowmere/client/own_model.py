@@ -18,8 +18,8 @@ from fallowmere.checked_files import DamagedFileError, add_digest, read_checked
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
 from fallowmere.codec.container import CONTAINER_MAGIC, ContainerError, pack_container, unpack_container
 from fallowmere.data.index import find_id_column
-from fallowmere.data.indexer import OFFLINE_DIRECTORY_NAME
-from fallowmere.data.versions import DataVersion, has_changed, identify_indexed_data
+from fallowmere.data.index_loader import OFFLINE_DIRECTORY_NAME
+from fallowmere.data.versions import DataVersion, has_changed, identify_indexed_data, is_superseded
 from fallowmere.errors import InputError
 from fallowmere.files import wait_for_lock, write_atomically
 from fallowmere.hashing import compute_digest
@@ -51,11 +51,13 @@ def load_own_parameters(
 ) -> Arrays:
     """Return what `fit_parameters` returned when this was first called for `model`.
 
-    A damaged head is fitted again. No lock is held during the fit, so a paused process delays no other.
+    A damaged head is fitted again, and so is one of a table that was being written and is now complete.
+    No lock is held during the fit, so a paused process delays no other.
     """
     shared, digest = model.parameters, _compute_model_digest(model)
     paths = _list_head_paths(model, digest, state_directory)
-    if (head := _find_head(paths, digest)) is None:
+    earlier = head = _find_head(paths, digest)
+    if head is None or is_superseded(data_directory, head.header.data_version):
         parameters = fit_parameters()
         own = {
             name: array
@@ -67,9 +69,11 @@ def load_own_parameters(
         id_column = find_id_column(schema, cache_directory, cache_directory / OFFLINE_DIRECTORY_NAME)
         paths[0].parent.mkdir(parents=True, exist_ok=True)
         with wait_for_lock(state_directory / _LOCK_FILE_NAME):
-            if (head := _find_head(paths, digest)) is None:
+            head = _find_head(paths, digest)
+            if head is None or (earlier and head.header == earlier.header):
                 content = pack_container(_Header(digest, version, id_column=id_column), own=own)
-                write_atomically(_free_head_path(paths), *add_digest(content))
+                write_atomically(head.path if head else _free_head_path(paths), *add_digest(content))
+                _report_partial_data(data_directory, version)
                 return parameters
     _report_changed_data(head.path, data_directory, head.header.data_version)
     return shared | head.arrays
@@ -139,7 +143,19 @@ def _free_head_path(paths: tuple[Path, Path]) -> Path:
     raise InputError(f"{paths[-1]} is the head of another model than its name says; move it away")
 
 
+def _report_partial_data(data_directory: Path, version: DataVersion) -> None:
+    if version.is_partial:
+        _logger.warning(
+            "the head was fitted to the start of a table in %r that is still being written. Once that is "
+            "complete, start the client or `export` again to replace the head and its scores.",
+            str(data_directory),
+        )
+
+
 def _report_changed_data(path: Path, data_directory: Path, version: DataVersion | None) -> None:
+    if version and version.is_partial:
+        _report_partial_data(data_directory, version)
+        return
     with suppress(InputError, OSError):
         if version and has_changed(data_directory, version):
             _logger.warning(

@@ -1,9 +1,10 @@
 """Reads committed models from the state directories of coordinators and banks, which may be running."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.client.own_model import load_own_parameters
@@ -13,7 +14,8 @@ from fallowmere.client.storage import (
 )
 from fallowmere.config import RunConfig
 from fallowmere.data.bank import BankData
-from fallowmere.data.indexer import open_offline_index
+from fallowmere.data.index import BankIndex
+from fallowmere.data.index_loader import use_offline_index
 from fallowmere.errors import InputError
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.state_chain import read_state_chain
@@ -21,6 +23,8 @@ from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.server import ServerTrainer
+
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True)
@@ -33,8 +37,9 @@ class LocalBank:
 
     def personalize_model(self, model: SharedModel) -> Arrays:
         """Return the parameters with which this bank scores, exactly as its client computes them."""
+        private_blob = self._read_private_blob()
         fit_parameters = partial(
-            self._create_trainer(model).personalize_model, model, self._read_private_blob()
+            self._use_rows, model, lambda trainer: trainer.personalize_model(model, private_blob)
         )
         return load_own_parameters(model, self.state_directory, self.data_directory, fit_parameters)
 
@@ -44,9 +49,20 @@ class LocalBank:
 
     def open_data(self, model: SharedModel) -> BankData:
         """Return this bank's rows under the scaling of `model`."""
-        return self._create_trainer(model).open_bank(model.scaling)
+        return self._use_rows(model, lambda trainer: trainer.open_bank(model.scaling))
 
-    def _create_trainer(self, model: SharedModel) -> ClientTrainer:
+    def _use_rows(self, model: SharedModel, use: Callable[[ClientTrainer], _Result]) -> _Result:
+        """Return `use` of a trainer on the complete tables, and call it again if they change meanwhile."""
+        return use_offline_index(
+            self.data_directory,
+            model.header.schema,
+            self.state_directory / CACHE_DIRECTORY_NAME,
+            lambda index: use(self._create_trainer(model, lambda: index)),
+        )
+
+    def _create_trainer(
+        self, model: SharedModel, get_index: Callable[[], BankIndex] | None = None
+    ) -> ClientTrainer:
         header, cache_directory = model.header, self.state_directory / CACHE_DIRECTORY_NAME
         return ClientTrainer(
             header.settings,
@@ -54,7 +70,7 @@ class LocalBank:
             self.name,
             self.data_directory,
             cache_directory,
-            get_index=partial(open_offline_index, self.data_directory, header.schema, cache_directory),
+            get_index=get_index,
         )
 
     def _read_private_blob(self) -> bytes | None:

@@ -2,6 +2,7 @@
 
 import heapq
 from collections import defaultdict
+from functools import partial
 from operator import itemgetter
 
 import msgspec
@@ -9,14 +10,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.bilevel.default import FallowmereOptions
-from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS, WEIGHTING, Vector
+from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS, WEIGHTING, Arrays, Vector
 from fallowmere.bilevel.registry import parse_options
-from fallowmere.client.stable_table import read_stable_table
-from fallowmere.data.bank import StratifiedRows
+from fallowmere.data.bank import BankData, StratifiedRows
 from fallowmere.data.columns import encode_categories
-from fallowmere.data.layout import TRAIN, require_table
+from fallowmere.data.layout import TRAIN
 from fallowmere.data.reader import encode_batch
+from fallowmere.data.snapshot import TableSnapshot
 from fallowmere.data.tables import Batch, read_batches
+from fallowmere.data.watcher import read_complete_table, watch_bank_table
 from fallowmere.errors import InputError
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, compute_source_rates
@@ -81,21 +83,25 @@ class Explanation(msgspec.Struct, frozen=True):
 def explain_labels(model: SharedModel, bank: LocalBank, suspect_count: int) -> Explanation:
     """Score all training rows of `bank` in bounded memory, and keep `suspect_count` of each label.
 
-    A training table that is being written is read once it is stable.
+    A training table that is being written is read once it is complete.
     """
-    results: list[Explanation] = []
-    read_stable_table(
-        bank.data_directory, TRAIN, lambda: results.append(_explain_table(model, bank, suspect_count))
-    )
-    return results[-1]
+    # `open_data` waits for the table, so another wait is needed only if it changes.
+    watcher = watch_bank_table(bank.data_directory, TRAIN, is_presumed_complete=True)
+    parameters, data = bank.personalize_model(model), bank.open_data(model)
+    return read_complete_table(watcher, partial(_explain_table, model, bank, parameters, data, suspect_count))
 
 
-def _explain_table(model: SharedModel, bank: LocalBank, suspect_count: int) -> Explanation:
+def _explain_table(
+    model: SharedModel,
+    bank: LocalBank,
+    parameters: Arrays,
+    data: BankData,
+    suspect_count: int,
+    table: TableSnapshot,
+) -> Explanation:
     schema = model.header.schema
     architecture = restore_model(model.header.settings, schema, model.header.dimensions)
-    parameters = bank.personalize_model(model)
     scaling = model.scaling.restore_null_codes(parameters)
-    data = bank.open_data(model)
     trusted = data.trusted.read(MAX_CALIBRATION_ROWS)
     trusted_scores = architecture.score(parameters, trusted)
     calibration = fit_score_calibration(trusted_scores, trusted.segment, trusted.label)
@@ -103,7 +109,7 @@ def _explain_table(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
         lambda: [_Group(label, suspect_count) for label in (0, 1)]
     )
     column_names = [*schema.feature_columns, schema.label, schema.source]
-    for batch in read_batches(require_table(bank.data_directory, TRAIN), column_names, schema=schema):
+    for batch in read_batches(table, column_names, schema=schema):
         rows = scaling.transform_records(
             encode_batch(batch, schema, scaling.has_version_one_spellings), schema
         )
@@ -114,7 +120,7 @@ def _explain_table(model: SharedModel, bank: LocalBank, suspect_count: int) -> E
         for code in np.unique(codes).tolist():
             groups[sources[code // 2]][code % 2].add_rows(batch, scores, probabilities, codes == code)
     if not groups and data.train.strata:
-        raise InputError(f"{require_table(bank.data_directory, TRAIN)} has lost all its rows")
+        raise InputError(f"{table.path} has lost all its rows")
     histograms = np.array([group.histogram for pair in groups.values() for group in pair], np.float64)
     histograms = _restore_class_ratio(histograms.reshape(-1, 2, len(BIN_SCORES)), data.train)
     trusted_probabilities = calibration.adjust_scores(trusted_scores, trusted.segment)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,7 +13,9 @@ from fallowmere.data.disagreements import find_disagreements
 from fallowmere.data.output_paths import check_output_path
 from fallowmere.data.reader import SCORE_COLUMN, SCORE_FIELD, write_batches
 from fallowmere.data.reservoir import Reservoir
+from fallowmere.data.snapshot import TableSnapshot
 from fallowmere.data.tables import Batch, read_batches
+from fallowmere.data.watcher import read_complete_table, watch_table
 from fallowmere.errors import InputError
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
@@ -35,9 +38,15 @@ def predict_table(
         raise InputError(
             f"the key columns {list(key_names)} must differ from each other and from {SCORE_COLUMN!r}"
         )
+    return read_complete_table(watch_table(table_path), partial(_write_scores, model, output_path, key_names))
+
+
+def _write_scores(
+    model: SharedModel, output_path: Path, key_names: Sequence[str], table: TableSnapshot
+) -> PredictionReport:
     schema, scorer = model.header.schema, Scorer(model)
     column_names = list(dict.fromkeys([*schema.feature_columns, *key_names]))
-    first_batch = next(read_batches(table_path, column_names, schema=schema), None) if key_names else None
+    first_batch = next(read_batches(table, column_names, schema=schema), None) if key_names else None
     key_fields = [
         pa.field(name, pa.string() if first_batch is None else _get_key_column(first_batch, name).type)
         for name in key_names
@@ -45,7 +54,7 @@ def predict_table(
     reservoir = Reservoir(schema)
 
     def iterate_columns() -> Iterator[list[pa.Array]]:
-        for batch in read_batches(table_path, column_names, schema=schema):
+        for batch in read_batches(table, column_names, schema=schema):
             # A key may be the label or the source, which scoring must not validate.
             features = replace(batch, columns=batch.columns.select(schema.feature_columns))
             scores = scorer.score_batch(features)
