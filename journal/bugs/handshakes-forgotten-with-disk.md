@@ -20,7 +20,10 @@ copy of the meter in memory-backed storage would not outlive the machine.
 **Cost.** At the default budget, uploads get 36.7 MB an hour instead of 39.6 MB. A bank without a stored meter connects no
 sooner than 3.9 s after it starts to index. A new process can open a further connection every 3 s.
 
-**Still open.** A budget under 1.4 MB plus 10.5 kB for each second of the window has no such reserve: at 200 kB an hour, every
+**Second fix.** Both meters have a [copy outside the state directory](budget-restarts-with-each-run.md), with the token bucket. An emptied or
+lost state directory thus adds no allowance at any budget, also for `preflight` and for handshakes that a crashed aggregator had not reported.
+
+**Still open,** if the copy is lost as well. A budget under 1.4 MB plus 10.5 kB for each second of the window has no such reserve: at 200 kB an hour, every
 first start would wait for over ten minutes. A single upload that needs the reserve is still granted, so that a stored run goes on.
 The meter of `preflight` and exports is lost with the disk too. Those bytes, and the one connection after each rollback,
 have only the ledger's reserve for control requests.

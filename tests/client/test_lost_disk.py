@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from fallowmere.client.meter import read_meter
+from fallowmere.client.meter_files import COPY_DIRECTORY_NAME
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
 from fallowmere.training.settings import TrainingSettings
 from tests.support.deployment import Deployment
@@ -51,6 +52,7 @@ def start_bank(deployment, bank):
 async def wipe_bank(deployment, bank):
     await deployment.stop_process(bank, signal.SIGKILL)
     shutil.rmtree(deployment.get_state_directory(bank))
+    shutil.rmtree(deployment.get_bundle(bank) / COPY_DIRECTORY_NAME, ignore_errors=True)
 
 
 async def wait_for_stall(deployment):

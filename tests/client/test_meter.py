@@ -53,7 +53,7 @@ async def test_crash_forgets_no_byte(tmp_path, request_sizes):
     for size in request_sizes:
         await send_bytes(meter, size)
     # A real crash would end the thread too.
-    meter._file.flush()
+    meter._files._file.flush()
 
     restarted = create_meter(tmp_path)
     with pytest.raises(FallowmereError, match="exceed the budget"):

@@ -11,13 +11,15 @@ from fallowmere.client import meter as meter_module
 from fallowmere.client.endpoint import MAX_RETRY_SECONDS
 from fallowmere.client.meter import (
     EXPORT_METER_DIRECTORY_NAME,
+    METER_FILE_NAME,
     Meter,
     get_export_share,
     get_start_reserve,
     open_client_meter,
     open_export_meter,
+    read_meter,
 )
-from fallowmere.errors import FallowmereError
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
 from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, get_connection_reserve
 
@@ -147,3 +149,67 @@ def test_bank_can_connect_within_the_retry_interval_after_many_refusals(tmp_path
         while not meter.get_delay(REQUEST_OVERHEAD_BYTES):
             meter.count_bytes(6 * HANDSHAKE_BYTES)
         assert meter.get_delay(REQUEST_OVERHEAD_BYTES) <= MAX_RETRY_SECONDS
+
+
+def open_with_copy(open_meter, tmp_path, limit_bytes):
+    """Open a meter whose state directory is empty, and whose copy is intact."""
+    shutil.rmtree(tmp_path / "state", ignore_errors=True)
+    (tmp_path / "state").mkdir()
+    return open_meter(tmp_path / "state", create_policy(limit_bytes), tmp_path / "copy")
+
+
+@pytest.mark.parametrize("process_count", [3, 100])
+def test_connections_of_a_small_budget_fit_the_reserve_if_the_state_directory_is_lost(
+    tmp_path, clock, process_count
+):
+    times = []
+    for _ in range(process_count):
+        with open_with_copy(open_client_meter, tmp_path, 200_000) as meter:
+            times += list_connection_times(meter, clock, WINDOW_SECONDS / process_count)
+    assert 0 < len(times) * HANDSHAKE_BYTES <= get_reserve(200_000)
+
+
+def test_preflights_fit_their_share_if_the_state_directory_is_lost(tmp_path, clock):
+    byte_count = 0
+    for _ in range(60):
+        with suppress(FallowmereError), open_with_copy(open_export_meter, tmp_path, 40_000_000) as meter:
+            meter.count_bytes(HANDSHAKE_BYTES)
+            byte_count += HANDSHAKE_BYTES
+        clock[0] += 10
+    assert 0 < byte_count <= get_export_share(40_000_000)
+
+
+@pytest.mark.parametrize("is_crashed", [False, True])
+def test_charges_outlive_the_state_directory_and_the_ledger(tmp_path, clock, is_crashed):
+    meter = open_with_copy(open_client_meter, tmp_path, 1_000_000).thing
+    meter.catch_up([])
+    meter.count_bytes(900_000)
+    if is_crashed:
+        meter._files._file.close()
+    else:
+        meter.close()
+    clock[0] += 600
+    with open_with_copy(open_client_meter, tmp_path, 1_000_000) as meter:
+        meter.catch_up([])
+        assert meter.get_delay(200_000) >= WINDOW_SECONDS - 600
+        clock[0] += WINDOW_SECONDS + 10
+        assert not meter.get_delay(200_000)
+
+
+def test_changed_digit_in_a_meter_is_repaired_from_the_copy_or_named(tmp_path, clock):
+    policy, path = create_policy(1_000_000), tmp_path / "state" / METER_FILE_NAME
+    with open_with_copy(open_client_meter, tmp_path, 1_000_000) as meter:
+        meter.catch_up([])
+        meter.count_bytes(900_000)
+    path.write_bytes(path.read_bytes().replace(b"900000", b"100000"))
+    with pytest.raises(InputError, match=METER_FILE_NAME):
+        open_client_meter(path.parent, policy)
+    with open_client_meter(path.parent, policy, tmp_path / "copy") as meter:
+        assert meter.get_delay(200_000) > WINDOW_SECONDS - 10
+
+
+def test_meter_works_where_its_copy_cannot_be_written(tmp_path, clock):
+    (tmp_path / "copy").touch()
+    with open_with_copy(open_client_meter, tmp_path, 1_000_000) as meter:
+        meter.count_bytes(1000)
+    assert read_meter(tmp_path / "state").total_bytes == 1000

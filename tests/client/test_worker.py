@@ -114,7 +114,9 @@ async def test_bank_without_budget_does_not_hold_its_assignment(tmp_path, is_can
                 _, answer = await requests.get(), await requests.get()
                 for task in tasks:
                     task.cancel()
-    assert msgspec.msgpack.decode(answer, type=Request) == Decline()
+    assert msgspec.msgpack.decode(answer, type=Request) == Decline(
+        pytest.approx(policy.window_seconds, abs=40)
+    )
 
 
 async def test_whole_view_on_a_new_connection_replaces_the_rows_of_a_lost_round(tmp_path):

@@ -184,6 +184,7 @@ class _Connection:
                 case messages.Chunk() if upload:
                     upload.receive_chunk(request)
                 case messages.Decline():
+                    self._state.record_budget_wait(self._peer.name, request.budget_wait_seconds)
                     session.receive_answer(request, time.monotonic())
                 case messages.PrefetchAck():
                     session.confirm_prefetch()

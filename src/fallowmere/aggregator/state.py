@@ -58,6 +58,7 @@ class AggregatorState:
         self._decoder = ThreadPoolExecutor(max_workers=1, thread_name_prefix="decoder")
         self._directives = Signal()
         self._metered_bytes = 0
+        self._budget_wait_ends: dict[str, float] = {}
         self._is_sum_pushed = False
         self._accumulator: Accumulator | None = None
 
@@ -144,8 +145,13 @@ class AggregatorState:
         self._metered_bytes += byte_count
         return self.core.meter_bytes(peer.name, byte_count, get_loop_time())
 
+    def record_budget_wait(self, bank: str, seconds: float) -> None:
+        """Record for `get_status` that the meter of `bank` has no room for `seconds`."""
+        self._budget_wait_ends[bank] = get_loop_time() + seconds
+
     def get_status(self) -> AggregatorStatus:
         """Return this aggregator's health."""
+        waits = {bank: ends_at - get_loop_time() for bank, ends_at in self._budget_wait_ends.items()}
         return AggregatorStatus(
             head_round=self.core.head.round if self.core.head else -1,
             leader_silence_seconds=get_loop_time() - self.directive_time,
@@ -154,6 +160,7 @@ class AggregatorState:
             suspension=self.core.suspension,
             banks_ahead=self.core.list_banks_ahead(),
             declined_banks=self.core.list_declined_banks(),
+            budget_waits={bank: seconds for bank, seconds in waits.items() if 0 < seconds < math.inf},
         )
 
     def _create_accumulator(self, head: CommitRecord) -> Accumulator:

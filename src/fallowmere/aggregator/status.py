@@ -19,6 +19,7 @@ class AggregatorStatus(Struct, frozen=True, kw_only=True):
         suspension: Why it sends its banks to other aggregators, if it does.
         banks_ahead: The highest round of each waiting bank that has seen a later one than `head_round`.
         declined_banks: The waiting banks that have no usable update for the open attempt.
+        budget_waits: For each bank that has declined work for lack of budget, the seconds until it has room.
     """
 
     head_round: int
@@ -28,6 +29,7 @@ class AggregatorStatus(Struct, frozen=True, kw_only=True):
     suspension: str | None
     banks_ahead: dict[str, int] = {}
     declined_banks: list[str] = []
+    budget_waits: dict[str, float] = {}
 
 
 def list_aggregator_metrics(status: AggregatorStatus) -> Iterator[Metric]:

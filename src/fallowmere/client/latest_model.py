@@ -8,6 +8,7 @@ from pathlib import Path
 from fallowmere.checked_files import DamagedFileError, read_with_digest_file
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel, get_signed_blob
 from fallowmere.client.meter import open_export_meter
+from fallowmere.client.meter_files import get_copy_directory
 from fallowmere.client.own_run import find_run_conflict, read_own_progress
 from fallowmere.client.router import open_router
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
@@ -111,7 +112,7 @@ async def _check_reachable(node: NodeConfig) -> None:
 async def _fetch_model(node: NodeConfig, progress: Progress, timeout_seconds: float) -> Buffer:
     policy = node.run.get_policy()
     deadline = asyncio.get_running_loop().time() + timeout_seconds
-    with open_export_meter(node.state_directory, policy) as meter:
+    with open_export_meter(node.state_directory, policy, get_copy_directory(node)) as meter:
         async with open_router(node, policy.job, meter) as router:
             while True:
                 try:

@@ -6,12 +6,10 @@ import time
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import Literal
 
-import msgspec
 from msgspec.structs import replace
 
-from fallowmere.client.write_behind import WriteBehindFile, read_latest
+from fallowmere.client.meter_files import METER_FILE_NAME, MeterFiles, MeterRecord, read_meter
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import BOOT_ID_PATH, log_event
 from fallowmere.files import lock_directory
@@ -24,43 +22,9 @@ from fallowmere.protocol.window import (
     get_connection_reserve,
 )
 
-METER_FILE_NAME = "meter.json"
+__all__ = ["METER_FILE_NAME", "Meter", "open_client_meter", "open_export_meter", "read_meter"]
+
 EXPORT_METER_DIRECTORY_NAME = "export-meter"
-
-
-class MeterRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """The stored meter.
-
-    Attributes:
-        clock: The meter's clock when it was stored. It counts uptime only, so no step of the wall clock
-            can make a charge expire early.
-        charges: Pairs of meter clock and bytes within the window.
-        total_bytes: All bytes ever charged.
-        unsettled_bytes: The most that can have been sent since. After a crash it is charged in full.
-        start_debt_seconds: The time until the token bucket for connections is full.
-    """
-
-    format_version: Literal[1] = 1
-    host_name: str = ""
-    boot_id: str = ""
-    uptime: float = 0.0
-    clock: float = 0.0
-    charges: tuple[tuple[float, int], ...] = ()
-    total_bytes: int = 0
-    unsettled_bytes: int = 0
-    start_debt_seconds: float = 0.0
-
-
-def read_meter(state_directory: Path) -> MeterRecord:
-    """Return the meter in a bank's `state_directory`, or an empty one if the bank has sent nothing."""
-    return read_latest(state_directory / METER_FILE_NAME, _read_meter_file) or MeterRecord()
-
-
-def _read_meter_file(path: Path) -> MeterRecord:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=MeterRecord)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"{path} is damaged or from a newer release: {error}") from error
 
 
 def get_start_reserve(budget_bytes: int) -> int:
@@ -90,10 +54,15 @@ class Meter:
     """
 
     def __init__(
-        self, state_directory: Path, policy: Policy, is_usage_known: bool = True, connection_reserve: int = 0
+        self,
+        state_directory: Path,
+        policy: Policy,
+        is_usage_known: bool = True,
+        connection_reserve: int = 0,
+        copy_directory: Path | None = None,
     ) -> None:
-        record = read_meter(state_directory)
-        self._file = WriteBehindFile(state_directory / METER_FILE_NAME)
+        self._files = MeterFiles(state_directory, copy_directory)
+        record = self._files.read_record()
         self._budget_bytes = policy.budget_bytes
         self._reserve_bytes = 0
         self._boot_id = BOOT_ID_PATH.read_text().strip()
@@ -174,7 +143,7 @@ class Meter:
     def close(self) -> None:
         """Store the exact count, once no socket is open."""
         self._store_record(allowance=0)
-        self._file.close()
+        self._files.close()
 
     def _extend_allowance(self, byte_count: int) -> None:
         if byte_count > self._allowance:
@@ -192,7 +161,7 @@ class Meter:
             unsettled_bytes=allowance,
             start_debt_seconds=max(self._start_debt_ends_at - uptime - self._clock_offset, 0.0),
         )
-        self._file.write(msgspec.json.encode(record))
+        self._files.write_record(record)
         self._allowance = allowance
 
     def _read_clock(self) -> float:
@@ -215,19 +184,35 @@ def _get_stored_uptime(record: MeterRecord, boot_id: str) -> float:
     return 0.0 if record.host_name == socket.gethostname() else time.monotonic()
 
 
-def open_client_meter(state_directory: Path, policy: Policy) -> closing[Meter]:
+def open_client_meter(
+    state_directory: Path, policy: Policy, copy_directory: Path | None = None
+) -> closing[Meter]:
     """Return the meter of the client, which has all of the budget but `get_export_share`."""
     budget_bytes = policy.budget_bytes - get_export_share(policy.budget_bytes)
     reserve = get_connection_reserve(policy.budget_bytes, policy.window_seconds)
     policy = replace(policy, budget_bytes=budget_bytes)
-    return closing(Meter(state_directory, policy, is_usage_known=False, connection_reserve=reserve))
+    return closing(
+        Meter(
+            state_directory,
+            policy,
+            is_usage_known=False,
+            connection_reserve=reserve,
+            copy_directory=copy_directory,
+        )
+    )
 
 
 @contextmanager
-def open_export_meter(state_directory: Path, policy: Policy) -> Iterator[Meter]:
+def open_export_meter(
+    state_directory: Path, policy: Policy, copy_directory: Path | None = None
+) -> Iterator[Meter]:
     """Yield the meter of `get_export_share`, or raise `FallowmereError` if no connection fits it now."""
     directory, share = state_directory / EXPORT_METER_DIRECTORY_NAME, get_export_share(policy.budget_bytes)
-    with lock_directory(directory), closing(Meter(directory, replace(policy, budget_bytes=share))) as meter:
+    policy, copy_directory = (
+        replace(policy, budget_bytes=share),
+        copy_directory and copy_directory / directory.name,
+    )
+    with lock_directory(directory), closing(Meter(directory, policy, copy_directory=copy_directory)) as meter:
         if delay := meter.get_delay(REQUEST_OVERHEAD_BYTES):
             raise FallowmereError(
                 f"preflight and downloads of the model during a run may send {share} bytes of the budget in "

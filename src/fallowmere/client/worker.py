@@ -221,8 +221,11 @@ class Worker:
         self._update_view(channel, base, blobs)
         pending = participant.get_reusable_payload(self.progress, attempt, self.policy)
         pending = pending or await self._compute_payload(channel, base, assignment)
-        if pending is None or not await self._wait_for_budget(channel, pending):
+        if pending is None:
             return await channel.send_request(messages.Decline())
+        if not await self._wait_for_budget(channel, pending):
+            delay = self.meter.get_delay(get_request_bound(len(pending.payload)))
+            return await channel.send_request(messages.Decline(delay))
         await evaluate_failpoint(ClientPhase.UPLOAD, round_number)
         await self._upload_payload(channel, pending, grant)
         if await evaluate_failpoint(ClientPhase.UPLOADED, round_number):

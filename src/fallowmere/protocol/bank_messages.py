@@ -82,7 +82,13 @@ class Offer(_Message, frozen=True):
 
 
 class Decline(_Message, frozen=True):
-    """Answers an `Assignment` without a payload."""
+    """Answers an `Assignment` without a payload.
+
+    Attributes:
+        budget_wait_seconds: The time until the bank's meter has room, which may hold an earlier run's bytes.
+    """
+
+    budget_wait_seconds: float = 0.0
 
 
 class PrefetchAck(_Message, frozen=True):

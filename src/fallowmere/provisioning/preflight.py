@@ -15,6 +15,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.x509.oid import NameOID
 
 from fallowmere.client.meter import Meter, open_export_meter
+from fallowmere.client.meter_files import get_copy_directory
 from fallowmere.config import CoordinatorConfig, NodeConfig, ServerConfig
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.messages import Hello
@@ -58,7 +59,9 @@ async def run_preflight(node: NodeConfig, timeout_seconds: float) -> list[Findin
         if node.role is Role.CLIENT:
             findings.append(_check_category_key(node))
             try:
-                meter = stack.enter_context(open_export_meter(node.state_directory, node.run.get_policy()))
+                meter = stack.enter_context(
+                    open_export_meter(node.state_directory, node.run.get_policy(), get_copy_directory(node))
+                )
             except (InputError, OSError) as error:
                 advice = (
                     "Pass the client's --state-directory, and run the command as a user who may write to it."

@@ -56,7 +56,7 @@ async def open_harness(
             network.links,
             history,
             tasks,
-            directory.faults_directory / "backups",
+            directory,
             record_file,
         )
         await injector.handle_report(PhaseReport(run.coordinators[0].name, 1, "launch"))

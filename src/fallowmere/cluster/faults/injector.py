@@ -14,6 +14,7 @@ from typing import BinaryIO
 
 import msgspec
 
+from fallowmere.client.meter_files import COPY_DIRECTORY_NAME
 from fallowmere.cluster.faults.disks import copy_state, erase_state, restore_state
 from fallowmere.cluster.faults.links import LinkRule, LinkTable, Shaper
 from fallowmere.cluster.faults.reports import PhaseReport
@@ -37,8 +38,10 @@ from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.replicas import list_phases, wait_until_serving
 from fallowmere.cluster.supervisor import NodeSupervisor
 from fallowmere.concurrency import wait_for_event
+from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.replication.reports import Phase
 from fallowmere.replication.witness import get_witness_path
+from fallowmere.run_layout import RunLayout
 
 FAULTS_FILE_NAME = "faults.jsonl"
 # A fault that has only `duration_rounds` may prevent all commits, so it also ends when none has come for
@@ -74,7 +77,7 @@ class FaultInjector:
         links: LinkTable,
         history: CommitHistory,
         tasks: asyncio.TaskGroup,
-        backup_directory: Path,
+        directory: RunLayout,
         record_file: BinaryIO,
     ) -> None:
         self.injected_count = 0
@@ -84,7 +87,8 @@ class FaultInjector:
         self._links = links
         self._history = history
         self._tasks = tasks
-        self._backup_directory = backup_directory
+        self._directory = directory
+        self._backup_directory = directory.faults_directory / "backups"
         self._record_file = record_file
         self._pending = {
             index: fault
@@ -97,7 +101,7 @@ class FaultInjector:
         # When each coordinator that has not served since lost its disk; infinite until it has stopped.
         self._damage_times: dict[str, float] = {}
         self._is_ending = asyncio.Event()
-        shutil.rmtree(backup_directory, ignore_errors=True)
+        shutil.rmtree(self._backup_directory, ignore_errors=True)
 
     async def handle_report(self, report: PhaseReport) -> bool:
         """Begin the faults that are due; return whether the reporting bank must repeat its upload."""
@@ -244,6 +248,7 @@ class FaultInjector:
                 self._history.forget_log(name)
                 if isinstance(fault, Wipe):
                     erase_state(node.state_directory)
+                    erase_state(get_bundle_directory(self._directory.path, name) / COPY_DIRECTORY_NAME)
                 else:
                     restore_state(node.state_directory, self._get_backup(index, name))
 
