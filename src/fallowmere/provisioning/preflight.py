@@ -16,6 +16,7 @@ from cryptography.x509.oid import NameOID
 
 from fallowmere.client.meter import Meter, open_export_meter
 from fallowmere.client.meter_files import get_copy_directory
+from fallowmere.client.own_run import check_category_key
 from fallowmere.config import CoordinatorConfig, NodeConfig, ServerConfig
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.messages import Hello
@@ -25,6 +26,7 @@ from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise
 from fallowmere.transport.diagnosis import diagnose_failure
 from fallowmere.transport.identity import Role, load_certificate
 from fallowmere.transport.routes import HELLO_PATH
+from fallowmere.transport.signatures import SignedSpec
 from fallowmere.transport.tls import load_context
 
 EXPIRY_WARNING = timedelta(days=30)
@@ -114,6 +116,13 @@ def _check_category_key(node: NodeConfig) -> Finding:
     if key is None:
         detail = "the bundle has no category key, so it can only resume a run that began without one"
         return Finding("bundle", "warning", "category_key_missing", detail, advice)
+    spec = node.run.get_spec()
+    try:
+        check_category_key(node, SignedSpec(spec.id, spec.key_fingerprint, spec.is_key_declared))
+    except InputError as error:
+        # A run that has passed round 1 is also read with a copy of its key.
+        level: Literal["warning", "failed"] = "warning" if spec.key_fingerprint in key.backups else "failed"
+        return Finding("bundle", level, "category_key_mismatch", str(error))
     detail = f"the category key has fingerprint {key.fingerprint:08x}, which must be the same at every bank"
     return Finding("bundle", "ok", "category_key_valid", detail)
 
