@@ -9,6 +9,7 @@ from fallowmere.bilevel.baselines.private_heads import PRIVATE_HEAD_DEFAULTS
 from fallowmere.bilevel.problem import (
     AUXILIARY,
     EFFECTS,
+    FLOOR_LOGIT,
     HEAD,
     OFFSETS,
     POSITIVE_RATIO,
@@ -144,7 +145,7 @@ def test_bank_that_never_contributed_gets_a_model(create_federation, consortium,
     for _ in range(2 * ROUND_COUNT):
         federation.run_round([0])
     member, outsider = federation.personalize(0), federation.personalize(1)
-    optional_names = (EFFECTS, POSITIVE_RATIO, RATE_CALIBRATION)
+    optional_names = (EFFECTS, FLOOR_LOGIT, POSITIVE_RATIO, RATE_CALIBRATION)
     assert {key: vector.size for key, vector in outsider.items() if key not in optional_names} == {
         key: consortium[0].block_sizes[key] for key in SCORED_BLOCKS
     }

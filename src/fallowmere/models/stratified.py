@@ -6,6 +6,7 @@ therefore comparable across banks, and become probabilities when `calibrate` add
 
 import math
 import zlib
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import Protocol, Self
 
@@ -23,6 +24,7 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Records, Rows, concatenate_rows
+from fallowmere.models.base_rate import LogitHistogram, estimate_enrichment
 
 POSITIVE_SHARE = 0.08
 TRAIN_BATCH = (32, 160)  # Frauds and legitimate rows.
@@ -32,6 +34,7 @@ MAX_HELD_OUT_ROWS = 1024
 MAX_CALIBRATION_ROWS = 16384
 SECRET_ROW_COUNT = 16
 BASE_RATE_DEVIATION = 0.7  # Prior standard deviation of a bank's true log-odds.
+MIN_ENRICHED_PRECISION = 0.5  # Beside an enriched trusted table, the least fraud rate over the label rate.
 
 
 @dataclass(frozen=True)
@@ -40,6 +43,36 @@ class BatchLayout:
 
     train_count: int
     coefficients: Vector  # Each row's coefficient in its loss.
+
+
+@dataclass(frozen=True)
+class CalibrationRows:
+    """The logits of uniform samples of a bank's training and trusted rows.
+
+    Attributes:
+        labels: Those of the trusted rows.
+        label_rate: The share of the training rows that have a fraud label.
+    """
+
+    train_logits: Vector
+    trusted_logits: Vector
+    labels: Vector
+    label_rate: float
+
+    def solve_shift(self, rate: float, start: float) -> float:
+        """Return the shift within 30 of `start` at which the training rows have the mean score `rate`."""
+        return fit_shift(self.train_logits, rate * len(self.train_logits), start, math.inf)
+
+    def estimate_enrichment(self, prior_shift: float) -> float:
+        """Return by how much the trusted table overstates the log-odds of fraud, or 0."""
+        trusted, population = map(LogitHistogram.from_logits, (self.trusted_logits, self.train_logits))
+        return estimate_enrichment(
+            trusted, float(self.labels.sum()), population, self.limit_shift(prior_shift)
+        )
+
+    def limit_shift(self, prior_shift: float) -> float:
+        """Return `prior_shift`, raised if it takes most fraud labels for false."""
+        return max(prior_shift, self.solve_shift(MIN_ENRICHED_PRECISION * self.label_rate, prior_shift))
 
 
 class Classifier(Protocol):
@@ -138,24 +171,41 @@ class StratifiedProblem:
         """
         if RATE_CALIBRATION in parameters:
             return self._calibrate_to_rate(parameters)
-        prior_shift = self.compute_balance_shift() + math.log(get_scalar(parameters, POSITIVE_RATIO, 1.0))
-        rows = self.bank.trusted.read(MAX_CALIBRATION_ROWS)
-        logits = self.classifier.compute_logits(parameters, rows)
-        shift = fit_shift(logits, float(rows.label.sum()), prior_shift)
+        rows, prior_shift = self.read_calibration_rows(parameters), self.compute_prior_shift(parameters)
+        if rows.estimate_enrichment(prior_shift):
+            shift = rows.limit_shift(prior_shift)
+        else:
+            shift = fit_shift(rows.trusted_logits, float(rows.labels.sum()), prior_shift)
         return {**parameters, HEAD: self.classifier.shift_logits(parameters[HEAD], shift)}
+
+    def compute_prior_shift(self, parameters: Arrays) -> float:
+        """Return the shift of the logits that is expected without trusted rows."""
+        return self.compute_balance_shift() + math.log(get_scalar(parameters, POSITIVE_RATIO, 1.0))
+
+    def read_calibration_rows(self, parameters: Arrays) -> CalibrationRows:
+        """Return the logits of fixed samples of both tables."""
+        train, trusted = (table.read(MAX_CALIBRATION_ROWS) for table in (self.bank.train, self.bank.trusted))
+        train_logits, trusted_logits = (
+            self.classifier.compute_logits(parameters, rows) for rows in (train, trusted)
+        )
+        counts = self.bank.train.positive_count + 1, self.bank.train.negative_count + 1
+        return CalibrationRows(train_logits, trusted_logits, trusted.label, counts[0] / sum(counts))
 
     def _calibrate_to_rate(self, parameters: Arrays) -> Arrays:
         """Shift the bias until the mean score on the less fitted table is the posterior fraud rate.
 
         For overconfident logits, a prior on the shift is far off. This prior is on the rate.
         """
-        train, trusted = (table.read(MAX_CALIBRATION_ROWS) for table in (self.bank.train, self.bank.trusted))
+        rows = self.read_calibration_rows(parameters)
         prior = math.log((self.bank.train.positive_count + 1) / (self.bank.train.negative_count + 1))
-        log_odds = fit_shift(np.zeros(len(trusted), np.float32), float(trusted.label.sum()), prior)
-        rate = 1 / (1 + math.exp(-log_odds))
-        # Rows among which less than one fraud is expected do not show the high scores.
-        rows = trusted if get_scalar(parameters, RATE_CALIBRATION) and rate * len(trusted) >= 1 else train
-        shift = fit_shift(self.classifier.compute_logits(parameters, rows), rate * len(rows), prior, math.inf)
+        shift, logits = rows.solve_shift(rows.label_rate, prior), rows.train_logits
+        if not rows.estimate_enrichment(shift):
+            log_odds = fit_shift(np.zeros_like(rows.labels), float(rows.labels.sum()), prior)
+            rate = 1 / (1 + math.exp(-log_odds))
+            # Rows among which less than one fraud is expected do not show the high scores.
+            if get_scalar(parameters, RATE_CALIBRATION) and rate * len(rows.labels) >= 1:
+                logits = rows.trusted_logits
+            shift = fit_shift(logits, rate * len(logits), prior, math.inf)
         return {**parameters, HEAD: self.classifier.shift_logits(parameters[HEAD], shift)}
 
     def compute_balance_shift(self) -> float:
@@ -194,11 +244,19 @@ def score_logits(logits: Vector, labels: Vector) -> HeldOutScores:
 def fit_shift(
     logits: Vector, positive_count: float, prior_shift: float, prior_deviation: float = BASE_RATE_DEVIATION
 ) -> float:
-    """Return the posterior mode of a shift of `logits`, by bisection on the monotonic derivative."""
-    low, high = prior_shift - 30, prior_shift + 30
-    while high - low > 1e-4:
-        shift = (low + high) / 2
+    """Return the posterior mode of a shift of `logits`."""
+
+    def compute_derivative(shift: float) -> float:
         expected_count = float(apply_sigmoid(logits + np.float32(shift)).sum())
-        derivative = expected_count - positive_count + (shift - prior_shift) / prior_deviation**2
-        low, high = (low, shift) if derivative > 0 else (shift, high)
+        return expected_count - positive_count + (shift - prior_shift) / prior_deviation**2
+
+    return find_root(compute_derivative, prior_shift)
+
+
+def find_root(function: Callable[[float], float], start: float) -> float:
+    """Return the root of an increasing `function` within 30 of `start`, by bisection."""
+    low, high = start - 30, start + 30
+    while high - low > 1e-4:
+        middle = (low + high) / 2
+        low, high = (low, middle) if function(middle) > 0 else (middle, high)
     return (low + high) / 2

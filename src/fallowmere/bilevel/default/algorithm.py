@@ -28,8 +28,8 @@ from fallowmere.bilevel.default.packing import pack_state, unpack_state
 from fallowmere.bilevel.default.prior import initialize_precisions
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
-    HEAD_PRECISION,
     HISTORY,
+    INITIAL_HEAD_PRECISION,
     PRIOR_DIRECTION,
     REVISION,
     ROW_OVERLAP,
@@ -50,6 +50,7 @@ from fallowmere.bilevel.problem import (
     EMBEDDING,
     ENCODER,
     HEAD,
+    HEAD_PRECISION,
     NEWTON_HEAD,
     OFFSET_MEANS,
     OFFSETS,
@@ -65,7 +66,6 @@ from fallowmere.bilevel.segments import Changes, Dense, SparseRows
 
 VIEW_DIRECTION_BITS = 2
 WARM_ROUNDS = 20
-INITIAL_HEAD_PRECISION = 200.0
 WEIGHTING_NORM_LIMIT = 0.2
 
 
@@ -98,7 +98,9 @@ class Fallowmere:
             precisions=initialize_precisions(layout),
             curvature=initialize_curvature(layout, self._settings.options.damping),
             weighting=WeightingState(parameters[structure.weighting_block]),
-            private_prior=PrivatePrior(offset_means, INITIAL_HEAD_PRECISION),
+            private_prior=PrivatePrior(
+                offset_means, get_scalar(parameters, HEAD_PRECISION, INITIAL_HEAD_PRECISION)
+            ),
             initial_offset_means=offset_means,
             momentum=MomentumState(np.zeros_like(point), np.zeros_like(point)),
             stopping=stopping.StoppingState(point),

@@ -18,7 +18,7 @@ from fallowmere.bilevel.default.curvature import (
     update_curvature,
 )
 from fallowmere.bilevel.default.momentum import adapt_scale, add_step
-from fallowmere.bilevel.default.objective import FIRST_REVISION
+from fallowmere.bilevel.default.objective import FIRST_REVISION, SECOND_REVISION
 from fallowmere.bilevel.default.outliers import DISAGREEMENT
 from fallowmere.bilevel.default.prior import (
     INITIAL_PRECISION,
@@ -148,6 +148,9 @@ def adapt_private_prior(state: ServerState, current: Round) -> ServerState:
     direction, prior = current.means[PRIOR_DIRECTION], state.private_prior
     precision = prior.head_precision * math.exp(PRECISION_STEP * direction[0])
     means = prior.offset_means + np.float32(OFFSET_STEP) * direction[1:]
+    if current.revision > SECOND_REVISION:
+        for index, (mean, strength) in current.settings.structure.offset_priors.items():
+            means[index] -= OFFSET_STEP * strength / state.census.bank_count * (means[index] - mean)
     # Few banks cannot tell frauds from false positives that resemble them.
     decay = state.census.bank_count / (state.census.bank_count + INITIAL_OFFSET_BANKS)
     means[FREE_OFFSET_COUNT:] = update_average(means, state.initial_offset_means, decay)[FREE_OFFSET_COUNT:]
@@ -250,7 +253,10 @@ def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) ->
         table, total, history = settings.structure.tables[name], current.sums[name], f"{HISTORY}/{name}"
         changes[name], changes[history] = update_table(
             replace(
-                table, step=options.table_step * table.step, precision=options.prior_scale * table.precision
+                table,
+                step=options.table_step * table.step,
+                precision=options.prior_scale * table.precision,
+                tail_weight=table.tail_weight * (current.revision > SECOND_REVISION),
             ),
             values,
             arrays[history],

@@ -15,8 +15,8 @@ from fallowmere.bilevel.problem import Arrays, Vector
 # The segments of an upload, besides those of the matrices, the tables and the monitor.
 WEIGHTING_DIRECTION = "weighting"
 PRIOR_DIRECTION, VALIDATION = "prior_direction", "validation"
+INITIAL_HEAD_PRECISION = 200.0
 HISTORY = "history"  # The group of the state that has the history of each table.
-HEAD_PRECISION = "head_precision"  # In a model.
 WEIGHTING_PRIOR_SCALE = "weighting_prior_scale"  # Constant in a state. Those of 9d71605 lack it: 1.
 ROW_OVERLAP = "row_overlap"  # Set by a warm start's first step. Cold starts and earlier releases lack it: 0.
 REVISION = "revision"  # Constant in a run's states, views and models. Those up to e486f15 lack it: 1.

@@ -23,6 +23,7 @@ class Table:
         step: The multiple of a row's Newton step that enters its running mean.
         threshold: A row is shrunk toward 0 by this many standard errors.
         max_curvature: A bank scales down the rows of its upload that have more curvature than this.
+        tail_weight: If positive, the prior is a Student-t with about 1 / `tail_weight` degrees of freedom.
     """
 
     width: int
@@ -32,6 +33,7 @@ class Table:
     step: float
     threshold: float = 0.0
     max_curvature: float = math.inf
+    tail_weight: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,8 @@ class Structure:
         weighting_block: The block that follows the hypergradient alone.
         weighting_prior_scale: Multiplies the server's shrinkage of that block. It is small if the banks'
             direction includes a penalty.
+        offset_priors: For some indices of OFFSET_MEANS, the prior mean, and the sum of the banks' directions
+            that balances a distance of 1 from it.
         create_optional_blocks: Returns the initial values of the blocks that format version 1 lacks.
     """
 
@@ -52,6 +56,7 @@ class Structure:
     tables: Mapping[str, Table] = field(default_factory=lambda: {EMBEDDING: Table(1, 4096, 8192, 10, 0.5)})
     weighting_block: str = WEIGHTING
     weighting_prior_scale: float = 1.0
+    offset_priors: Mapping[int, tuple[float, float]] = field(default_factory=dict)
     create_optional_blocks: Callable[[], Arrays] = dict
 
 

@@ -8,6 +8,7 @@ With g and c a row's summed gradient and curvature in this round, and k its deca
 So w = sum(c w - step * g) / (sum(c) + P) over a window that grows with the run. `passes` is how often the
 window has read each distinct example, since a repeated example adds no evidence. A round costs only its rows.
 A soft threshold follows, which is the proximal step of an L1 penalty of `threshold` standard errors.
+With a `tail_weight`, the precision falls as |w| grows: the reweighting of a Student-t prior.
 """
 
 import math
@@ -57,11 +58,12 @@ def update_table(
     decays = ((last_rounds + WINDOW_OFFSET) / window_end) ** WINDOW_POWER
     prior_scale = table.step * max(1, round_passes * window_end / WINDOW_POWER) + 1e-9
     curvatures = decays * curvatures + np.abs(total.values[:, -1])
-    inverses = 1 / (curvatures + prior_scale * table.precision + MIN_CURVATURE)
+    precision = np.float32(table.precision) / (
+        1 + table.tail_weight * table.precision * np.square(rows).sum(axis=1)
+    )
+    inverses = 1 / (curvatures + prior_scale * precision + MIN_CURVATURE)
     shares = prior_scale * (1 - decays) * inverses
-    steps = (table.step * inverses)[:, None] * total.values[:, :-1] + (table.precision * shares)[
-        :, None
-    ] * rows
+    steps = (table.step * inverses)[:, None] * total.values[:, :-1] + (precision * shares)[:, None] * rows
     rows -= steps.clip(-MAX_CHANGE, MAX_CHANGE)
     passes = max(1, round_passes * window_end / (WINDOW_POWER + 1))
     thresholds = table.threshold * shares * np.sqrt(curvatures / passes)

@@ -18,6 +18,7 @@ from fallowmere.bilevel.problem import (
     Vector,
 )
 from fallowmere.data.rows import Rows
+from fallowmere.models.base_rate import LogitHistogram
 from fallowmere.models.fraud.encoded_rows import Center, EncodedRows, Outputs
 from fallowmere.models.fraud.inner import (
     InnerProblem,
@@ -29,6 +30,7 @@ from fallowmere.models.fraud.inner import (
 from fallowmere.models.fraud.likelihood import Observations, RowAssignment
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS, NoisyRows
+from fallowmere.models.fraud.score_floor import compute_floor_limit
 
 
 class Solution(NamedTuple):
@@ -55,6 +57,9 @@ class PrivateFit:
         hessian: The Fisher information of the feature coefficients, given a free bias.
         precision: The estimated share of true frauds among the sampled fraud labels.
         fraud_odds: The bank's estimated true odds of fraud.
+        floor_limit: See `fallowmere.models.fraud.score_floor`. It is on the scale of the own head's logits.
+        rate_shift: What turns those logits into the log-odds of a fraud that gets a fraud label.
+        population: Those log-odds over the bank's training table.
         disagreement: See `fallowmere.bilevel.default.outliers`.
     """
 
@@ -65,6 +70,9 @@ class PrivateFit:
     hessian: Matrix
     precision: float
     fraud_odds: float
+    floor_limit: float
+    rate_shift: float
+    population: LogitHistogram
     disagreement: float | None
 
     @property
@@ -77,11 +85,16 @@ class PrivateFit:
         end = len(parameters) - len(self.sources)
         return np.split(parameters, [end - len(self.sources) - 1, end])
 
+    def compute_head_logits(self, outputs: Outputs, parameters: Vector) -> Vector:
+        """Return z under the private `parameters`."""
+        coefficients = self.split_parameters(parameters)[0]
+        return outputs.logits + coefficients @ outputs.features[-len(coefficients) :]
+
     def compute_fraud_logits(self, outputs: Outputs, parameters: Vector) -> Vector:
         """Return the log-odds of fraud among rows whose classes are balanced like the noisy sample's."""
-        coefficients, intercepts, _ = self.split_parameters(parameters)
+        intercepts = self.split_parameters(parameters)[1]
         shift = np.logaddexp.reduce(intercepts[1:]) if len(self.sources) else -math.log(LEGITIMATE_MASS)
-        return outputs.logits + coefficients @ outputs.features[-len(coefficients) :] + np.float32(shift)
+        return self.compute_head_logits(outputs, parameters) + np.float32(shift)
 
     def compute_prior_direction(self, context: RoundContext) -> Vector:
         """Return a score test of the head's precision, then the intercepts' differences from their means."""
@@ -101,13 +114,14 @@ def create_inner_problem(
 ) -> InnerProblem:
     """Return the problem on `batches` of `sample`, whose outputs come first in `logits` and `features`."""
     outcomes = np.concatenate([sample.outcomes[batch] for batch in batches])
-    features = features[:, : len(outcomes)]
+    features, offsets = features[:, : len(outcomes)], sample.delay_offsets
     noise = point[NOISE].reshape(-1, len(features) - 1)[sample.sources]
     observations = Observations(
         indicators=(np.arange(1 + len(sample.sources))[:, None] == outcomes).astype(np.float32),
         weights=np.concatenate([sample.weights[batch] for batch in batches]),
         false_positive_logits=noise @ features[:-1],
         assignment=_assign_rows(sample, sample.rows, batches),
+        delay_offsets=None if offsets is None else np.hstack([offsets[:, batch] for batch in batches]),
     )
     return InnerProblem(observations, logits[: len(outcomes)], features)
 
@@ -164,7 +178,17 @@ def fit_private(
     curvature_means = moments[-1, :-1] / (moments[-1, -1] + np.float32(1e-9))
     masses = weights * (1 - problem.observations.indicators[0])
     by_source = problem.observations.indicators[1:] @ (masses * likelihood.fraud_probabilities)
-    odds = by_source @ np.exp(sample.log_odds - sample.log_masses) / (LEGITIMATE_MASS * masses.sum() + 1e-9)
+    log_rates = sample.log_odds - sample.log_masses
+    odds = by_source @ np.exp(log_rates) / (LEGITIMATE_MASS * masses.sum() + 1e-9)
+    logits, count = problem.compute_logits(parameters), len(sample.sources)
+    floor_limit, rate_shift = -math.inf, 0.0
+    if count and len(logits):
+        fraud, legitimate = parameters[-2 * count :].reshape(2, -1)
+        floor_limit = compute_floor_limit(
+            problem.observations.false_positive_logits, logits, legitimate - fraud
+        )
+        rate_shift = float(np.logaddexp.reduce(fraud + log_rates))
+    table_weights = weights * (np.exp(np.append(0, log_rates)) @ problem.observations.indicators)
     return PrivateFit(
         solutions,
         sample.sources,
@@ -172,6 +196,11 @@ def fit_private(
         curvature_means,
         hessian=moments[:-1, :-1] - np.outer(curvature_means, moments[-1, :-1]),
         precision=float((masses @ likelihood.fraud_probabilities + 1) / (masses.sum() + 1.5)),
-        disagreement=measure_disagreement(features[:-1], logits, 1 - problem.observations.indicators[0]),
+        floor_limit=floor_limit,
+        rate_shift=rate_shift,
+        population=LogitHistogram.from_logits(logits + np.float32(rate_shift), table_weights),
+        disagreement=measure_disagreement(
+            features[:-1], problem.logits, 1 - problem.observations.indicators[0]
+        ),
         fraud_odds=float(odds) * math.exp(get_log_rate_ratio(context.offset_means)),
     )

@@ -11,13 +11,16 @@ import numpy as np
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.models.fraud.likelihood import Likelihood, Observations
 from fallowmere.models.fraud.network import Indices
-from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows
+from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, MISSED_LOGIT, NoisyRows
 
 # Initial means and prior precisions of the bias, f_0, each f_s and each l_s.
-INITIAL_OFFSETS = (-0.5, -1.0, 0.0, -1.2)
+INITIAL_OFFSETS = (-0.5, MISSED_LOGIT, 0.0, -1.2)
 OFFSET_PRECISIONS = (0.25, 8.0, 4.0, 2.0)
 RATE_INDEX = 1  # In OFFSET_MEANS: the logarithm of all frauds over those that have a fraud label.
 MAX_LOG_RATE_RATIO = 1.5
+RATE_STEP = 0.03  # The size of a vote on the entry RATE_INDEX. Larger votes make that entry oscillate.
+# The prior mean of that entry, and the number of opposite votes that balance a distance of 1 from it.
+PRIOR_LOG_RATE_RATIO, RATE_PRIOR_VOTES = 0.15, 6.0
 MAX_LOGIT_CHANGE = 1.5  # The limit on one iteration's change of an intercept, and of the frauds' logits.
 TOLERANCE = 0.5  # The fit stops once an iteration is expected to lower the loss by less.
 
@@ -34,7 +37,7 @@ def get_offset_indices(sources: Indices) -> Indices:
 
 
 def get_log_rate_ratio(offset_means: Vector) -> float:
-    """Return the entry RATE_INDEX, within a limit for validation tables that were enriched with frauds."""
+    """Return the entry RATE_INDEX within its limit."""
     return float(offset_means[RATE_INDEX].clip(-MAX_LOG_RATE_RATIO, MAX_LOG_RATE_RATIO))
 
 
@@ -77,11 +80,16 @@ class InnerProblem:
         """Return the features for which `parameters` has coefficients: all, or only the row of ones."""
         return self.features[2 * len(self.observations.indicators) - 1 - len(parameters) :]
 
+    def compute_logits(self, parameters: Vector) -> Vector:
+        """Return z at `parameters`."""
+        features = self.select_features(parameters)
+        logits: Vector = self.logits + parameters[: len(features)].dot(features)
+        return logits
+
     def evaluate(self, parameters: Vector) -> Likelihood:
         """Return the likelihood at `parameters`."""
-        features = self.select_features(parameters)
-        logits = self.logits + parameters[: len(features)].dot(features)
-        return Likelihood(self.observations, logits, parameters[len(features) :])
+        intercepts = parameters[len(self.select_features(parameters)) :]
+        return Likelihood(self.observations, self.compute_logits(parameters), intercepts)
 
     def fit(self, prior: Prior, start: Vector, max_iteration_count: int) -> tuple[Vector, Matrix, Likelihood]:
         """Return the posterior mode, and the Fisher information and the likelihood before the last step."""

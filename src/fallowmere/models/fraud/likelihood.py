@@ -13,6 +13,9 @@ The intercepts f and l are private to a bank. They also absorb the rates at whic
 
 If the source depends on the features, a_s of `fallowmere.models.fraud.source_assignment` is added to both
 exponents of outcome s. Those of a fraud are normalized again, so that z alone gives the odds of fraud.
+
+If labels arrive late, both probabilities of outcome s are multiplied by the share that has arrived at the
+row's age (`fallowmere.models.fraud.label_delay`), and the frauds that are still unreported have outcome 0.
 """
 
 from dataclasses import dataclass
@@ -46,12 +49,14 @@ class Observations:
         weights: Each row's coefficient in the loss.
         false_positive_logits: [source, row], b.
         assignment: None if the source does not depend on the features.
+        delay_offsets: [outcome, row], what the row's age adds to the exponents. None if all labels are final.
     """
 
     indicators: Matrix
     weights: Vector
     false_positive_logits: Matrix
     assignment: RowAssignment | None = None
+    delay_offsets: Matrix | None = None
 
 
 class Likelihood:
@@ -70,6 +75,9 @@ class Likelihood:
         self._normalizer_slopes: Matrix | None = None
         if observations.assignment is not None:
             self._add_assignment(observations.assignment, intercepts[1:count])
+        if observations.delay_offsets is not None:
+            self._fraud += observations.delay_offsets
+            self._legitimate[1:] += observations.delay_offsets[1:]
         self._posteriors = apply_sigmoid(np.maximum(self._fraud - self._legitimate, MIN_LOG_PROBABILITY))
         joint -= joint.max(axis=0)
         np.exp(np.maximum(joint, MIN_LOG_PROBABILITY, out=joint), out=joint)

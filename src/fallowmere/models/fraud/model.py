@@ -7,6 +7,8 @@ from typing import Literal, TypeAlias
 import msgspec
 import numpy as np
 
+from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.default.state import INITIAL_HEAD_PRECISION
 from fallowmere.bilevel.default.structure import Structure, Table
 from fallowmere.bilevel.problem import (
     AUXILIARY,
@@ -14,13 +16,16 @@ from fallowmere.bilevel.problem import (
     EFFECTS,
     EMBEDDING,
     ENCODER,
+    FLOOR_LOGIT,
     HEAD,
+    HEAD_PRECISION,
     HEAD_PRIOR,
     INITIAL_HEAD,
     NEWTON_HEAD,
     NOISE,
     OFFSET_MEANS,
     OFFSETS,
+    RANGE_LIMITS,
     SOURCE_WEIGHTS,
     WEIGHTING,
     Arrays,
@@ -33,9 +38,16 @@ from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, EncodedRows
-from fallowmere.models.fraud.inner import initialize_offset_means
+from fallowmere.models.fraud.inner import (
+    PRIOR_LOG_RATE_RATIO,
+    RATE_INDEX,
+    RATE_PRIOR_VOTES,
+    RATE_STEP,
+    initialize_offset_means,
+)
 from fallowmere.models.fraud.network import TAIL_LOGIT, Network
 from fallowmere.models.fraud.problem import FraudProblem, list_chunks
+from fallowmere.models.fraud.range_limits import apply_range_limits
 from fallowmere.models.fraud.sample import FraudSample
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT
 from fallowmere.models.fraud.weights import WEIGHTING_ROWS, ExampleWeights, get_weighting_indices
@@ -53,7 +65,10 @@ VERSION_ONE_DIMENSIONS = Dimensions(
 )
 VERSION_ONE_FULL_WIDTHS = (256, 256)
 MAX_KNOT_COUNT, MAX_RAMP_COUNT = 8, 128
-TABLES = {EFFECTS: Table(1, 1536, 6000, 5.0, 0.8), EMBEDDING: Table(4, 192, 1000, 600.0, 15.0)}
+TABLES = {
+    EFFECTS: Table(1, 1536, 6000, 5.0, 0.8, tail_weight=0.5),
+    EMBEDDING: Table(4, 192, 1000, 600.0, 15.0),
+}
 THRESHOLD_SCALE, UNPENALIZED_COLUMN_COUNT = 0.7, 5
 MAX_ROW_CURVATURE = 4.0
 SEGMENT_PRECISION = 300.0
@@ -115,6 +130,7 @@ class FraudModel:
             | {HEAD: Table(width, 16, 32, SEGMENT_PRECISION, 1.0)},
             weighting_block=SOURCE_WEIGHTS,
             weighting_prior_scale=SOURCE_PRIOR_SCALE,
+            offset_priors={RATE_INDEX: (PRIOR_LOG_RATE_RATIO, RATE_PRIOR_VOTES * RATE_STEP)},
             create_optional_blocks=self._create_optional_blocks,
         )
 
@@ -124,6 +140,7 @@ class FraudModel:
         return parameters | {
             ENCODER: self.network.initialize_encoder(rng),
             **self._create_optional_blocks(),
+            HEAD_PRECISION: create_scalar(INITIAL_HEAD_PRECISION),
             HEAD_PRIOR: self._create_head(PRIOR_NORM, -PRIOR_NORM),
             INITIAL_HEAD: self._create_head(INITIAL_HEAD_NORM, -INITIAL_HEAD_NORM),
             NEWTON_HEAD: self._create_head(NEWTON_HEAD_NORM),
@@ -165,10 +182,13 @@ class FraudModel:
     def compute_logits(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the logit of each of `rows`, given full blocks."""
         self._check_sizes(parameters, rows)
+        if RANGE_LIMITS in parameters:
+            rows = apply_range_limits(rows, parameters[RANGE_LIMITS])
         encoded = EncodedRows(self.network, rows, parameters)
-        return np.concatenate(
+        logits = np.concatenate(
             [encoded.run_forward(parameters, chunk).logits for chunk in list_chunks(len(rows))]
         )
+        return np.logaddexp(logits, parameters[FLOOR_LOGIT]) if FLOOR_LOGIT in parameters else logits
 
     def shift_logits(self, head: Vector, shift: float) -> Vector:
         """Return `head` with its shared bias raised so that every logit is greater by `shift`."""
@@ -190,7 +210,8 @@ class FraudModel:
 
     def _check_sizes(self, parameters: Arrays, rows: Rows) -> None:
         """Raise `InputError` unless `parameters`, which may come from a file, and `rows` fit the network."""
-        for name, size in self.block_sizes.items():
+        sizes = self.block_sizes | {FLOOR_LOGIT: 1, RANGE_LIMITS: self.network.numeric_width}
+        for name, size in sizes.items():
             if name in parameters and parameters[name].size != size:
                 raise InputError(f"model block {name!r} has {parameters[name].size} values, expected {size}")
         widths = rows.numeric.shape[1], rows.categorical.shape[1]

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fallowmere.bilevel.default.objective import Directions, RoundContext
+from fallowmere.bilevel.default.objective import SECOND_REVISION, Directions, RoundContext
 from fallowmere.bilevel.optimizers import clip_in_place
 from fallowmere.bilevel.problem import (
     AUXILIARY,
@@ -31,9 +31,10 @@ from fallowmere.bilevel.problem import (
 from fallowmere.data.bank import BankData
 from fallowmere.data.cache import CACHE_FORMAT_VERSION
 from fallowmere.data.rows import Rows, concatenate_rows
+from fallowmere.models.base_rate import LogitHistogram, estimate_enrichment
 from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
 from fallowmere.models.fraud.fit import create_inner_problem, create_unlabelled_problem, fit_private
-from fallowmere.models.fraud.inner import RATE_INDEX, InnerProblem
+from fallowmere.models.fraud.inner import PRIOR_LOG_RATE_RATIO, RATE_INDEX, RATE_STEP, InnerProblem
 from fallowmere.models.fraud.likelihood import Likelihood
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.sampling import (
@@ -49,11 +50,16 @@ from fallowmere.models.fraud.source_weights import (
     differentiate_uncorrected_loss,
 )
 from fallowmere.models.fraud.trusted import TrustedSample
-from fallowmere.models.stratified import MAX_HELD_OUT_ROWS, compute_mass, compute_secret_seed, score_logits
+from fallowmere.models.stratified import (
+    MAX_HELD_OUT_ROWS,
+    MIN_ENRICHED_PRECISION,
+    compute_mass,
+    compute_secret_seed,
+    score_logits,
+)
 
 FIT_EXAMPLE_COUNT = 600  # The private parameters are first fitted on batches with this many examples.
 FIT_ITERATIONS = 6
-RATE_STEP = 0.03  # The size of a vote on the entry RATE_INDEX. Larger votes make that entry oscillate.
 MAX_AUXILIARY_STEP = 1.0
 AUXILIARY_DAMPING = 0.3  # The share of its mean eigenvalue that is added to H_yy g.
 INDIRECT_SHARE = 0.25  # The share of the hypergradient's Hessian term that the encoder follows.
@@ -111,8 +117,12 @@ class FraudObjective:
         batches = [slice(index, len(noisy.rows), count) for index in range(count - fit_count, count)]
         self._fit = fit = fit_private(self._rows, noisy, batches, point, context, FIT_ITERATIONS)
         self.private = {name: solution.parameters.copy() for name, solution in fit.solutions.items()}
+        trusted_outputs, self._trusted_bias = self._run_forward(point, trusted.rows), np.float32(0)
+        if context.revision > SECOND_REVISION and trusted.fraud_count:
+            logits = fit.compute_fraud_logits(trusted_outputs, self._own)
+            self._trusted_bias = np.float32(trusted.fit_bias(logits, fit.precision))
         self.prior_direction = fit.compute_prior_direction(context)
-        self.prior_direction[1 + RATE_INDEX] = RATE_STEP * self._compare_fraud_counts()
+        self.prior_direction[1 + RATE_INDEX] = RATE_STEP * self._compare_fraud_counts(trusted_outputs)
         self.disagreement = fit.disagreement
         has_evidence = len(noisy.sources) and trusted.fraud_count
         self._source_gradients = self._compute_source_gradients(point) if has_evidence else None
@@ -144,7 +154,7 @@ class FraudObjective:
         head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
         noise = np.zeros_like(point[NOISE])
         noise_gradient = batch.likelihood.false_positive_gradient + differentiate_false_positive_penalty(
-            batch.problem.observations, self._context.weighting[sources]
+            batch.problem.observations, self._context.weighting[sources], self._context.revision
         )
         noise_rows = noise.reshape(-1, len(features))
         noise_rows[sources] = noise_gradient @ features.T
@@ -189,13 +199,29 @@ class FraudObjective:
     def _own(self) -> Vector:
         return self.private.get(HEAD, self.private[OFFSETS])
 
-    def _compare_fraud_counts(self) -> int:
-        """Return the sign of the trusted frauds minus a secret draw of their predicted number."""
+    def _compare_fraud_counts(self, trusted_outputs: Outputs) -> int:
+        """Return the sign of the trusted frauds minus a secret draw of their predicted number.
+
+        Return 0 if the trusted table was enriched with frauds.
+        """
         trusted = self._bank.trusted
         drawn = np.random.default_rng([self.secret_seed, 1]).poisson(
             np.nan_to_num(self._fit.fraud_odds) * trusted.negative_count
         )
-        return int(np.sign(trusted.positive_count - drawn))
+        sign = int(np.sign(trusted.positive_count - drawn))
+        return 0 if sign > 0 and self._estimate_enrichment(trusted_outputs) else sign
+
+    def _estimate_enrichment(self, trusted_outputs: Outputs) -> float:
+        fit, rows, table = self._fit, self._trusted.rows, self._bank.trusted
+        if not (len(rows) and len(fit.sources)):
+            return 0.0
+        logits = fit.compute_head_logits(trusted_outputs, fit.own.parameters)
+        trusted = LogitHistogram.from_logits(logits + np.float32(fit.rate_shift), self._trusted.table_weights)
+        shift = PRIOR_LOG_RATE_RATIO + max(math.log(MIN_ENRICHED_PRECISION / fit.precision), 0)
+        return estimate_enrichment(trusted, table.positive_count, fit.population, shift)
+
+    def _compute_trusted_logits(self, outputs: Outputs) -> Vector:
+        return self._fit.compute_fraud_logits(outputs, self._own) + self._trusted_bias
 
     def _run_forward(self, point: Arrays, rows: Rows) -> Outputs:
         encoded = EncodedRows(self._network, rows, self._context.tables)
@@ -207,7 +233,7 @@ class FraudObjective:
         problem = create_inner_problem(self._noisy, [rows], outputs.logits, outputs.features, point)
         count = len(problem.logits)
         inputs = outputs.get_correction_inputs(count)
-        logits = self._fit.compute_fraud_logits(outputs, self._own)[count:] + point[CORRECTION] @ inputs
+        logits = self._compute_trusted_logits(outputs)[count:] + point[CORRECTION] @ inputs
         gradient = self._trusted.compute_gradient(
             logits, self._rows.labels[rows][count:], self._fit.precision
         )
@@ -228,7 +254,7 @@ class FraudObjective:
         problem = create_unlabelled_problem(noisy, rows, outputs.logits, outputs.features, point)
         logits, probabilities = problem.evaluate(self._own).predict_fraud_labels()
         start = len(rows) - len(trusted.rows)
-        trusted_logits = self._fit.compute_fraud_logits(outputs, self._own)[start:]
+        trusted_logits = self._compute_trusted_logits(outputs)[start:]
         logit_gradient = trusted.compute_gradient(trusted_logits, trusted.rows.label, self._fit.precision)
         features = outputs.features[:-1, start:]
         share = NOISE_SHARE * trusted.compute_signal_share(features, trusted_logits, logit_gradient)

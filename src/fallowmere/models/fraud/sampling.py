@@ -7,9 +7,10 @@ import numpy as np
 
 from fallowmere.bilevel.default.objective import FIRST_REVISION, RoundContext
 from fallowmere.bilevel.default.stopping import MAX_VALIDATION_EXAMPLES, VALIDATION_SHARE
-from fallowmere.bilevel.problem import Vector
+from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import BankData, StratifiedRows
-from fallowmere.data.rows import Rows
+from fallowmere.data.rows import Records, Rows
+from fallowmere.models.fraud.label_delay import estimate_reporting_curves
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.source_assignment import SourceAssignment, estimate_source_assignment
 from fallowmere.models.stratified import apply_sigmoid
@@ -20,6 +21,7 @@ MAX_LEGITIMATE_RATIO, MIN_LEGITIMATE_ROWS = 32, 1000
 VALIDATION_LEGITIMATE_RATIO = 8
 MIN_SOURCE_WEIGHT = 0.03
 HALF_INFORMATION_LOGIT = 2
+MISSED_LOGIT = -1.0  # The prior log-odds that a fraud never gets a fraud label.
 
 
 @dataclass(frozen=True)
@@ -32,8 +34,9 @@ class NoisyRows:
         weights: Each row's coefficient in the loss. Those of the fraud labels sum to `example_count`.
         example_count: The effective number of fraud labels (Kish, 1965).
         log_masses: For each source, the logarithm of its total weight over that of the legitimate labels.
-        log_odds: The same in the bank's table.
+        log_odds: The same in the bank's table, once all labels have arrived.
         assignment: Which rows each source labels, or None if that does not depend on the features.
+        delay_offsets: See `Observations`.
     """
 
     rows: Rows
@@ -44,6 +47,7 @@ class NoisyRows:
     log_masses: Vector
     log_odds: Vector
     assignment: SourceAssignment | None = None
+    delay_offsets: Matrix | None = None
 
     @property
     def shares(self) -> Vector:
@@ -125,6 +129,9 @@ def draw_noisy_rows(
     scale = 1 / np.sum(shares**2 / counts) if strata and available_count else 0
     weights = (scale * np.append(shares / counts, LEGITIMATE_MASS / max(len(legitimate), 1)))[groups]
     sources, indices = np.unique(ranks, return_inverse=True)
+    final_counts, delay_offsets = np.bincount(indices, row_counts), None
+    if table.schema.label_delay_days and scale:
+        final_counts, delay_offsets = _model_delays(table, records, indices, row_counts)
     return NoisyRows(
         rows,
         sources,
@@ -132,5 +139,25 @@ def draw_noisy_rows(
         weights=weights.astype(np.float32),
         example_count=float(weights @ rows.label),
         log_masses=np.log(np.bincount(indices, shares) / LEGITIMATE_MASS, dtype=np.float32),
-        log_odds=np.log(np.bincount(indices, row_counts) / (table.negative_count + 1), dtype=np.float32),
+        log_odds=np.log(final_counts / (table.negative_count + 1), dtype=np.float32),
+        delay_offsets=delay_offsets,
     )
+
+
+def _model_delays(
+    table: StratifiedRows, records: Records, source_indices: Indices, row_counts: Indices
+) -> tuple[np.ndarray, Matrix]:
+    """Return each source's expected final number of fraud labels, and the `delay_offsets` of `records`.
+
+    `source_indices` and `row_counts` describe the fraud strata. The offsets keep the mean label rate.
+    """
+    curves = estimate_reporting_curves(table.cache, table.schema.label_delay_days)
+    is_member = source_indices == np.arange(source_indices.max() + 1)[:, None]
+    final_counts = is_member * row_counts / curves.mean_shares
+    reported_counts = final_counts @ curves.get_shares(table.get_age_days(records))
+    unreported_shares = 1 - reported_counts.sum(axis=0) / final_counts.sum()
+    offsets = [
+        np.log1p(unreported_shares * math.exp(-MISSED_LOGIT)),
+        *np.log(reported_counts / (is_member @ row_counts)[:, None]),
+    ]
+    return final_counts.sum(axis=1), np.array(offsets, np.float32)

@@ -15,6 +15,7 @@ import math
 
 import numpy as np
 
+from fallowmere.bilevel.default.objective import SECOND_REVISION
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import StratifiedRows
 from fallowmere.models.fraud.likelihood import Observations
@@ -51,13 +52,19 @@ def compute_weighting_direction(hypergradient: Vector, weights: Vector, shares: 
     return np.float32(UPLOAD_SCALE) * (direction - shares @ direction)
 
 
-def differentiate_false_positive_penalty(observations: Observations, source_logits: Vector) -> Matrix:
+def differentiate_false_positive_penalty(
+    observations: Observations, source_logits: Vector, revision: int
+) -> Matrix:
     """Return the gradient for b of a quadratic penalty on b > 0 at the fraud labels of preferred sources.
 
     The noisy labels alone can swap the latent classes: errors that several sources share become the frauds,
-    and a clean source's frauds become its false positives. The weights show which source is clean.
+    and a clean source's frauds become its false positives. The weights show which source is clean. The
+    source with the largest weight always counts as preferred, also if it is the only one.
     """
-    strengths = np.float32(FALSE_POSITIVE_PENALTY) * (2 * source_logits).clip(0, MAX_PENALTY_SHARE)
+    shares = 2 * source_logits
+    if revision > SECOND_REVISION:
+        shares = np.maximum(shares, shares - shares.max(initial=-np.inf) + MAX_PENALTY_SHARE)
+    strengths = np.float32(FALSE_POSITIVE_PENALTY) * shares.clip(0, MAX_PENALTY_SHARE)
     masses = observations.indicators[1:] * observations.weights
     gradient: Matrix = strengths[:, None] * masses * np.maximum(observations.false_positive_logits, 0)
     return gradient

@@ -6,9 +6,10 @@ from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import StratifiedRows
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.stratified import apply_sigmoid, find_root
 
 MAX_CLASS_ROW_COUNT = 1000
+BIAS_DEVIATION = 1.5
 MIN_SIGNAL_COUNT = 5  # With at most this many frauds, the variance is so uncertain that no signal counts.
 
 
@@ -20,6 +21,9 @@ class TrustedSample:
         self.rows: Rows = table.sample(rng, *(counts if all(counts) else (0, 0)))
         self.fraud_count = float(self.rows.label.sum())
         self._drawn_share = self.fraud_count / table.positive_count if self.fraud_count else 1
+        # The number of the table's rows for which each row stands.
+        weights = np.divide([table.negative_count, table.positive_count], np.maximum(counts[::-1], 1))
+        self.table_weights: Vector = weights.astype(np.float32)[self.rows.label.astype(np.intp)]
 
     def compute_relative_weight(self, noisy_drawn_share: float) -> float:
         """Return the weight of a row in a round that draws `noisy_drawn_share` of the noisy fraud labels.
@@ -34,6 +38,20 @@ class TrustedSample:
         weight = LEGITIMATE_MASS / precision * self.fraud_count / max(len(self.rows) - self.fraud_count, 1)
         weights: Vector = np.where(labels, np.float32(1), np.float32(weight))
         return weights * (apply_sigmoid(logits) - labels)
+
+    def fit_bias(self, logits: Vector, precision: float) -> float:
+        """Return the posterior mode of a shift of the `logits` of `rows`.
+
+        Rows that were selected by their features or their age need another bias than the noisy sample.
+        Without it, their residuals would push the false-positive logits until every label counts as false.
+        """
+        return find_root(
+            lambda bias: (
+                float(self.compute_gradient(logits + np.float32(bias), self.rows.label, precision).sum())
+                + bias / BIAS_DEVIATION**2
+            ),
+            0,
+        )
 
     def compute_signal_share(self, features: Matrix, logits: Vector, gradient: Vector) -> float:
         """Return the share of the squared norm of `features @ gradient` that is not sampling noise.

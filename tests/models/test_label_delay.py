@@ -1,0 +1,113 @@
+"""Fraud labels that arrive late, with and without a declaration."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fallowmere.data.bank import BankData
+from fallowmere.data.rows import Rows
+from fallowmere.data.scaling import create_identity_scaling
+from fallowmere.data.schema import load_schema
+from fallowmere.models.fraud.label_delay import estimate_reporting_curves
+from fallowmere.models.fraud.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits
+from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.serving.export import export_model, load_export
+from tests.models.test_fraud_model import score_test_rows
+from tests.serving.test_export import run_onnx
+from tests.support.frame_banks import read_test_column, write_banks
+from tests.support.synthetic_banks import open_local_bank, run_simulator
+
+DAY_COUNT, DELAY_DAYS = 100, 60
+DECLARATION = {"time": "time", "label_delay_days": DELAY_DAYS}
+
+
+def create_columns(rng, table_name, row_count):
+    """Source 0 reports a fraud after 20 to 60 days. The test table has the following month."""
+    days = rng.uniform(*((DAY_COUNT, DAY_COUNT + 30) if table_name == "test" else (0, DAY_COUNT)), row_count)
+    amounts = rng.standard_normal(row_count)
+    probabilities = apply_sigmoid(-4.5 + 1.8 * amounts)
+    labels = rng.random(row_count) < probabilities
+    if table_name == "train":
+        labels &= days + rng.uniform(20, DELAY_DAYS, row_count) < DAY_COUNT
+    times = np.datetime64("2025-03-01T00:00:00") + (86_400 * days).astype("timedelta64[s]")
+    return {
+        "amount": amounts,
+        "time": times,
+        "date": times.astype("datetime64[D]"),
+        "day": days.astype(int),
+        "campaign": days > DAY_COUNT - 30,
+        "probability": probabilities,
+        "label": labels,
+    }
+
+
+def compute_score_ratio(simulator, directory):
+    _, scores = score_test_rows(simulator, directory, "bank-0")
+    return scores.sum() / read_test_column(directory, "probability").sum()
+
+
+@pytest.mark.parametrize(("column", "head"), [("time", "local"), ("date", "global"), ("day", "local")])
+def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, column, head):
+    directory = write_banks(
+        tmp_path / "data", create_columns, (20_000, 3000, 3000), numeric=("amount", column)
+    )
+    simulator = run_simulator(directory, 40, head=head)
+    assert 0.7 < compute_score_ratio(simulator, directory) < 1.4
+
+    export_model(simulator.get_model(), open_local_bank(directory), tmp_path / "export")
+    export = load_export(tmp_path / "export")
+    rows, scores = score_test_rows(simulator, directory, "bank-0")
+    np.testing.assert_allclose(
+        run_onnx(tmp_path / "export", directory / "bank-0/test.parquet"), scores, rtol=1e-3
+    )
+    np.testing.assert_allclose(simulator.learner.model.score(export.parameters, rows), scores, rtol=1e-4)
+
+
+@pytest.mark.parametrize("features", [{"numeric": ("amount", "time")}, {"categorical": ("campaign",)}])
+def test_declared_delay_gives_the_final_rate_without_trusted_frauds(tmp_path, features):
+    fields = {"numeric": ("amount",)} | features | DECLARATION
+    directory = write_banks(tmp_path / "data", create_columns, (30_000, 5, 3000), **fields)
+    assert 0.7 < compute_score_ratio(run_simulator(directory, 40), directory) < 1.4
+
+
+def test_each_source_has_its_own_reporting_curve(tmp_path):
+    def create_mixed_columns(rng, table_name, row_count):
+        columns, is_immediate = create_columns(rng, table_name, row_count), rng.random(row_count) < 0.1
+        return columns | {"label": columns["label"] | is_immediate, "source": is_immediate.astype(int)}
+
+    directory = write_banks(tmp_path / "data", create_mixed_columns, (100_000, 5, 5), **DECLARATION)
+    schema = load_schema(directory / "schema.json")
+    train = BankData(directory / "bank-0", schema, create_identity_scaling(schema), tmp_path / "cache").train
+    shares = estimate_reporting_curves(train.cache, DELAY_DAYS).get_shares(np.float32([5, 40, 70, np.inf]))
+    np.testing.assert_allclose(sorted(shares.tolist()), [[0, 0.5, 1, 1], [1, 1, 1, 1]], atol=0.15)
+
+
+def create_rows(values):
+    zeros = np.zeros(len(values), np.int64)
+    numeric = np.column_stack([np.nan_to_num(values), np.isnan(values)]).astype(np.float32)
+    return Rows(numeric, zeros[:, None].astype(np.uint32), zeros, zeros, zeros.astype(np.float32))
+
+
+def fit_limits(values, fraud_values, slope):
+    rows = create_rows(values)
+    return fit_range_limits(
+        rows, create_rows(fraud_values), rows, lambda rows: apply_sigmoid(slope * rows.numeric[:, 0] - 5)
+    )
+
+
+def test_only_a_column_that_ends_abruptly_is_limited():
+    rng = np.random.default_rng(0)
+    uniform, rare_flags = rng.uniform(-1, 1, 20_000), rng.random(20_000) < 0.0005
+    for values in (rng.standard_normal(20_000), rng.exponential(size=20_000), rare_flags):
+        assert fit_limits(values, values[:500], slope=-1) is None
+    with_outliers = np.where(rare_flags, 8, uniform)
+    assert fit_limits(with_outliers, np.append(uniform[:500], [8] * 10), slope=1) is None
+    np.testing.assert_allclose(fit_limits(with_outliers, uniform[:500], slope=1), [1, 1], atol=0.01)
+
+
+def test_limits_change_only_values_beyond_them():
+    rows = create_rows(np.array([-2, -1, 0.5, np.nan]))
+    expected = replace(rows, numeric=np.float32([[-2, 0], [-1, 0], [-1.5, 0], [0, 1]]))
+    np.testing.assert_array_equal(apply_range_limits(rows, np.float32([-1, -1.5])).numeric, expected.numeric)
+    np.testing.assert_array_equal(apply_range_limits(rows, np.float32([NO_LIMIT, 0])).numeric, rows.numeric)
