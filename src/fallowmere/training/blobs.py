@@ -1,6 +1,6 @@
 """The model and a bank's private state as containers of `codec.container`, and their job digest."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 from itertools import product
 from typing import get_args
@@ -12,7 +12,6 @@ from fallowmere.bilevel.algorithm import VersionOneConversions
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.version_one import extract_version_one_model
 from fallowmere.bilevel.problem import OFFSETS, WEIGHTING, Arrays
-from fallowmere.bilevel.registry import list_size_dependent_options
 from fallowmere.codec.container import has_version_one, pack_container, unpack_container
 from fallowmere.codec.downloads import (
     CompressedArray,
@@ -31,7 +30,6 @@ from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.keys import CategoryKey
-from fallowmere.protocol.records import CommitRecord
 from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.training.job import Learner, check_block_sizes, create_learner, restore_model
 from fallowmere.training.model_probe import ModelProbe, ProbeScores
@@ -39,7 +37,6 @@ from fallowmere.training.settings import (
     HeadMode,
     TrainingSettings,
     compute_job_digest,
-    list_version_one_variants,
     upgrade_settings,
 )
 from fallowmere.training.version_one_heads import FIT_OPTIONS
@@ -140,22 +137,6 @@ class JobDigests:
         return "the schema or a key of [training] has changed"
 
 
-def find_stored_settings(
-    settings: TrainingSettings, schema: Schema, records: Sequence[CommitRecord]
-) -> TrainingSettings:
-    """Return the operator's `settings` with what `provision` filled in for the run of `records`."""
-    if not records:
-        return settings
-    options = {
-        name: msgspec.json.decode(text)
-        for key, text in records[0].settings.items()
-        if (name := key.removeprefix("training.options.")) in list_size_dependent_options(settings.algorithm)
-    }
-    settings = msgspec.structs.replace(settings, options=options | settings.options)
-    variants = list_version_one_variants(settings) if records[0].format_version == 1 else []
-    return next((item for item in variants if compute_job_digest(item, schema) == records[-1].job), settings)
-
-
 def is_finite(arrays: Arrays) -> bool:
     """Return whether no value in `arrays` is NaN or infinite."""
     return all(np.isfinite(array).all() for array in arrays.values())
@@ -229,17 +210,6 @@ def are_equal_models(first: Buffer, second: Buffer) -> bool:
     header, groups = unpack_container(first, ModelHeader)
     other_header = read_model_header(second)
     return header == other_header and pack_container(other_header, **groups) == second
-
-
-def describe_model_differences(blob: Buffer, settings: TrainingSettings, schema: Schema) -> str:
-    """Return how the run that trained the model `blob` differs from `settings` and `schema`, or ``""``."""
-    header = read_model_header(blob)
-    stored = header.settings
-    if has_version_one(blob) and (
-        JobDigests(stored, header.schema).version_one == JobDigests(settings, schema).version_one
-    ):
-        stored = msgspec.structs.replace(settings, warm_start=stored.warm_start)
-    return describe_differences(describe_settings(stored, header.schema), describe_settings(settings, schema))
 
 
 def pack_private_state(job: JobDigests, arrays: Arrays) -> bytes:
