@@ -93,6 +93,7 @@ class LiveRun:
                 if leader and round_number >= leader.round
             },
             declined_banks={bank for report in reports for bank in report.declined_banks},
+            budget_waits=dict(item for report in reports for item in report.budget_waits.items()),
             refusal_ages=refusal_ages,
             answer_times=cache.answer_times,
             refusals=cache.refusals,

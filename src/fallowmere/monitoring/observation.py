@@ -41,6 +41,7 @@ class Observation:
         waiting_bank_counts: The banks that wait for work at each aggregator.
         banks_ahead: The highest round of each connected bank that has seen one which the leader lacks.
         declined_banks: The connected banks that have no usable update for the open attempt.
+        budget_waits: The seconds until each bank whose own meter is full has room again.
         refusal_ages: The seconds since a server last refused each member's certificate, release or settings.
         answer_times: When each server last answered this operator.
         refusals: The latest known counts of each aggregator.
@@ -61,6 +62,7 @@ class Observation:
     waiting_bank_counts: dict[str, int] = field(default_factory=dict)
     banks_ahead: dict[str, int] = field(default_factory=dict)
     declined_banks: set[str] = field(default_factory=set)
+    budget_waits: dict[str, float] = field(default_factory=dict)
     refusal_ages: dict[str, float] = field(default_factory=dict)
     answer_times: dict[str, float] = field(default_factory=dict)
     refusals: dict[str, RefusalsByPeer] = field(default_factory=dict)

@@ -3,11 +3,13 @@
 from enum import StrEnum
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fallowmere.monitoring.formatting import format_duration, format_megabytes, format_time
 from fallowmere.monitoring.observation import Observation
 from fallowmere.plurals import format_count
 from fallowmere.protocol.settings import CONVERGED_METRIC
-from fallowmere.protocol.status import LeaderStatus, Phase
+from fallowmere.protocol.status import LeaderStatus, Participation, Phase
 from fallowmere.replication.reports import get_majority
 from fallowmere.transport.identity import Role
 
@@ -98,6 +100,7 @@ def _describe_outage(observation: Observation) -> Progress:
 
 def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Progress:
     open_seconds = observation.open_seconds
+    leader = _add_budget_waits(leader, observation.budget_waits)
     if leader.resume_seconds is not None:
         return Progress(
             RunState.WAITING_FOR_BUDGET,
@@ -143,6 +146,23 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
         # Banks are briefly unavailable between the rounds of a healthy run.
         _, explanation = _describe_work(leader)
     return Progress(RunState.TRAINING, f"Training: round {leader.round:,}", explanation)
+
+
+def _add_budget_waits(leader: LeaderStatus, waits: dict[str, float]) -> LeaderStatus:
+    """Count the banks whose meters hold bytes that the ledger lacks, such as those of an earlier run."""
+    delays = sorted(
+        seconds
+        for name, seconds in waits.items()
+        if name in leader.banks and leader.banks[name].state is not Participation.OVER_BUDGET
+    )
+    missing_count = leader.quorum - leader.contributed_count - leader.working_count - leader.eligible_count
+    if leader.phase is not Phase.COLLECTING or leader.resume_seconds or not 0 < missing_count <= len(delays):
+        return leader
+    return replace(
+        leader,
+        resume_seconds=delays[missing_count - 1],
+        over_budget_count=leader.over_budget_count + len(delays),
+    )
 
 
 def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> tuple[str, str] | None:

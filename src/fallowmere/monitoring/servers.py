@@ -67,7 +67,7 @@ class ServerReport:
         origin: The digest of a coordinator's record of round 0.
         uptime_seconds: The age of a coordinator's process.
         waiting_bank_count: The banks that wait for work at an aggregator.
-        banks_ahead, declined_banks: As in `AggregatorStatus`.
+        banks_ahead, declined_banks, budget_waits: As in `AggregatorStatus`.
         admission_refusals: As in `ServerStatus`.
         run_conflict: Why the run that a coordinator stores is not the one that it is configured for.
     """
@@ -81,6 +81,7 @@ class ServerReport:
     waiting_bank_count: int = 0
     banks_ahead: dict[str, int] = field(default_factory=dict)
     declined_banks: list[str] = field(default_factory=list)
+    budget_waits: dict[str, float] = field(default_factory=dict)
     admission_refusals: dict[str, float] = field(default_factory=dict)
 
 
@@ -173,6 +174,7 @@ class Monitor:
             waiting_bank_count=details.polling_bank_count,
             banks_ahead=details.banks_ahead,
             declined_banks=details.declined_banks,
+            budget_waits=details.budget_waits,
             admission_refusals=status.admission_refusals,
         )
 
