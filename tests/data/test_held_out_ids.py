@@ -2,13 +2,17 @@
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
+from fallowmere.data.checks import check_table
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.index import find_id_column, open_index
 from fallowmere.data.index_loader import open_offline_index
 from fallowmere.data.schema import Schema
+from fallowmere.errors import InputError
 
 SCHEMA = Schema(
     label="label", source="source", segment="channel", numeric=("amount",), categorical=("channel",)
@@ -30,15 +34,8 @@ def split_rows(tmp_path, names, version):
     return np.flatnonzero(find_held_out_rows(path, SCHEMA, version)).tolist()
 
 
-@pytest.mark.parametrize("first_name", ["created_at", "card"])
-def test_version_2_uses_the_first_distinct_column(tmp_path, first_name):
-    actual = split_rows(tmp_path, [first_name, "transaction_id"], version=2)
-    assert actual == split_rows(tmp_path, [first_name], version=2)
-    assert actual != split_rows(tmp_path, ["transaction_id"], version=2)
-
-
 @pytest.mark.parametrize("names", [["transaction_id", "reference"], ["created_at", "booked_at"]])
-def test_version_3_ignores_column_order(tmp_path, names):
+def test_column_order_is_ignored(tmp_path, names):
     assert split_rows(tmp_path, names, version=3) == split_rows(tmp_path, names[::-1], version=3)
 
 
@@ -64,7 +61,9 @@ def count_held_out_frauds(index):
         pytest.param(
             open_index,
             "empty",
-            marks=pytest.mark.xfail(strict=True, reason="only the cache has the id column"),
+            marks=pytest.mark.xfail(
+                strict=True, reason="without a declared id, only the cache has the column"
+            ),
         ),
     ],
 )
@@ -87,12 +86,49 @@ def test_id_column_is_used_again_after_an_index_without_it(tmp_path):
     assert find_id_column(SCHEMA, tmp_path / "cache") == expected
 
 
-def test_float_ids_keep_the_split_of_stored_models(tmp_path):
+DECLARED_SCHEMA = replace(SCHEMA, id="rrn")
+
+
+def find_held_out_ids(path, table, schema=DECLARED_SCHEMA, version=3):
+    (pyarrow.csv.write_csv if path.suffix == ".csv" else pq.write_table)(table, path)
+    return set(table["rrn"].to_numpy()[find_held_out_rows(path, schema, version)].astype(int))
+
+
+def test_declared_id_fixes_the_held_out_rows_after_a_lost_cache(tmp_path):
     write_charges(tmp_path, 500)
-    table = pq.read_table(tmp_path / "validation.parquet").drop_columns(["rrn", "booked_at"])
-    splits = []
-    for index, fraction in enumerate(("", ".0")):
-        ids = pa.array(f"{9276000000168504 + 2 * row}{fraction}" for row in range(500))
-        pq.write_table(table.append_column("rrn", ids), path := tmp_path / f"{index}.parquet")
-        splits.append(find_held_out_rows(path, SCHEMA, version=2))
-    np.testing.assert_array_equal(*splits)
+    expected = count_held_out_frauds(open_index(tmp_path, DECLARED_SCHEMA, tmp_path / "cache"))
+    write_charges(tmp_path, 501)
+    assert count_held_out_frauds(open_index(tmp_path, DECLARED_SCHEMA, tmp_path / "empty")) == expected > 10
+
+
+@pytest.mark.parametrize("name", ["later.parquet", "later.csv"])
+def test_declared_id_alone_decides(tmp_path, name):
+    ids = np.arange(3000)
+    table = pa.table({"rrn": ids, "amount": ids // 4, "channel": ["chip"] * len(ids)})
+    expected = find_held_out_ids(tmp_path / "first.parquet", table.slice(0, 2000))
+    assert 160 < len(expected) < 240
+    # Other amounts, groups of 5 equal rows, another order, another type of id, and more rows.
+    later = pa.table({"amount": ids // 5, "channel": ["web"] * len(ids), "rrn": ids[::-1].astype(float)})
+    assert {id for id in find_held_out_ids(tmp_path / name, later) if id < 2000} == expected
+
+
+def test_version_2_keeps_the_rows_of_a_parent_without_a_declared_id(tmp_path):
+    ids = np.arange(2000)
+    table = pa.table({"rrn": ids, "amount": ids.clip(500), "channel": ["chip"] * len(ids)})
+    expected = find_held_out_ids(path := tmp_path / "table.parquet", table, SCHEMA)
+    assert find_held_out_ids(path, table, version=2) == expected != find_held_out_ids(path, table)
+
+
+@pytest.mark.parametrize(
+    ("ids", "cause"),
+    [(None, r"lacks the columns \['rrn'\]"), (["a", " ", *"b" * 498], "'rrn', row 2: expected the id")],
+)
+def test_validation_table_needs_the_declared_id(tmp_path, ids, cause):
+    write_charges(tmp_path, 500)
+    table = pq.read_table(path := tmp_path / "validation.parquet").drop_columns("rrn")
+    pq.write_table(table.append_column("rrn", [ids]) if ids else table, path)
+    with pytest.raises(InputError, match=cause):
+        open_index(tmp_path, DECLARED_SCHEMA, tmp_path / "cache")
+    assert [finding.severity for finding in check_table(path, "validation", DECLARED_SCHEMA).findings] == [
+        "error"
+    ]

@@ -47,6 +47,8 @@ def test_optional_fields_are_encoded_only_if_they_are_set(tmp_path):
         (json.dumps(FIELDS | {"id": "Y"}), "'Y' is both label and id"),
         (json.dumps(FIELDS | {"id": "t", "time": "t"}), "'t' is both id and time"),
         (json.dumps(FIELDS | {"time": "A"}), "two spellings"),
+        (json.dumps(FIELDS | {"optional": ["y"]}), r"optional lists \['y'\]"),
+        (json.dumps(FIELDS | {"optional": ["a", "b", "c"]}), "optional lists every feature"),
         (json.dumps(FIELDS | {"id": " "}), "id must be the name of a column"),
         (json.dumps(FIELDS | {"label_delay_days": 60}), "label_delay_days needs time"),
         (json.dumps(FIELDS | {"time": "t", "label_delay_days": -1}), "days from 0, but is -1"),

@@ -1,7 +1,10 @@
 """A subtotal is refused whatever its label is, and a table without one is read."""
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.data import csv_files
 from fallowmere.data.schema import Schema
@@ -13,11 +16,11 @@ SCHEMA = Schema(
 )
 
 
-def count_rows(tmp_path, lines, separator=","):
+def count_rows(tmp_path, lines, separator=",", schema=SCHEMA):
     text = "\n".join(["id,amount,count,merchant,channel", *lines])
     text = text.replace(",", ";").replace(".", ",") if separator == ";" else text
     (path := tmp_path / "table.csv").write_text(text)
-    return sum(len(batch.columns) for batch in read_batches(path, ["channel"], schema=SCHEMA))
+    return sum(len(batch.columns) for batch in read_batches(path, ["channel"], schema=schema))
 
 
 def create_report(template, group_sizes, precedes_terms=False):
@@ -60,6 +63,24 @@ def test_subtotal_is_refused(tmp_path, monkeypatch, template, group_sizes, separ
 def test_subtotal_without_a_blank_is_refused(tmp_path, label):
     with pytest.raises(InputError, match="row 42: this is a totals row"):
         count_rows(tmp_path, create_report(f"0,{{}},0,{label},{{}}", (40, 30)))
+
+
+@pytest.mark.parametrize("null_text", ["", " ", "NULL", "\\N"])
+def test_row_without_the_declared_id_is_refused(tmp_path, null_text):
+    # The amount is no sum of the rows above it, as after a filter.
+    lines = ["t1,10.25,2,Shell,chip"] * 20
+    lines.insert(8, f"{null_text},999.5,3,Razem,chip")
+    assert count_rows(tmp_path, lines) == 21
+    with pytest.raises(InputError, match="column 'id', row 10: the id is null"):
+        count_rows(tmp_path, lines, schema=replace(SCHEMA, id="ID"))
+
+
+def test_parquet_file_with_a_null_id_is_refused(tmp_path):
+    pq.write_table(
+        pa.table({"id": [1, 2, None], "channel": ["chip"] * 3}), path := tmp_path / "table.parquet", 2
+    )
+    with pytest.raises(InputError, match="column 'id': the id is null"):
+        list(read_batches(path, ["channel"], schema=replace(SCHEMA, id="id")))
 
 
 @pytest.mark.parametrize("merchant", ["Total Wine", "Total", "Relais Total", "Dim Sum", "Count Basie Center"])

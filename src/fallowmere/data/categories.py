@@ -12,13 +12,14 @@ import pyarrow.compute as pc
 from fallowmere.data.column_scans import is_text_type
 from fallowmere.data.text_numbers import (
     GROUP_SEPARATORS,
+    MARK_ADVICE,
     PADDED_GROUP,
     SHORT_INTEGER,
     DecimalMarks,
     TextValueError,
 )
 
-_NULL_TEXTS = frozenset({"NULL", "null", "\\N", "NaN", "nan", "<NA>", "#N/A"})
+NULL_TEXTS = frozenset({"NULL", "null", "\\N", "NaN", "nan", "<NA>", "#N/A"})
 # Matches at least the values that `_normalize_text` changes. It spares most ids a Python call.
 _IRREGULAR_TEXT = r"[^ -~]|^ | $|^[-+\d]*[.,' ][-+\d.,' eE]*$|^-?\d[eE][-+]|00:00:00|^(?i:null|nan)$|^[\\<#]"
 _FRACTION = re.compile(r"(-?)(\d*)\.(\d*?)0*", re.ASCII)
@@ -103,7 +104,7 @@ def _check_precision(values: pa.Array) -> None:
 def _normalize_text(index: int, text: str, name: str, marks: DecimalMarks | None) -> str:
     # Unlike Python, Arrow before version 25 does not compose accents.
     text = unicodedata.normalize("NFC", text.rstrip("\0").strip())
-    if text in _NULL_TEXTS:
+    if text in NULL_TEXTS:
         return ""
     if match := _MIDNIGHT.fullmatch(text):
         return match[1]
@@ -162,13 +163,15 @@ def _remove_locale(index: int, text: str, name: str, marks: DecimalMarks) -> str
         return text.replace(",", "")
     if _POINT_GROUPS.fullmatch(text) and _has_thousands_separator(index, text, ".", name, marks):
         return text.replace(".", "").replace(",", ".")
-    if (match := _DECIMAL_COMMA.fullmatch(text)) and (match["certain"] or marks.separator == ";"):
+    if (match := _DECIMAL_COMMA.fullmatch(text)) and (match["certain"] or marks.has_decimal_commas):
         return text.replace(",", ".")
     return text
 
 
 def _has_thousands_separator(index: int, text: str, mark: str, name: str, marks: DecimalMarks) -> bool:
     """Return whether `mark` groups the digits of `text`, which has that shape. Raise if it is ambiguous."""
+    if marks.declared.thousands_mark not in (None, mark):
+        return False
     mark_count = text.count(".") + text.count(",")
     if mark_count > text.count(mark) or (mark == "," and mark_count > 1):
         return True
@@ -181,6 +184,8 @@ def _has_thousands_separator(index: int, text: str, mark: str, name: str, marks:
     if marks.has_value(name, _UNGROUPED[mark]):
         return False
     if file_mark is None and mark_count == 1:
-        raise TextValueError(index, "a category without a thousands separator, since it could be a fraction")
+        raise TextValueError(
+            index, f"a category without a thousands separator, since it could be a fraction ({MARK_ADVICE})"
+        )
     is_address = IPV4_ADDRESS.fullmatch(text) and not marks.has_value(name, _POINT_GROUPED_ID)
     return file_mark is not None and not is_address

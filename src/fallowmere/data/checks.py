@@ -8,7 +8,13 @@ import msgspec
 import numpy as np
 
 from fallowmere.data.ages import convert_times
-from fallowmere.data.columns import ColumnError, convert_labels, convert_precise_numbers, hash_categories
+from fallowmere.data.columns import (
+    ColumnError,
+    convert_labels,
+    convert_precise_numbers,
+    hash_categories,
+    hash_ids,
+)
 from fallowmere.data.comparison import find_foreign_codes, find_merged_groups, fit_reference
 from fallowmere.data.disagreements import ALL_NULL, MIN_ROW_COUNT, find_disagreements
 from fallowmere.data.group_ranks import GROUP_SLOT_COUNT
@@ -137,6 +143,7 @@ class _TableChecker:
         self._category_names = (*schema.categorical, *([schema.source] if kind == TRAIN else []))
         self._bitmaps = {name: np.zeros(_BITMAP_SIZE // 8, np.uint8) for name in self._category_names}
         self._time_name = schema.time if kind == TRAIN else None
+        self._id_name = schema.id if kind == VALIDATION else None
         self._report = TableReport(str(path))
         self._failed_columns: set[str] = set()
         self._reservoir = Reservoir(schema, capacity_bytes)
@@ -152,8 +159,7 @@ class _TableChecker:
             if self._kind != TEST or has_labels(self._path, self._schema):
                 names.append(self._schema.label)
                 self._report.fraud_count = 0
-            if self._time_name and self._time_name not in names:
-                names.append(self._time_name)
+            names += [name for name in (self._time_name, self._id_name) if name and name not in names]
             for batch in read_batches(self._path, names, schema=self._schema):
                 self._check_batch(batch)
                 if self.is_valid:
@@ -175,6 +181,8 @@ class _TableChecker:
             try:
                 if name == self._time_name:
                     convert_times(batch, name)
+                if name == self._id_name:
+                    hash_ids(batch, name)
                 if name in self._bitmaps:
                     self._count_categories(batch, name)
                 elif name in self._schema.numeric:

@@ -90,6 +90,14 @@ def hash_categories(
     return _hash_texts([texts], seed).ravel().take(indices)
 
 
+def hash_ids(batch: Batch, name: str) -> NDArray[np.uint32]:
+    """Return `hash_categories` of the column `name`, in which no value may be null."""
+    texts, indices = encode_categories(batch, name)
+    if (is_null := np.array([not text for text in texts], np.bool_).take(indices)).any():
+        raise ColumnError(batch, name, int(is_null.argmax()), "the id of a transaction")
+    return _hash_texts([texts], seed=0).ravel().take(indices)
+
+
 def hash_spellings(batch: Batch, name: str, seed: int) -> tuple[NDArray[np.uint32], NDArray[np.int32]]:
     """Return the hashes [`Spelling`, value] of the column `name`, and the index of each row's value."""
     column = batch.columns[name]

@@ -19,6 +19,8 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
+from fallowmere.data.csv_quoting import split_escaped_rows, split_rows
+from fallowmere.data.format_declaration import TableFormat, format_advice
 from fallowmere.data.schema import normalize_column_name
 from fallowmere.data.totals import (
     TOTALS_MESSAGE,
@@ -37,6 +39,12 @@ _SAMPLE_BYTES, _SAMPLE_LINE_COUNT = 1 << 18, 200
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _read_cells = partial(csv.reader, skipinitialspace=True)
 _QUOTING_ADVICE = 'enclose a value that has a quote in quotes, and double that quote: "TV 55"""'
+_BACKSLASH_PAIR = r'^[^"]*\\\\[^"]*$'
+# A writer that escapes backslashes leaves no single one, as `\\host\share` has.
+_ONLY_BACKSLASH_PAIRS = r'^[^"\\]*(\\\\[^"\\]*)+$'
+_BACKSLASH_MESSAGE = "two backslashes may stand for one; " + format_advice(
+    r'{"escape_character": "\\"} if they do,', r'{"escape_character": "\""} if they do not,'
+)
 
 
 class CsvFile:
@@ -47,9 +55,12 @@ class CsvFile:
         last_cells: All cells of the last row, once `read_columns` has reached the end of the file.
     """
 
-    def __init__(self, path: Path, expected_names: Sequence[str], checked_names: Sequence[str]) -> None:
+    def __init__(
+        self, path: Path, expected_names: Sequence[str], checked_names: Sequence[str], declared: TableFormat
+    ) -> None:
         """Ambiguous backslashes are an error only in the columns `checked_names`."""
-        with _open_stream(path) as stream:
+        self.encoding, self._escape_character = declared.encoding, declared.escape_character
+        with _open_text(path, self.encoding) as stream:
             sample = stream.read(_SAMPLE_BYTES)
         raw_lines = sample.splitlines(keepends=True)
         whole_lines = raw_lines[:-1] if len(sample) == _SAMPLE_BYTES else raw_lines
@@ -62,7 +73,9 @@ class CsvFile:
         if self.is_empty:
             self.column_names, self.separator = list(expected_names), ","
             return
-        self._header_index, self.separator = _find_header(path, lines, expected_names)
+        self._header_index, self.separator = _find_header(
+            path, lines, expected_names, declared.separator or _SEPARATORS
+        )
         rows = _read_cells(lines[self._header_index :], delimiter=self.separator)
         self.column_names = next(rows)
         self._header_size = sum(map(len, raw_lines[: self._header_index + rows.line_num]))
@@ -70,7 +83,7 @@ class CsvFile:
         while not self.column_names[-1].strip():
             self.column_names.pop()
         # Either the header or the rows may end in separators.
-        text, *_ = _split_rows(b"".join(whole_lines)[self._header_size :] + b"\n", self.separator)
+        text, *_ = self._split_rows(b"".join(whole_lines)[self._header_size :] + b"\n")
         rows = _read_cells(io.StringIO(text.decode(), newline=""), delimiter=self.separator)
         first_row = next((row for row in rows if "".join(row).strip()), [])
         if len(first_row) >= len(self.column_names) and not "".join(first_row[self._cell_count :]).strip():
@@ -90,16 +103,15 @@ class CsvFile:
         """
         if self.is_empty:
             return
-        last_row = backslash_location = None
+        last_row = pair_location = None
         for cells, row_numbers in self._read_rows():
             if self._has_group_label and self._group_subtotal_row is not None:
                 raise InputError(f"{self._path}, row {self._group_subtotal_row}: {TOTALS_MESSAGE}")
-            backslash_location = backslash_location or self._find_double_backslash(cells, row_numbers)
-            if backslash_location and self._has_escaped_quote:
-                raise InputError(
-                    f"{self._path}, {backslash_location}: two backslashes may stand for one, because this "
-                    "file escapes quotes with a backslash; write it with doubled quotes, or as Parquet"
-                )
+            if self._escape_character is None:
+                pair_location = pair_location or self._find_value(cells, row_numbers, _BACKSLASH_PAIR)
+                location = self._find_value(cells, row_numbers, _ONLY_BACKSLASH_PAIRS)
+                if location := (pair_location if self._has_escaped_quote else location):
+                    raise InputError(f"{self._path}, {location}: {_BACKSLASH_MESSAGE}")
             if inspect_rows:
                 inspect_rows(cells, row_numbers)
             last_row = cells.slice(len(cells) - 1)
@@ -108,13 +120,18 @@ class CsvFile:
         if last_row is not None:
             self.last_cells = [column[0].as_py() for column in last_row.columns[: len(self.column_names)]]
 
-    def _find_double_backslash(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> str | None:
-        """Return the column and row of a value of `checked_names` that has two backslashes and no quote."""
+    def _split_rows(self, text: bytes) -> tuple[bytes, bytes, bool]:
+        if self._escape_character == "\\":
+            return *split_escaped_rows(text, self.separator), True
+        return split_rows(text, self.separator, can_escape=self._escape_character is None)
+
+    def _find_value(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64], pattern: str) -> str | None:
+        """Return the column and row of a value of `checked_names` that has a backslash and matches."""
         for name, column in zip(self.column_names, cells.columns, strict=False):
             if normalize_column_name(name) in self._checked_names and b"\\" in bytes(
                 column.buffers()[2] or b""
             ):
-                index = pc.index(pc.match_substring_regex(column, r'^[^"]*\\\\[^"]*$'), True).as_py()
+                index = pc.index(pc.match_substring_regex(column, pattern), True).as_py()
                 if index >= 0:
                     return f"column {name!r}, row {row_numbers[index]}"
         return None
@@ -125,12 +142,12 @@ class CsvFile:
 
     def _read_rows(self) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         next_row, remainder, is_last = self._header_index + 2, b"", False
-        with _open_stream(self._path) as stream:
+        with _open_text(self._path, self.encoding) as stream:
             stream.read(self._header_size)
             while not is_last:
                 block = stream.read(BLOCK_BYTES)
                 is_last = len(block) < BLOCK_BYTES
-                text, remainder, is_escaped = _split_rows(remainder + block + b"\n" * is_last, self.separator)
+                text, remainder, is_escaped = self._split_rows(remainder + block + b"\n" * is_last)
                 self._has_escaped_quote |= is_escaped
                 if text:
                     cells, row_numbers, next_row = self._parse_rows(text, next_row)
@@ -199,6 +216,13 @@ class CsvFile:
 
 
 @contextmanager
+def _open_text(path: Path, encoding: str | None) -> Iterator[IO[bytes] | io.BufferedIOBase]:
+    """Yield the decompressed content of `path`, converted from `encoding` to UTF-8."""
+    with _open_stream(path) as stream:
+        yield pa.transcoding_input_stream(pa.input_stream(stream), encoding, "utf-8") if encoding else stream
+
+
+@contextmanager
 def _open_stream(path: Path) -> Iterator[IO[bytes] | io.BufferedIOBase]:
     """Yield the decompressed content of `path`."""
     suffix = path.suffix.lower()
@@ -222,66 +246,25 @@ def _open_stream(path: Path) -> Iterator[IO[bytes] | io.BufferedIOBase]:
             yield member
 
 
-def _split_rows(text: bytes, separator: str) -> tuple[bytes, bytes, bool]:
-    """Return the correctly quoted rows that start `text`, the remainder, and whether a quote was escaped.
-
-    Arrow accepts any quoting, and then merges rows. A row that is valid only with backslash escapes, which
-    Spark and MySQL write, is returned with doubled quotes. Spaces before an opening quote are removed.
-    """
-    end = max(text.rfind(b"\n"), text.rfind(b"\r", 0, -1)) + 1
-    if b'"' not in text:
-        return text[:end], text[end:], False
-
-    def compile_pattern(pattern: str) -> re.Pattern[bytes]:
-        return re.compile(pattern.replace(",", re.escape(separator)).encode(), re.DOTALL)
-
-    escaped = r'"(?:[^"\\]++|\\.)*+"'
-    standard = r'(?:"[^"]*+")++'
-    # After a space, a quote that does not close on its line is ordinary text.
-    unquoted = r'(?!"| ++"(?:[^"\\\r\n]|\\.|"")*+" *+[,\r\n])[^,\r\n]*+'
-    standard_cell, escaped_cell = (rf"(?: *+{quoted} *+|{unquoted})" for quoted in (standard, escaped))
-    # `"a\",b"` is also two standard cells, of which the second ends in a stray quote.
-    standard_cell = (
-        rf'(?! *+"[^"\\]*+\\",[^"\r\n]*+(?<!,)"[,\r\n]){standard_cell}' if b'\\"' in text else standard_cell
-    )
-    standard_rows = compile_pattern(rf"(?>{standard_cell}(?:,{standard_cell})*(?:\r\n?|\n))*")
-    escaped_row = compile_pattern(rf"{escaped_cell}(?:,{escaped_cell})*(?:\r\n?|\n)")
-    escaped_value = compile_pattern(rf"(?<![^,]) *+{escaped}")
-    parts, position = [], 0
-    while rows := standard_rows.match(text, position, end):
-        parts.append(rows[0])
-        position = rows.end()
-        if not (row := escaped_row.match(text, position, end)):
-            break
-        parts.append(escaped_value.sub(_replace_escapes, row[0]))
-        position = row.end()
-    rows_text = b"".join(parts)
-    if b' "' in rows_text:
-        rows_text = compile_pattern(rf"(?<![^,\r\n]) *+({standard}) *+(?![^,\r\n])").sub(rb"\1", rows_text)
-    return rows_text, text[position:], len(parts) > 1
-
-
-def _replace_escapes(value: re.Match[bytes]) -> bytes:
-    """Return the quoted `value` with doubled quotes. Only an escaped quote shows that it has escapes."""
-    if value[0].count(b'"') == 2:
-        return value[0]
-    return re.sub(rb'\\(["\\])', lambda escape: escape[1].replace(b'"', b'""'), value[0])
-
-
-def _find_header(path: Path, lines: Sequence[str], expected_names: Sequence[str]) -> tuple[int, str]:
+def _find_header(
+    path: Path, lines: Sequence[str], expected_names: Sequence[str], separators: str
+) -> tuple[int, str]:
     """Return the index of the header line and the separator."""
     expected = set(map(normalize_column_name, expected_names))
     match_counts = {}
     for index, line in enumerate(lines):
-        for separator in _SEPARATORS:
+        for separator in separators:
             cells = next(_read_cells([line], delimiter=separator), [])
             match_counts[index, separator] = len(expected.intersection(map(normalize_column_name, cells)))
             if match_counts[index, separator] == len(expected):
                 return index, separator
     if not any(match_counts.values()):
+        description = (
+            "comma, semicolon, tab or pipe" if len(separators) > 1 else f"the declared {separators!r}"
+        )
         raise InputError(
             f"{path} has no header: none of its first {_SAMPLE_LINE_COUNT} lines names one of "
-            f"{list(expected_names)}, separated by comma, semicolon, tab or pipe"
+            f"{list(expected_names)}, separated by {description}"
         )
     return max(match_counts, key=match_counts.__getitem__)
 

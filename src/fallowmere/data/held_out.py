@@ -1,10 +1,9 @@
 """Which rows are held out of training. A row's content decides, not its position."""
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from itertools import groupby
 from pathlib import Path
 
@@ -12,7 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.categories import is_binary_type
-from fallowmere.data.columns import ColumnError, encode_categories, get_scalar_column, hash_categories
+from fallowmere.data.columns import (
+    ColumnError,
+    encode_categories,
+    get_scalar_column,
+    hash_categories,
+    hash_ids,
+)
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.rows import Records, Spelling, get_hashes, restore_round_amounts
 from fallowmere.data.scaling import SPLIT_VERSION
@@ -52,8 +57,9 @@ def find_held_out_rows(
 ) -> NDArray[np.bool_]:
     """Return whether each row of a validation table is held out, in row order.
 
-    The features decide. A frequent combination of them must be split, or every bank would hold out the same
-    few combinations. Its rows are told apart by their ids, and without those by their order.
+    The id that the schema declares decides. Without one, the features do. A frequent combination of them must
+    be split, or every bank would hold out the same few combinations. Its rows are told apart by a column that
+    looks like an id, and without one by their order.
     `version` is the model's `Scaling.split_version`, and `id_column` is its `TableCache.id_column`.
 
     Raises:
@@ -71,46 +77,32 @@ def find_held_out_rows(
 def list_splits(
     snapshot: TableSnapshot, schema: Schema, id_column: str | None = None
 ) -> tuple[list[NDArray[np.bool_]], str | None]:
-    """Return `find_held_out_rows` of each version, and the `TableCache.id_column` of the last.
+    """Return `find_held_out_rows` of each version, and the `TableCache.id_column`.
 
-    Version 1 uses no ids, and 1 and 2 depend on the file format. `id_column` stays if the table has it.
+    Version 1 uses no ids, and depends on the file format. Version 2 is that of a model whose parent had no
+    declared id: the features decide, and the id only splits equal ones. `id_column` stays if it exists.
     """
     table = _Table(snapshot, schema)
-
-    def add_row_ids(keys: Keys, mask: NDArray[np.bool_]) -> Keys:
-        nonlocal id_column
-        keys, id_column = _add_row_ids(table, keys, mask, id_column)
-        return keys
-
-    stored_keys, text_keys = np.hstack(
+    stored_keys, keys = np.hstack(
         [np.empty((2, 0), np.uint64), *(_hash_features(batch, schema) for batch in table.read_batches())]
     )
-    keys = [
-        _number_equal_keys(stored_keys.copy()),
-        _separate_rows(stored_keys, partial(_add_first_distinct_column, table)),
-        _separate_rows(text_keys, add_row_ids),
-    ]
-    return list(_mix_bits(np.array(keys)) < np.uint64(HELD_OUT_SHARE * 2**64)), id_column
-
-
-def _separate_rows(keys: Keys, add_ids: Callable[[Keys, NDArray[np.bool_]], Keys]) -> Keys:
-    """Return a copy of `keys` in which the rows of each frequent key differ."""
+    ids = None if schema.id is None else _hash_declared_ids(table, schema.id)
     _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
-    keys = keys.copy()
     if (is_frequent := counts[indices] > MAX_UNSPLIT_ROW_COUNT).any():
-        keys[is_frequent] = _number_equal_keys(add_ids(keys[is_frequent], is_frequent))
-    return keys
+        if ids is None:
+            separated_keys, id_column = _add_row_ids(table, keys[is_frequent], is_frequent, id_column)
+        else:
+            separated_keys = keys[is_frequent] + ids[is_frequent]
+        keys[is_frequent] = _number_equal_keys(separated_keys)
+    versions = np.array([_number_equal_keys(stored_keys), keys, keys if ids is None else ids], np.uint64)
+    return list(_mix_bits(versions) < np.uint64(HELD_OUT_SHARE * 2**64)), id_column
 
 
-def _add_first_distinct_column(table: _Table, keys: Keys, mask: NDArray[np.bool_]) -> Keys:
-    """Like `_add_row_ids`, for version 2: the id is the first column in which most rows of `mask` differ."""
-    for name in table.list_column_names():
-        if name not in table.schema.feature_columns:
-            with suppress(ColumnError, DuplicateColumnError):
-                hashes = _hash_column(table, name, Spelling.UNIFIED)[mask]
-                if 2 * len(np.unique(hashes)) > len(hashes):
-                    return keys + hashes
-    return keys
+def _hash_declared_ids(table: _Table, name: str) -> NDArray[np.uint32]:
+    parts = [np.empty(0, np.uint32)]
+    for batch in read_batches(table.snapshot, [name], schema=table.schema):
+        parts.append(hash_ids(batch, name))
+    return np.concatenate(parts)
 
 
 def _add_row_ids(
@@ -130,13 +122,13 @@ def _add_row_ids(
         return keys, ""
     if id_column in names:
         with suppress(ColumnError, DuplicateColumnError):
-            return keys + _hash_column(table, id_column, Spelling.CURRENT)[mask], id_column
+            return keys + _hash_column(table, id_column)[mask], id_column
     excluded_names = set(map(normalize_column_name, (*schema.feature_columns, schema.label, schema.source)))
     best_keys, best_count, best_name = keys, len(keys) // 2, ""
     for _, candidates in groupby((name for name in names if name not in excluded_names), _rank_id_name):
         for name in candidates:
             with suppress(ColumnError, DuplicateColumnError):
-                id_keys = keys + _hash_column(table, name, Spelling.CURRENT)[mask]
+                id_keys = keys + _hash_column(table, name)[mask]
                 if (count := len(np.unique(id_keys))) > best_count:
                     best_keys, best_count, best_name = id_keys, count, name
             if best_count == len(keys):
@@ -151,9 +143,9 @@ def _rank_id_name(name: str) -> int:
     return 0 if _ID_NAME.fullmatch(name) else 2 if _POSITION_NAME.fullmatch(name) else 1
 
 
-def _hash_column(table: _Table, name: str, spelling: Spelling) -> NDArray[np.uint32]:
+def _hash_column(table: _Table, name: str) -> NDArray[np.uint32]:
     parts = [
-        hash_categories(batch, name, seed=0, spelling=spelling)
+        hash_categories(batch, name, seed=0)
         if name in batch.columns.column_names
         else np.zeros(len(batch.columns), np.uint32)
         for batch in table.read_batches(name)

@@ -31,6 +31,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         id: The column that identifies a transaction.
         time: The column with the time of a transaction. It is a feature only if `numeric` lists it.
         label_delay_days: The age from which the label of a training row is final.
+        optional: The features that are null in a file that lacks them.
     """
 
     numeric: tuple[str, ...]
@@ -41,6 +42,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     id: str | None = None
     time: str | None = None
     label_delay_days: float | None = None
+    optional: tuple[str, ...] | None = None
 
     def __post_init__(self) -> None:
         categorical = [name for name in self.categorical if name != self.source]
@@ -56,6 +58,13 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             if name != other and normalize_column_name(name) == normalize_column_name(other):
                 raise ValueError(f"{name!r} and {other!r} are two spellings of one column")
         self._check_metadata_columns()
+        msgspec.structs.force_setattr(self, "optional", self.optional or None)
+        if unknown := [name for name in self.optional or () if name not in self.feature_columns]:
+            raise ValueError(
+                f"optional lists {unknown}, but only numeric and categorical columns can be absent"
+            )
+        if self.optional and set(self.optional) == set(self.feature_columns):
+            raise ValueError("optional lists every feature, so any file would be a valid table")
 
     def _check_metadata_columns(self) -> None:
         roles = {normalize_column_name(getattr(self, role)): role for role in ("label", "source", "segment")}

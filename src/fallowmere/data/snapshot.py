@@ -1,14 +1,16 @@
 """One version of a table: its files, and what tells whether they are still the same."""
 
 import os
-from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 from blake3 import blake3
 
+from fallowmere.data.format_declaration import TableFormat, load_table_format
 from fallowmere.data.interruption import check_interruption
 from fallowmere.data.layout import list_file_constants, list_table_paths
 from fallowmere.errors import FallowmereError, InputError
@@ -46,13 +48,14 @@ class TableSnapshot:
     path: Path
     files: tuple[FileVersion, ...]
     constants: Mapping[Path, Mapping[str, str | None]]
+    table_format: TableFormat = field(default_factory=TableFormat)
     ignores_other_files: bool = False
 
     @cached_property
     def signature(self) -> str:
         """A value that every write changes. Manifests and heads store it."""
         files = [(str(path.relative_to(self.path)), *metadata) for path, *metadata in self.files]
-        return compute_digest(ascii(files).encode())
+        return self._hash_with_format(files)
 
     @property
     def last_write_ns(self) -> int:
@@ -85,7 +88,7 @@ class TableSnapshot:
         try:
             if self.ignores_other_files:
                 return _read_versions(file.path for file in self.files) == self.files
-            return take_snapshot(self.path).files == self.files
+            return take_snapshot(self.path).signature == self.signature
         except InputError:
             return False
 
@@ -95,9 +98,14 @@ class TableSnapshot:
             raise TableChangedError(f"{self.path} changed while it was read")
 
     def compute_digest(self) -> str:
-        """Return the digest of every byte of the table and of its partition names. A copy has the same."""
+        """Return the digest of the table's bytes, partition names and format. A copy has the same."""
         files = [(path.relative_to(self.path).parts[:-1], _hash_file(path)) for path, *_ in self.files]
-        return compute_digest(ascii(files).encode())
+        return self._hash_with_format(files)
+
+    def _hash_with_format(self, files: Sequence[object]) -> str:
+        """An undeclared format adds nothing, so that stored signatures and digests stay valid."""
+        is_declared = self.table_format != TableFormat()
+        return compute_digest(ascii(files).encode(), msgspec.json.encode(self.table_format) * is_declared)
 
 
 def take_snapshot(table: Path | TableSnapshot) -> TableSnapshot:
@@ -105,7 +113,7 @@ def take_snapshot(table: Path | TableSnapshot) -> TableSnapshot:
     if isinstance(table, TableSnapshot):
         return table
     constants = list_file_constants(table)
-    return TableSnapshot(table, _read_versions(constants), constants)
+    return TableSnapshot(table, _read_versions(constants), constants, load_table_format(table))
 
 
 def _read_versions(paths: Iterable[Path]) -> tuple[FileVersion, ...]:

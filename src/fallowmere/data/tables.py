@@ -8,10 +8,13 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from fallowmere.data.categories import NULL_TEXTS
 from fallowmere.data.csv_files import CSV_ERRORS, CsvFile
+from fallowmere.data.format_declaration import format_advice
 from fallowmere.data.interruption import check_interruption
 from fallowmere.data.schema import Schema, normalize_column_name
 from fallowmere.data.snapshot import TableSnapshot, take_snapshot
@@ -29,6 +32,7 @@ from fallowmere.errors import InputError
 
 BATCH_ROW_COUNT = 131_072
 _MIN_BATCH_ROW_COUNT, _BATCH_CELL_COUNT = 4096, 1_000_000
+NULL_ID_MESSAGE = "the id is null, so this is no transaction; remove the row if it is a subtotal or a comment"
 
 
 class EmptyTableError(InputError):
@@ -84,6 +88,15 @@ class ParquetFile:
             self.metadata.row_group(index).num_rows for index in range(self.metadata.num_row_groups)
         ]
 
+    def has_nulls(self, name: str) -> bool:
+        """Return whether the statistics of a row group count a null in the column `name`."""
+        metadata = self.metadata
+        leaves = [leaf for leaf in range(metadata.num_columns) if metadata.schema.column(leaf).path == name]
+        chunks = (
+            metadata.row_group(index).column(leaf) for index in range(len(self.row_counts)) for leaf in leaves
+        )
+        return any(chunk.statistics and chunk.statistics.null_count for chunk in chunks)
+
     def keep_dictionaries(self, names: Sequence[str]) -> None:
         """Read the text columns among `names`, which must have few distinct values, without decoding them."""
         text_names = [
@@ -125,17 +138,19 @@ class TableFile:
         schema: Schema | None = None,
     ) -> None:
         """With `schema`, the header and the decimal marks are the same whichever columns are requested."""
-        partition = snapshot.constants[path]
-        self.path, self.partition = path, partition
+        self.path, partition, table_format = path, snapshot.constants[path], snapshot.table_format
         names = list(
             dict.fromkeys([*column_names, *optional_names, *(schema.feature_columns if schema else ())])
         )
         checked_names = [*column_names, *schema.feature_columns] if schema else names
-        with _translate_errors(path):
+        with _translate_errors(path, table_format.encoding):
             if path.suffix.lower() == ".parquet" and path.stat().st_size == 0:
                 raise InputError(f"{path} is empty, which no complete Parquet file is")
-            self.reader = ParquetFile(path) if is_parquet(path) else CsvFile(path, names, checked_names)
+            self.reader = (
+                ParquetFile(path) if is_parquet(path) else CsvFile(path, names, checked_names, table_format)
+            )
         in_file = self.reader.column_names
+        self.partition = partition = _add_optional_columns(partition, schema)
         normalized_names = set(map(normalize_column_name, in_file)) if partition else set()
         self.available_names = available = [
             *in_file,
@@ -144,6 +159,9 @@ class TableFile:
         self.stored_names = {name: match for name in names if (match := _match_column(path, name, available))}
         if missing := [name for name in column_names if name not in self.stored_names]:
             raise InputError(f"{path} lacks the columns {missing}; it has {available}")
+        self._id_name = _match_column(path, schema.id, in_file) if schema and schema.id else None
+        if self._id_name and isinstance(self.reader, ParquetFile) and self.reader.has_nulls(self._id_name):
+            raise InputError(f"{path}, column {self._id_name!r}: {NULL_ID_MESSAGE}")
         self._feature_names = schema.feature_columns if schema else names
         self._numeric_names = [
             name for name in (schema.numeric if schema else names) if name in self.stored_names
@@ -153,6 +171,7 @@ class TableFile:
             self.reader.separator if isinstance(self.reader, CsvFile) else None,
             partial(_drop_row_numbers, self._read_columns),
             self._numeric_names,
+            table_format,
         )
 
     @property
@@ -163,12 +182,25 @@ class TableFile:
     def read_batches(self, names: Sequence[str], row_group: int | None = None) -> Iterator[Batch]:
         """Yield the columns `names` of the whole file, or of one row group of a Parquet file."""
         batch, search = None, self._create_subtotal_search()
-        for columns, row_numbers in self._read_columns(names, row_group, search):
+
+        def inspect_rows(cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
+            if self._id_name:
+                self._check_ids(cells.column(self.reader.column_names.index(self._id_name)), row_numbers)
+            if search:
+                search.add_rows(cells, row_numbers)
+
+        for columns, row_numbers in self._read_columns(names, row_group, inspect_rows):
             yield (batch := Batch(self.path, columns, row_numbers, self._decimal_marks))
         if batch and isinstance(self.reader, CsvFile) and self._is_totals_row(self.reader.last_cells, batch):
             raise InputError(f"{self.path}, row {batch.row_numbers[-1]}: {TOTALS_MESSAGE}")
         if search and (row_number := search.find_row_number()):
             raise InputError(f"{self.path}, row {row_number}: {TOTALS_MESSAGE}")
+
+    def _check_ids(self, ids: pa.Array, row_numbers: NDArray[np.int64]) -> None:
+        is_null = pc.is_in(pc.utf8_trim_whitespace(ids), pa.array(["", *NULL_TEXTS]))
+        if is_null.true_count:
+            row_number = row_numbers[pc.index(is_null, True).as_py()]
+            raise InputError(f"{self.path}, column {self._id_name!r}, row {row_number}: {NULL_ID_MESSAGE}")
 
     def _create_subtotal_search(self) -> SubtotalSearch | None:
         names = {
@@ -230,6 +262,15 @@ def list_column_names(table: Path | TableSnapshot, schema: Schema) -> list[str]:
     return list(names.values())
 
 
+def _add_optional_columns(
+    partition: Mapping[str, str | None], schema: Schema | None
+) -> Mapping[str, str | None]:
+    """Return `partition` with a null for each optional column. A column of the file takes precedence."""
+    present = set(map(normalize_column_name, partition))
+    names = schema.optional if schema and schema.optional else ()
+    return {**partition, **{name: None for name in names if normalize_column_name(name) not in present}}
+
+
 def _read_columns(
     path: Path,
     reader: ParquetFile | CsvFile,
@@ -237,17 +278,17 @@ def _read_columns(
     partition: Mapping[str, str | None],
     names: Sequence[str],
     row_group: int | None = None,
-    search: SubtotalSearch | None = None,
+    inspect_rows: Callable[[pa.RecordBatch, NDArray[np.int64]], None] | None = None,
 ) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
     in_file = list(
         dict.fromkeys(stored_names[name] for name in names if stored_names[name] in reader.column_names)
     )
     batches = (
-        reader.read_columns(in_file, search.add_rows if search else None)
+        reader.read_columns(in_file, inspect_rows)
         if isinstance(reader, CsvFile)
         else reader.read_columns(in_file, row_group)
     )
-    with _translate_errors(path):
+    with _translate_errors(path, reader.encoding if isinstance(reader, CsvFile) else None):
         for stored_columns, row_numbers in batches:
             check_interruption()
             columns = {
@@ -272,12 +313,14 @@ def is_parquet(path: Path) -> bool:
 
 
 @contextmanager
-def _translate_errors(path: Path) -> Iterator[None]:
+def _translate_errors(path: Path, encoding: str | None) -> Iterator[None]:
     try:
         yield
-    except UnicodeDecodeError as error:
+    except UnicodeError as error:
+        advice = format_advice('its encoding, such as {"encoding": "cp1252"},')
         raise InputError(
-            f"{path} is not Parquet and not UTF-8 text ({error.reason}); save it as Parquet or CSV UTF-8"
+            f"{path} is not Parquet and not {encoding or 'UTF-8'} text ({getattr(error, 'reason', error)}); "
+            f"save it as Parquet or CSV UTF-8, or {advice}"
         ) from error
     except (pa.ArrowException, OSError, *CSV_ERRORS) as error:
         raise InputError(f"cannot read {path}: {error}") from error

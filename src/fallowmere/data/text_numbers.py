@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fallowmere.data.column_scans import ColumnReader, ColumnScan
+from fallowmere.data.format_declaration import TableFormat, format_advice
 
 _NULL_NUMBERS = ["", "na", "n/a", "#n/a", "<na>", "nan", "nat", "null", "none", "\\n"]
 _OTHER_MARK = {".": ",", ",": "."}
@@ -26,6 +27,7 @@ _ISO_TIME = re.compile(
 )
 _TIME_EXAMPLE = "a time such as 2024-03-31 18:05:00 +01:00"
 _PROBE_ROW_COUNT = 256
+MARK_ADVICE = "or " + format_advice('{"decimal_mark": "."}', '{"decimal_mark": ","}')
 
 
 def _get_grouped_pattern(mark: str) -> str:
@@ -62,19 +64,29 @@ class DecimalMarks:
 
     Attributes:
         separator: That of a CSV file; None for Parquet.
+        declared: A declared decimal mark holds for every column, and needs no evidence.
         column_marks: The decimal mark of each column for which a value has proved one.
         is_time: Whether each column that has had a value holds times.
     """
 
     def __init__(
-        self, separator: str | None, read_columns: ColumnReader, numeric_names: Sequence[str]
+        self,
+        separator: str | None,
+        read_columns: ColumnReader,
+        numeric_names: Sequence[str],
+        declared: TableFormat,
     ) -> None:
         """Only the columns `numeric_names` are evidence for other columns."""
-        self.separator = separator
+        self.separator, self.declared = separator, declared
         self.column_marks: dict[str, str] = {}
         self.is_time: dict[str, bool] = {}
         self._read_columns, self._numeric_names = read_columns, tuple(numeric_names)
         self._scans: dict[tuple[tuple[str, ...], tuple[str, ...]], ColumnScan] = {}
+
+    @property
+    def has_decimal_commas(self) -> bool:
+        """Whether a category such as `1,5` is a fraction."""
+        return self.declared.decimal_mark == "," if self.declared.decimal_mark else self.separator == ";"
 
     def has_value(self, name: str, *patterns: str) -> bool:
         """Return whether a value of the column `name`, in any row, matches one of `patterns`."""
@@ -84,6 +96,8 @@ class DecimalMarks:
 
     def is_proved(self, mark: str, excluded_name: str | None = None) -> bool:
         """Return whether a value of any numeric column but `excluded_name` proves the decimal mark `mark`."""
+        if self.declared.decimal_mark:
+            return mark == self.declared.decimal_mark
         scan = self._get_scan(self._numeric_names, _NUMBER_PATTERNS)
         return scan.has_match([name for name in self._numeric_names if name != excluded_name], _PROOFS[mark])
 
@@ -119,9 +133,14 @@ def parse_numbers(column: pa.Array, name: str, marks: DecimalMarks) -> pa.Array:
     if len(first) and marks.is_time.setdefault(name, bool(_count_matches(first, _TIME_START))):
         return pa.array([_parse_time(*item) for item in enumerate(text.to_pylist())], pa.float64())
     text = _normalize_signs(text)
-    mark = _choose_mark(text, name, marks)
+    mark = marks.declared.decimal_mark or _choose_mark(text, name, marks)
     number = rf"((\d+|{_get_grouped_pattern(mark)})([{mark}]\d*)?|[{mark}]\d+)(e[-+]?\d+)?"
     is_valid = pc.match_substring_regex(text, rf"^([-+]?({number}|inf|infinity)|true|false)$")
+    if (group_mark := marks.declared.thousands_mark) is not None:
+        # Spaces and apostrophes each have typographic forms.
+        allowed = {" ": " \u00a0\u202f", "'": "'\u2019"}.get(group_mark, group_mark)
+        others = "".join(sorted({_OTHER_MARK[mark], *GROUP_SEPARATORS} - {*allowed}))
+        is_valid = pc.and_not(is_valid, pc.match_substring_regex(text, f"[{others}]"))
     if is_valid.false_count:
         expected = f"a number such as 1234{mark}5 without a unit, or an ISO 8601 time"
         raise TextValueError(pc.index(is_valid, False).as_py(), expected)
@@ -151,6 +170,8 @@ def _find_mark(text: pa.Array) -> str | None:
 
 def _find_column_mark(text: pa.Array, name: str, marks: DecimalMarks) -> str | None:
     """Return the decimal mark that `text`, or else any other value of the column `name`, proves."""
+    if marks.declared.decimal_mark:
+        return marks.declared.decimal_mark
     if name not in marks.column_marks:
         mark = _find_mark(text[:_PROBE_ROW_COUNT]) or _find_mark(text)
         if mark is None and marks.has_value(name, *_PROOFS.values()):
@@ -168,8 +189,11 @@ def _choose_mark(text: pa.Array, name: str, marks: DecimalMarks) -> str:
     if not is_ambiguous.true_count:
         return mark or "."
     if mark is None:
-        is_mixed = marks.has_value(name, SHORT_INTEGER) and marks.has_value(name, PADDED_GROUP)
-        if not is_mixed and not marks.is_point_assumed():
+        # A fraction such as 1.125 is ordinary in a file with commas. One such as 12.500 needs evidence.
+        is_doubtful = marks.has_value(name, PADDED_GROUP) and (
+            marks.has_value(name, SHORT_INTEGER) or (marks.separator != ";" and not marks.is_proved("."))
+        )
+        if not is_doubtful and not marks.is_point_assumed():
             mark = marks.find_file_mark()
         # Only a file with semicolons shows that `12,500` is a fraction.
         mark = None if mark == "," and marks.separator != ";" else mark
@@ -180,7 +204,8 @@ def _choose_mark(text: pa.Array, name: str, marks: DecimalMarks) -> str:
     if mark is None or is_ambiguous.true_count:
         raise TextValueError(
             pc.index(is_ambiguous, True).as_py(),
-            "a number without a thousands separator, or a fraction that does not have exactly three digits",
+            "a number without a thousands separator, or a fraction that does not have exactly three digits "
+            f"({MARK_ADVICE})",
         )
     return mark
 
