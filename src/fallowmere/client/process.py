@@ -163,7 +163,7 @@ async def _finish_run(
             check_predictions_path(worker.node, output_path)
         write_predictions = partial(create_trainer().write_predictions, model, parameters, output_path)
         with interrupt_on(indexer.closed):
-            read_complete_table(test_watcher, lambda _: write_predictions())
+            read_complete_table(test_watcher, write_predictions)
 
     await asyncio.to_thread(score_tables)
     log_event("run_finished", round=round_number)
