@@ -51,9 +51,10 @@ start before record format 3, that means finding the file's encoder in the state
 touches a key, and the new spec before any bundle. A test that interrupts it at every rename and deletion found one
 loss at once: after a kill between setting the keys aside and deleting their fingerprint, undoing the edit left the bundles without a key.
 
-**Given up.** An emptied coordinator no longer compares the `warm_start` file with a run that it has fetched. That caught a rolling
-restart with new content and unchanged settings, which the documents already forbade, and it kept a replaced replica from ever leading
-after a later export had overwritten the file. Round 0 now checks the file instead, which catches a stale copy at one coordinator.
+**Wrong guess.** That ids make the marker `warm-start.verified` needless; 3cbdd61 deleted it. With only new content at the same path, the id is
+the same, so coordinators that were emptied in turn went on with the earlier run. A changed file cannot name a new run either: an operator may
+overwrite it and then extend the run. `coordinator/parent_model.py` therefore keeps that rule, now against the committed parent digest. Round 0 also
+checks the file against the provisioned digest, which catches a stale copy at one coordinator.
 
 **Limits.** If a coordinator lacks the file, or has pruned round 0, it cannot tell which warm start an unfinished run before format 3 had. A bank whose
 old bundle omits the run's `warm_start` is now refused, and needs the current `run.toml`.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fallowmere.config import RUN_FILE_NAME, NodeConfig
 from fallowmere.coordinator.migration import describe_imported_differences
+from fallowmere.coordinator.parent_model import FetchedParentCheck, verify_parent_digest
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.protocol.records import CommitRecord, RunIdentity
@@ -17,7 +18,6 @@ from fallowmere.replication.commit_log import has_records
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.migration import read_parent_digest
 from fallowmere.runs.spec import RunSpec, decode_spec, describe_spec_differences, encode_spec
-from fallowmere.training.descriptions import find_warm_start_digest
 
 POLL_SECONDS = 0.2
 
@@ -42,10 +42,15 @@ class StoredRunCheck:
         self._node = node
         self._replica = replica
         self._had_records = has_records(node.state_directory)
+        self._parent_check = FetchedParentCheck(
+            node.state_directory, node.run.training.warm_start, self._had_records
+        )
 
     async def check_when_serving(self) -> None:
         """Run `check_head` as soon as the replica has a committed round."""
         await self._replica.wait_for_catch_up()
+        if self._replica.head is None:
+            self._parent_check.record_empty_history()
         while not (self.is_confirmed or self.conflict):
             with suppress(RefusalError):
                 await self.check_head(self._replica.head)
@@ -59,42 +64,41 @@ class StoredRunCheck:
         if first_record.format_version == 1:
             rounds = apply_version_one_cohort(run.rounds, len(run.banks))
             self.policy = replace(run, rounds=rounds).get_policy()
-        if not head.spec_id:
-            differences = await describe_imported_differences(self._replica, first_record, head, self.spec)
-        elif head.spec_id != self.spec.id:
-            differences = describe_spec_differences(await self._read_spec(head), self.spec)
+        if head.spec_id:
+            stored_spec = await self._read_spec(head)
+            differences = describe_spec_differences(stored_spec, self.spec)
+            parent_digest = stored_spec.parent_digest
         else:
-            differences = ""
-        self.is_confirmed = not differences
-        if differences:
+            differences = await describe_imported_differences(self._replica, first_record, head, self.spec)
+            parent_digest = read_parent_digest(first_record)
+        is_finished = head.model is not None and self.policy.is_final_round(head.round, head.metrics)
+        cause = differences or await asyncio.to_thread(
+            self._parent_check.describe_difference, head, parent_digest, is_finished
+        )
+        self.is_confirmed = not cause
+        if cause:
             self.conflict = (
                 f"the stored run, at round {head.round}, has other settings than {RUN_FILE_NAME}: "
-                f"{differences}. To resume it, restore them. To start the next run, stop all servers, empty "
+                f"{cause}. To resume it, restore them. To start the next run, stop all servers, empty "
                 "their state directories, and only then start them"
             )
             log_event("stored_run_differs", cause=self.conflict)
-            if self._had_records:
+            if differences and self._had_records:
                 raise InputError(f"{self._node.state_directory}: {self.conflict}")
 
     async def create_identity(self, head: CommitRecord | None) -> RunIdentity:
         """Return what the next record after `head` stores. Raise `InputError` for another parent model."""
-        parent_digest, path = self.spec.parent_digest, self.spec.training.warm_start
-        if head is not None:
+        if head is None:
+            parent_digest = await asyncio.to_thread(verify_parent_digest, self.spec)
+        else:
             parent_digest = read_parent_digest(await self._replica.get_record(0))
-        elif path and (file_digest := await asyncio.to_thread(find_warm_start_digest, path)):
-            if parent_digest not in (None, file_digest):
-                raise InputError(
-                    f"the file {path!r} of training.warm_start has other content than when the run was "
-                    "provisioned. Copy the operator's file to this coordinator, or run `fallowmere "
-                    "provision` again with this file and copy the bundles"
-                )
-            parent_digest = file_digest
         spec = encode_spec(replace(self.spec, parent_digest=parent_digest))
         return RunIdentity(secrets.token_hex(16), self.spec.id, spec)
 
     async def _read_spec(self, head: CommitRecord) -> RunSpec:
         """Bisect for the first record with a `spec_id`, which is round 0 unless the run was imported."""
-        lowest_round, record = 0, head
+        first_record = await self._replica.get_record(0)
+        lowest_round, record = 1, first_record if first_record.spec else head
         while not record.spec:
             middle = await self._replica.get_record((lowest_round + record.round) // 2)
             if middle.spec_id:
