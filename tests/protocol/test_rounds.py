@@ -176,6 +176,20 @@ def test_selection_count_is_limited(cohort_size, expected_count):
     assert planner.selection_count == expected_count
 
 
+@pytest.mark.parametrize(("bank_count", "is_awaited"), [(3, True), (30, False)])
+def test_evaluation_awaits_a_slow_bank_unless_there_are_spare_banks(bank_count, is_awaited):
+    planner = CohortPlanner(replace(POLICY, bank_count=bank_count), random.Random(0), "abc")
+    planner.quorum_durations.add_sample(0.1)
+    for bank, work_seconds in zip("abc", (0.1, 0.1, 0.4), strict=True):
+        planner.observe_bank(bank, work_seconds)
+    for _ in range(2):
+        planner.observe_round("abc", merged_banks="ab")
+    assert "c" not in planner.select_first_banks(3, lambda bank: True)
+    planner.model_count = 6
+    assert ("c" in planner.select_first_banks(4, lambda bank: True)) == is_awaited
+    assert (planner.get_wait_seconds("c", 4) >= 6 * 0.4) == is_awaited
+
+
 def test_top_up_prefers_a_bank_that_may_have_a_payload():
     script = start_round("ab", "c")
     script.connect("defghijk", "right")

@@ -26,7 +26,7 @@ from fallowmere.protocol.ledger import LedgerEntry
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS
 from fallowmere.protocol.messages import Directive, Report, SumRequest
 from fallowmere.protocol.records import CommitRecord, Contribution
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import NEXT_MODEL_COUNT_METRIC, Policy
 from fallowmere.protocol.status import Phase
 from fallowmere.protocol.tree import Parents
 from fallowmere.replication.leadership import Leadership, LeadershipLostError
@@ -290,7 +290,10 @@ class EpochRunner:
     async def _commit_round(self, seal: Seal, total: IntegerSum) -> None:
         merged = await self._committer.merge_round(self.leader.head, seal, total)
         await self.changes.wait_until(lambda: not self.leader.is_writing)
-        write = self.leader.begin_commit(None if merged.is_final else merged.layout, get_loop_time())
+        model_count = int(merged.record.metrics.get(NEXT_MODEL_COUNT_METRIC, 0))
+        write = self.leader.begin_commit(
+            None if merged.is_final else merged.layout, get_loop_time(), model_count
+        )
         record = await self._committer.commit_merged(
             merged, *encode_ledger_write(write.entry, write.obsolete)
         )

@@ -30,6 +30,9 @@ MIN_LONG_WAIT_BANK_COUNT = 3
 INTERVAL_WAIT_FACTOR = 0.5
 # A slow bank that misses its round has no other chance soon, so its allowance is higher.
 SLOW_WORK_TIME_ALLOWANCE = 2.0
+# An evaluation has one round for each sum, and the slowest banks tend to have most of its evidence. Without
+# spare banks, it waits for all: this multiple of the typical time to the quorum, for each scored model.
+EVALUATION_WAIT_FACTOR = 4.5
 
 
 class CohortPlanner:
@@ -41,11 +44,13 @@ class CohortPlanner:
 
     Attributes:
         quorum_durations: From a round's first grants to its quorum.
+        model_count: The `NEXT_MODEL_COUNT_METRIC` of the round that is being selected; 0 in training.
     """
 
     def __init__(self, policy: Policy, rng: random.Random, previous_cohort: Sequence[str]) -> None:
         """Continue the tenures of `previous_cohort`, whose banks have the current view."""
         self.quorum_durations = RecentDurations()
+        self.model_count = 0
         self._policy = policy
         self._selector = Selector(rng, previous_cohort)
         self._selector.select_cohort(len(previous_cohort))
@@ -105,7 +110,9 @@ class CohortPlanner:
         is_ordinary = self._exclude_slow_banks(round_number, is_available)
         banks = self._selector.select_cohort(self.selection_count, is_ordinary)
         slow_count = self._policy.quorum - len(banks)
-        if _is_extended_round(round_number):
+        if self._awaits_all_banks:
+            slow_count = len(self._slow_banks)
+        elif _is_extended_round(round_number):
             slow_count = max(slow_count, self._max_slow_count)
         banks += _rotate_banks(self._slow_banks, slow_count, is_available)
 
@@ -157,6 +164,9 @@ class CohortPlanner:
 
     def get_wait_seconds(self, bank: str, round_number: int) -> float:
         """Return how long round `round_number` waits for `bank`, or 0 to leave that to the cutoff."""
+        if self._awaits_all_banks and bank not in self._very_slow_banks:
+            wait_seconds = EVALUATION_WAIT_FACTOR * self.model_count * self.quorum_durations.median_seconds
+            return min(wait_seconds, self._policy.timeout_seconds / 2)
         if self._missed_counts[bank] < 2:
             return 0.0
         allowance, limit_seconds = WORK_TIME_ALLOWANCE, self._ordinary_wait_seconds
@@ -165,6 +175,10 @@ class CohortPlanner:
             limit_seconds = max(self._get_slow_wait_limit(), self._get_interval_wait_limit(round_number))
         work_seconds = self._work_seconds[bank]
         return min(allowance * work_seconds, limit_seconds) if work_seconds <= limit_seconds else 0.0
+
+    @property
+    def _awaits_all_banks(self) -> bool:
+        return self.model_count > 0 and not self._policy.has_spare_banks
 
     @property
     def _max_slow_count(self) -> int:

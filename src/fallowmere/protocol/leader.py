@@ -26,7 +26,7 @@ from fallowmere.protocol.messages import BankState, Directive, Grant, Report, St
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.selection import Predicate
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import NEXT_MODEL_COUNT_METRIC, Policy
 from fallowmere.protocol.status import BankStatus, LeaderStatus, Participation, Phase
 from fallowmere.protocol.tally import LatencyTracker, Tally, is_unresolved
 from fallowmere.protocol.tree import (
@@ -296,9 +296,13 @@ class Leader:
         self.phase = Phase.MERGING
         self._measure_round(now)
 
-    def begin_commit(self, layout: UploadLayout | None, now: float) -> WriteEntry:
-        """Return the entry to write with the commit. `layout` is the next round's, or `None` at the end."""
+    def begin_commit(self, layout: UploadLayout | None, now: float, model_count: int = 0) -> WriteEntry:
+        """Return the entry to write with the commit. `layout` is the next round's, or `None` at the end.
+
+        `model_count` is the commit's `NEXT_MODEL_COUNT_METRIC`.
+        """
         assert self.phase is Phase.MERGING
+        self._planner.model_count = model_count
         grants: tuple[Grant, ...] = ()
         if layout is not None:
             tally, upload_bytes = self._tally_banks(now), get_request_bound(layout.payload_size)
@@ -469,6 +473,7 @@ class Leader:
 
     def _open_round(self, head: CommitRecord, opened_at: float) -> None:
         self.head = head
+        self._planner.model_count = int(head.metrics.get(NEXT_MODEL_COUNT_METRIC, 0))
         is_finished = head.model is not None and self._policy.is_final_round(head.round, head.metrics)
         self.phase = Phase.FINISHED if is_finished else Phase.COLLECTING
         if not head.is_skipped:

@@ -26,6 +26,8 @@ DEFAULT_QUORUM_FRACTION = 0.6
 MAX_TIMEOUT_DOUBLINGS = 4
 # An algorithm that detects convergence reports this metric in every round, as 0 or 1.
 CONVERGED_METRIC = "converged"
+# Reported before a round of an evaluation: the number of models that each bank then scores.
+NEXT_MODEL_COUNT_METRIC = "next_model_count"
 # Without `rounds.count`: the length of a run without that metric, and the longest run with it.
 DEFAULT_ROUND_COUNT = 150
 MAX_AUTOMATIC_ROUND_COUNT = 1000
