@@ -15,6 +15,7 @@ from fallowmere.checked_files import write_with_digest_file
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.meter import open_client_meter
+from fallowmere.client.meter_files import get_copy_directory
 from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.own_run import read_own_progress
 from fallowmere.client.predictions import check_predictions_path
@@ -70,7 +71,7 @@ async def _run_client(node: NodeConfig) -> None:
         _back_up_category_key(node)
         progress = _load_progress(node)
         # Its token bucket for connections fills while the tables are indexed.
-        meter = stack.enter_context(open_client_meter(directory, policy))
+        meter = stack.enter_context(open_client_meter(directory, policy, get_copy_directory(node)))
         indexer = stack.enter_context(BankIndexer(node.data_directory, run.schema, cache_directory))
         test_watcher = watch_bank_table(node.data_directory, TEST)
         create_trainer = partial(
