@@ -116,7 +116,7 @@ def _add_row_ids(
     schema = table.schema
     names = sorted(
         map(normalize_column_name, table.list_column_names()),
-        key=lambda name: (_rank_id_name(name), name),
+        key=lambda name: (rank_id_name(name), name),
     )
     if id_column == "":
         return keys, ""
@@ -125,7 +125,7 @@ def _add_row_ids(
             return keys + _hash_column(table, id_column)[mask], id_column
     excluded_names = set(map(normalize_column_name, (*schema.feature_columns, schema.label, schema.source)))
     best_keys, best_count, best_name = keys, len(keys) // 2, ""
-    for _, candidates in groupby((name for name in names if name not in excluded_names), _rank_id_name):
+    for _, candidates in groupby((name for name in names if name not in excluded_names), rank_id_name):
         for name in candidates:
             with suppress(ColumnError, DuplicateColumnError):
                 id_keys = keys + _hash_column(table, name)[mask]
@@ -138,7 +138,7 @@ def _add_row_ids(
     return best_keys, best_name
 
 
-def _rank_id_name(name: str) -> int:
+def rank_id_name(name: str) -> int:
     """Return 0 for the name of a transaction's id, 2 for that of a row's position, and otherwise 1."""
     return 0 if _ID_NAME.fullmatch(name) else 2 if _POSITION_NAME.fullmatch(name) else 1
 

@@ -14,7 +14,7 @@ import msgspec
 
 from fallowmere.data.cache import is_intact
 from fallowmere.data.index import BankIndex, CacheEntry, find_latest_index, list_entries
-from fallowmere.data.index_loader import OFFLINE_DIRECTORY_NAME, IndexLoader, open_offline_index
+from fallowmere.data.index_loader import IndexLoader
 from fallowmere.data.interruption import interrupt_on
 from fallowmere.data.schema import Schema
 from fallowmere.data.snapshot import TableChangedError
@@ -25,8 +25,6 @@ from fallowmere.events import log_event
 RETRY_SECONDS, MAX_RETRY_SECONDS = 60.0, 3600.0
 # Listing a table of thousands of files takes at most this share of the time.
 _MAX_LISTING_SHARE = 0.01
-
-__all__ = ["OFFLINE_DIRECTORY_NAME", "BankIndexer", "open_offline_index"]
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
