@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import numpy as np
@@ -32,7 +33,7 @@ from tests.monitoring.observations import (
     create_result,
 )
 from tests.support.bundles import create_run
-from tests.support.deployment import Deployment
+from tests.support.deployment import Deployment, run_command
 
 
 def assess_run(*arguments, **changes):
@@ -169,6 +170,64 @@ def test_banks_at_an_unused_aggregator_are_not_blamed():
 def test_bank_that_was_refused_since_its_last_contribution(age_seconds, expected_state):
     leader = create_leader({BANKS[0]: Participation.UNAVAILABLE}, round_seconds=2)
     assert assess_run(leader, refusal_ages={BANKS[0]: age_seconds}).banks[0].state == expected_state
+
+
+def test_refused_banks_are_not_called_missing_and_their_stall_does_not_end_by_itself():
+    leader = create_leader(dict.fromkeys(BANKS[:10], Participation.UNAVAILABLE), round_seconds=600)
+    overview = assess_run(leader, refusal_ages=dict.fromkeys(BANKS[:10], 300))
+    assert overview.progress.endswith("banks are refused")
+    assert "by itself" not in overview.explanation
+    assert overview.describe_absence() == "10 of 20 banks refused"
+    overview = assess_run(leader, refusal_ages=dict.fromkeys(BANKS[:3], 300))
+    assert overview.progress.endswith("too few banks")
+    assert overview.describe_absence() == "10 of 20 banks without work (3 refused, 7 missing)"
+
+
+def test_stall_after_revocations_names_them():
+    leader = create_leader(dict.fromkeys(BANKS[:9], Participation.UNAVAILABLE), round_seconds=600)
+    overview = assess_run(leader, revoked_names=frozenset(BANKS[:9]))
+    assert overview.progress.endswith("banks are revoked")
+    assert not overview.absent_banks
+
+
+@pytest.mark.parametrize("has_launcher", [False, True], ids=["stored", "live"])
+async def test_revoked_bank_is_listed_until_it_is_readmitted(local_run, has_launcher):
+    async def fetch_state():
+        with lock_directory(local_run) if has_launcher else nullcontext():
+            banks = create_overview(await fetch_observation(local_run)).banks
+        return next(bank.state for bank in banks if bank.name == "bank-a")
+
+    assert (await run_command("provision", "revoke", local_run, "bank-a", "--offline"))[0] == 0
+    assert await fetch_state() == "revoked"
+    assert (await run_command("provision", "rekey", local_run, "bank-a"))[0] == 0
+    assert await fetch_state() != "revoked"
+
+
+def test_revoked_bank_is_not_listed_as_finished():
+    banks = assess_run(round_count=40, revoked_names=frozenset(BANKS[:1])).banks
+    assert [bank.state for bank in banks[:2]] == ["revoked", "finished"]
+
+
+@pytest.mark.parametrize(
+    ("interval", "share", "expected_texts"),
+    [
+        ((0.01, 0.03), 1, ["is better than the previous", "+0.0100 to +0.0300", "delivers this run's"]),
+        ((-0.01, 0.03), 0, ["not clearly different", "delivers the previous model"]),
+        ((-0.03, -0.01), 0, ["is worse than", "delivers the previous model"]),
+        (None, 0, ["too few to compare", "delivers the previous model"]),
+    ],
+)
+def test_paired_comparison_with_the_previous_model_is_shown(interval, share, expected_texts):
+    figures = {"has_parent": 1, "share": share, "bank_count": 20, "min_fraud_count": 18}
+    if interval:
+        figures |= {"gain": sum(interval) / 2, "gain_low": interval[0], "gain_high": interval[1]}
+    metrics = {40: {f"evaluation_{name}": value for name, value in figures.items()}}
+    history = create_history(40, get_metrics=lambda number: metrics.get(number, {}))
+    quality = assess_run(round_count=40, history=history).quality
+    assert quality.selection.gain_interval == interval
+    assert all(text in quality.explanation for text in expected_texts)
+    history = create_history(41, get_metrics=lambda number: metrics.get(number, {}))
+    assert assess_run(create_leader(), history=history).quality.selection is None
 
 
 async def test_refusal_count_survives_an_aggregator_that_could_not_store_it(local_run):

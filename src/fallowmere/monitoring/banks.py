@@ -1,6 +1,5 @@
 """Each bank's state, budget share and refusals."""
 
-import math
 from enum import StrEnum
 
 import msgspec
@@ -14,8 +13,6 @@ from fallowmere.protocol.status import Participation
 # intervals at which a bank is selected on average.
 MIN_ABSENCE_SECONDS = 20.0
 MIN_ABSENCE_INTERVALS = 4
-# A refused client tries again within half this time.
-MAX_REFUSAL_AGE_SECONDS = 60.0
 
 
 class BankState(StrEnum):
@@ -33,6 +30,7 @@ class BankState(StrEnum):
     READY = "ready"
     FINISHED = "finished"
     NEVER_CONTRIBUTED = "never_contributed"
+    REVOKED = "revoked"
     STOPPED = "stopped"
     UNKNOWN = "unknown"
 
@@ -83,7 +81,7 @@ def list_banks(observation: Observation, run_state: RunState) -> list[BankRow]:
     refusals = sum_refusals(observation.refusals.values())
     max_absence_seconds = _compute_max_absence(observation)
     rows = []
-    for name in {*observation.run.banks, *history.merged_counts, *statuses}:
+    for name in observation.bank_names:
         usage_bytes = observation.bytes_by_bank.get(name, 0) if leader or observation.is_stored else None
         rows.append(
             BankRow(
@@ -110,27 +108,26 @@ def _compute_max_absence(observation: Observation) -> float:
 def _get_bank_state(
     observation: Observation, run_state: RunState, name: str, max_absence_seconds: float
 ) -> BankState:
-    rounds, last_round = observation.history.rounds, observation.history.last_merged_rounds.get(name)
+    if name in observation.revoked_names:
+        return BankState.REVOKED
+    last_round = observation.history.last_merged_rounds.get(name)
     if run_state is RunState.FINISHED:
         return BankState.NEVER_CONTRIBUTED if last_round is None else BankState.FINISHED
     if observation.leader is None:
         return BankState.STOPPED if run_state is RunState.STOPPED else BankState.UNKNOWN
+    if observation.is_refused(name):
+        return BankState.REFUSED
     status = observation.leader.banks.get(name)
     state = _STATES[status.state] if status else BankState.MISSING
     if state is BankState.LATE and run_state is RunState.STALLED:
         return BankState.MISSING
     if state not in (BankState.BUSY, BankState.MISSING):
         return state
-    absence_seconds = observation.seconds_since_commit
-    if rounds:
-        absence_seconds += rounds[-1].time - rounds[last_round or 0].time
-    if observation.refusal_ages.get(name, math.inf) < min(absence_seconds, MAX_REFUSAL_AGE_SECONDS):
-        return BankState.REFUSED
     if not observation.leader.live_aggregators or observation.unused_bank_counts:
         # The leader learns of a bank only through an aggregator that it uses.
         return BankState.UNKNOWN
     has_connected = last_round is not None or (status is not None and status.usage_bytes > 0)
-    is_overdue = min(absence_seconds, observation.uptime_seconds) > max_absence_seconds
+    is_overdue = min(observation.get_absence_seconds(name), observation.uptime_seconds) > max_absence_seconds
     if run_state is not RunState.STALLED and not is_overdue and has_connected:
         return state
     if name in observation.declined_banks:

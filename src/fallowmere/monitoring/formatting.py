@@ -2,6 +2,8 @@
 
 import time
 
+from fallowmere.intervals import CONFIDENCE, Interval
+
 
 def format_duration(seconds: float) -> str:
     """Return `seconds` in at most two units: "0.4 s", "42 s", "3 min 44 s", "2 h 5 min", "3 d 4 h"."""
@@ -26,3 +28,8 @@ def format_time(timestamp: float) -> str:
 def format_megabytes(byte_count: float) -> str:
     """Return `byte_count` in decimal megabytes."""
     return f"{round(byte_count / 1e6, 2 if byte_count < 1e7 else 1):,g} MB"
+
+
+def format_interval(interval: Interval, number_format: str) -> str:
+    """Return `interval` in words, with its bounds in `number_format`."""
+    return f"{CONFIDENCE:.0%} interval {interval[0]:{number_format}} to {interval[1]:{number_format}}"

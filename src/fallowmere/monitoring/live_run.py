@@ -15,6 +15,7 @@ from fallowmere.monitoring.history import History
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.servers import REQUEST_ERRORS, Monitor, ServerHealth, ServerReport
 from fallowmere.protocol.records import compute_record_digest
+from fallowmere.provisioning.bundles import read_revoked_names
 from fallowmere.replication.reports import get_majority
 from fallowmere.runs.migration import describe_record_differences
 from fallowmere.runs.spec import describe_spec_differences
@@ -95,6 +96,7 @@ class LiveRun:
             declined_banks={bank for report in reports for bank in report.declined_banks},
             budget_waits=dict(item for report in reports for item in report.budget_waits.items()),
             refusal_ages=refusal_ages,
+            revoked_names=read_revoked_names(self._monitor.operator.bundle_directory),
             answer_times=cache.answer_times,
             refusals=cache.refusals,
             bytes_by_bank=leader.usage_by_bank if leader else {},

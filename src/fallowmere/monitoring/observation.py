@@ -8,7 +8,7 @@ import msgspec
 from fallowmere.config import RunConfig
 from fallowmere.monitoring.history import History
 from fallowmere.monitoring.servers import ServerHealth
-from fallowmere.protocol.status import LeaderStatus, Phase
+from fallowmere.protocol.status import LeaderStatus, Participation, Phase
 from fallowmere.training.quality import BankQuality
 from fallowmere.transport.refusal_counts import RefusalsByPeer
 
@@ -43,6 +43,7 @@ class Observation:
         declined_banks: The connected banks that have no usable update for the open attempt.
         budget_waits: The seconds until each bank whose own meter is full has room again.
         refusal_ages: The seconds since a server last refused each member's certificate, release or settings.
+        revoked_names: The members that the operator has revoked and not readmitted.
         answer_times: When each server last answered this operator.
         refusals: The latest known counts of each aggregator.
         bytes_by_bank: Each bank's usage in the current window; if `is_stored`, in its fullest window.
@@ -64,6 +65,7 @@ class Observation:
     declined_banks: set[str] = field(default_factory=set)
     budget_waits: dict[str, float] = field(default_factory=dict)
     refusal_ages: dict[str, float] = field(default_factory=dict)
+    revoked_names: frozenset[str] = frozenset()
     answer_times: dict[str, float] = field(default_factory=dict)
     refusals: dict[str, RefusalsByPeer] = field(default_factory=dict)
     bytes_by_bank: dict[str, int] = field(default_factory=dict)
@@ -105,6 +107,22 @@ class Observation:
     def open_seconds(self) -> float:
         """`seconds_since_commit`, without the time in which none of the present coordinators ran."""
         return min(self.seconds_since_commit, self.uptime_seconds)
+
+    @property
+    def bank_names(self) -> set[str]:
+        """The configured banks, and those that joined later."""
+        return {*self.run.banks, *self.history.merged_counts, *(self.leader.banks if self.leader else ())}
+
+    def get_absence_seconds(self, bank: str) -> float:
+        """Return the time since the latest merged contribution of `bank`, or else since round 0."""
+        rounds, last_round = self.history.rounds, self.history.last_merged_rounds.get(bank, 0)
+        return self.seconds_since_commit + (rounds[-1].time - rounds[last_round].time if rounds else 0)
+
+    def is_refused(self, bank: str) -> bool:
+        """Return whether `bank` is unavailable, and was refused admission since its latest contribution."""
+        status = self.leader.banks.get(bank) if self.leader else None
+        is_unavailable = status is None or status.state in (Participation.UNAVAILABLE, Participation.OVERDUE)
+        return is_unavailable and self.refusal_ages.get(bank, math.inf) < self.get_absence_seconds(bank)
 
     @property
     def unused_bank_counts(self) -> dict[str, int]:

@@ -7,10 +7,10 @@ import msgspec
 
 from fallowmere.monitoring.banks import BankRow, BankState, list_banks
 from fallowmere.monitoring.forecast import estimate_remaining_seconds, get_round_limit
-from fallowmere.monitoring.formatting import format_duration
+from fallowmere.monitoring.formatting import format_duration, format_interval
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.progress import RunState, assess_progress
-from fallowmere.monitoring.quality import ModelQuality, Verdict, assess_quality, format_interval
+from fallowmere.monitoring.quality import ModelQuality, Verdict, assess_quality
 from fallowmere.monitoring.refusals import sum_refusals
 from fallowmere.monitoring.servers import ServerHealth
 from fallowmere.plurals import format_count
@@ -51,10 +51,15 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
 
     def describe_absence(self) -> str:
         """Return the words that introduce `absent_banks`."""
-        predicate = "never contributed" if self.state is RunState.FINISHED else "missing"
-        if any(bank.state in (BankState.AHEAD, BankState.DECLINED) for bank in self.banks):
-            predicate = "without work"
-        return f"{len(self.absent_banks):,} of {format_count(len(self.banks), 'bank')} {predicate}"
+        counts = Counter(bank.state for bank in self.banks if bank.is_absent)
+        predicate = "without work"
+        if len(counts) == 1 and not counts.keys() & {BankState.AHEAD, BankState.DECLINED}:
+            predicate = next(iter(counts)).label
+        elif len(counts) > 1:
+            predicate += (
+                f" ({', '.join(f'{counts[state]:,} {state.label}' for state in BankState if counts[state])})"
+            )
+        return f"{counts.total():,} of {format_count(len(self.banks), 'bank')} {predicate}"
 
     def describe_health(self, server: ServerHealth) -> str:
         """Return one word for `server`. It is `down` or `unhealthy` only if the run needs it."""

@@ -120,6 +120,8 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
             f"They are at round {observation.committed_rounds:,}, and refuse the aggregators that saw later "
             f"rounds. Restart those: {', '.join(names)}.",
         )
+    elif shortage and leader.live_aggregators and (excluded := _describe_excluded_banks(observation, leader)):
+        shortage = excluded
     elif shortage and observation.declined_banks:
         shortage = _add_declined_banks(shortage, observation, leader)
     elif not shortage:
@@ -190,6 +192,27 @@ def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> 
             f"{explanation} The leader does not use the aggregator of {counts}.",
         )
     return "too few banks", f"{explanation} It continues by itself once enough banks connect."
+
+
+def _describe_excluded_banks(observation: Observation, leader: LeaderStatus) -> tuple[str, str] | None:
+    """Return the cause and remedy if too few banks for a quorum are neither revoked nor refused."""
+    banks = observation.bank_names
+    revoked = banks & observation.revoked_names
+    refused = set(filter(observation.is_refused, banks - revoked))
+    if not (revoked or refused) or len(banks - revoked - refused) >= leader.quorum:
+        return None
+    explanation = (
+        f"Round {leader.round:,} needs {format_count(leader.quorum, 'bank')}, and the servers admit only "
+        f"{len(banks - revoked - refused):,} of {len(banks):,}. It does not continue until that changes."
+    )
+    if refused:
+        explanation += (
+            f" Refused for their certificate, release or settings: {len(refused):,}; "
+            "`fallowmere preflight` at such a bank names the remedy."
+        )
+    if revoked:
+        explanation += f" Revoked: {len(revoked):,}; `fallowmere provision rekey` readmits a bank."
+    return f"banks are {'refused' if refused else 'revoked'}", explanation
 
 
 def _add_declined_banks(

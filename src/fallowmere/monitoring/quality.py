@@ -4,7 +4,7 @@ from enum import StrEnum
 
 import msgspec
 
-from fallowmere.intervals import CONFIDENCE, Interval
+from fallowmere.monitoring.formatting import format_interval
 from fallowmere.monitoring.measurement import (
     PRECISION_METRIC,
     RECENT_ROUND_COUNT,
@@ -14,6 +14,7 @@ from fallowmere.monitoring.measurement import (
     measure_banks,
 )
 from fallowmere.monitoring.observation import Observation
+from fallowmere.monitoring.selection import Selection, describe_selection, find_selection
 from fallowmere.plurals import format_count
 from fallowmere.protocol.settings import CONVERGED_METRIC
 from fallowmere.training.quality import BankQuality, summarize_quality
@@ -43,6 +44,7 @@ class ModelQuality(msgspec.Struct, frozen=True):
     conclusion: str
     explanation: str
     measurement: Measurement | None = None
+    selection: Selection | None = None
 
 
 _BASIS_DESCRIPTIONS = {
@@ -81,12 +83,9 @@ def assess_quality(observation: Observation) -> ModelQuality:
         sentences.append(_describe_measurement(measurement))
         if not lack_of_evidence and observation.result and observation.result.banks:
             sentences.append(_describe_spread(observation.result.banks, measurement.basis))
-    return ModelQuality(verdict, conclusion, " ".join(filter(None, sentences)), measurement)
-
-
-def format_interval(interval: Interval, number_format: str) -> str:
-    """Return `interval` in words, with its bounds in `number_format`."""
-    return f"{CONFIDENCE:.0%} interval {interval[0]:{number_format}} to {interval[1]:{number_format}}"
+    if selection := find_selection(observation.history):
+        sentences.append(describe_selection(selection))
+    return ModelQuality(verdict, conclusion, " ".join(filter(None, sentences)), measurement, selection)
 
 
 def _describe_measurement(measurement: Measurement) -> str:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from fallowmere.config import RunConfig, load_run
+from fallowmere.config import OPERATOR_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.events import read_events
 from fallowmere.files import is_directory_locked
@@ -16,6 +16,8 @@ from fallowmere.monitoring.observation import Observation, RunResult
 from fallowmere.monitoring.servers import ServerHealth
 from fallowmere.plurals import format_count
 from fallowmere.protocol.window import SlidingWindow
+from fallowmere.provisioning.bundles import read_revoked_names
+from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
 from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.run_layout import RunLayout
@@ -50,7 +52,12 @@ class StoredRun:
         rounds, launch_time = self._observation.history.rounds, times[0]
         has_committed = bool(rounds) and rounds[-1].time > launch_time
         has_launcher = is_directory_locked(layout.path)
-        return replace(self._observation, time=now, is_launching=has_launcher and not has_committed)
+        return replace(
+            self._observation,
+            time=now,
+            is_launching=has_launcher and not has_committed,
+            revoked_names=read_revoked_names(get_bundle_directory(layout.path, OPERATOR_NAME)),
+        )
 
 
 def _read_directory(layout: RunLayout) -> Observation:
