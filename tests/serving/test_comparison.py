@@ -53,6 +53,39 @@ def test_equally_good_models_are_rarely_told_apart(monkeypatch):
     assert sum(compare_scores(*trial, 0.01).best_model is not None for trial in trials) <= 16
 
 
+@pytest.mark.parametrize(("fraud_count", "legitimate_count"), [(MIN_CLASS_ROW_COUNT, 1000), (300, 6000)])
+def test_shuffled_labels_rarely_give_a_better_model(monkeypatch, fraud_count, legitimate_count):
+    monkeypatch.setattr(paired_bootstrap, "REPLICATE_COUNT", 200)
+    rng = np.random.default_rng(4)
+    labels, scores = draw_scores(rng, fraud_count, legitimate_count, a=2.5, b=1.0)
+    assert (
+        sum(compare_scores(rng.permutation(labels), scores, 0.01).best_model is not None for _ in range(200))
+        <= 16
+    )
+
+
+@pytest.mark.parametrize("noise", [1e-4, 1e-3])
+def test_rounding_errors_make_no_model_better(monkeypatch, noise):
+    monkeypatch.setattr(paired_bootstrap, "REPLICATE_COUNT", 200)
+    rng = np.random.default_rng(5)
+    for _ in range(15):
+        labels, scores = draw_scores(rng, 400, 20_000, exact=2.5)
+        scores["rounded"] = scores["exact"] + noise * rng.standard_normal(len(labels))
+        (pair,) = compare_scores(labels, scores, 0.01).pairs
+        assert pair.verdict is Verdict.EQUIVALENT
+
+
+def test_one_exchanged_pair_of_rows_gives_intervals_that_reach_zero():
+    labels, scores = draw_scores(np.random.default_rng(6), 3000, 50_000, exact=2.5)
+    first_unflagged = np.flatnonzero(~labels)[np.argsort(-scores["exact"][~labels])[500]]
+    scores["exact"][0] = np.nextafter(scores["exact"][first_unflagged], np.inf)
+    scores["exchanged"] = scores["exact"].copy()
+    scores["exchanged"][[0, first_unflagged]] = scores["exact"][[first_unflagged, 0]]
+    (pair,) = compare_scores(labels, scores, 0.01).pairs
+    for difference in (pair.average_precision, pair.recall):
+        assert difference.interval[0] <= 0 < difference.value
+
+
 def test_conclusion_names_each_verdict():
     rng = np.random.default_rng(2)
     labels, scores = draw_scores(rng, 80, 4000, weak=0.5, strong=2.6, close=2.35)

@@ -8,15 +8,17 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from fallowmere.intervals import CONFIDENCE
 from fallowmere.plurals import format_count
 from fallowmere.serving.paired_bootstrap import Labels, Scores, compute_metrics, resample_differences
 from fallowmere.training.quality import has_both_classes
 
-CONFIDENCE = 0.95
 # With fewer rows of either class, the bootstrap's intervals are too narrow (journal/evaluate.md).
 MIN_CLASS_ROW_COUNT = 20
 # Two models are equivalent if their difference is within this fraction of the better average precision.
 EQUIVALENCE_MARGIN = 0.05
+# A smaller fraction is no gain, however certain it is. Rounding of the scores can cause it.
+MIN_GAIN = 0.001
 CALIBRATION_BIN_EDGES = (0.0, 0.001, 0.01, 0.1, 0.5, 1.0)
 
 
@@ -162,7 +164,7 @@ def _compare_pair(
         )
         lows, highs = np.quantile(samples, [error_rate / 2, 1 - error_rate / 2], axis=0).tolist()
         intervals = list(zip(lows, highs, strict=True))
-        if lows[0] > 0:
+        if lows[0] > MIN_GAIN * first_metrics[0]:
             verdict = Verdict.BETTER
         elif max(-lows[0], highs[0]) <= EQUIVALENCE_MARGIN * first_metrics[0]:
             verdict = Verdict.EQUIVALENT
