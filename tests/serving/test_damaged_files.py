@@ -20,9 +20,12 @@ from fallowmere.data.index_loader import open_offline_index
 from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model, load_export, read_export
 from fallowmere.serving.onnx_file import read_onnx_model
+from fallowmere.training.server import ServerTrainer
+from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.tensor_files import read_tensor_file
 from tests.serving.test_export import create_random_model
 from tests.support.damage import flip_bit, iterate_damaged_copies
+from tests.support.tables import SCHEMA
 
 
 @pytest.fixture
@@ -97,6 +100,12 @@ def test_export_without_a_digest_is_refused_if_it_holds_nan(export_directory):
     save_file(tensors, path, metadata | {"format_version": "3"})
     with pytest.raises(DamagedFileError, match="NaN"):
         load_export(path)
+
+
+def test_damaged_warm_start_is_refused(export_directory):
+    flip_bit(path := export_directory / "model.safetensors", path.stat().st_size // 8 * 4)
+    with pytest.raises(InputError, match=f"{path} is damaged"):
+        ServerTrainer(TrainingSettings(warm_start=str(path)), SCHEMA).create_initial_round()
 
 
 def test_damaged_onnx_file_is_named(export_directory):

@@ -38,13 +38,14 @@ def predict_table(
         raise InputError(
             f"the key columns {list(key_names)} must differ from each other and from {SCORE_COLUMN!r}"
         )
-    return read_complete_table(watch_table(table_path), partial(_write_scores, model, output_path, key_names))
+    write_scores = partial(_write_scores, model, Scorer(model), output_path, key_names)
+    return read_complete_table(watch_table(table_path), write_scores)
 
 
 def _write_scores(
-    model: SharedModel, output_path: Path, key_names: Sequence[str], table: TableSnapshot
+    model: SharedModel, scorer: Scorer, output_path: Path, key_names: Sequence[str], table: TableSnapshot
 ) -> PredictionReport:
-    schema, scorer = model.header.schema, Scorer(model)
+    schema = model.header.schema
     column_names = list(dict.fromkeys([*schema.feature_columns, *key_names]))
     first_batch = next(read_batches(table, column_names, schema=schema), None) if key_names else None
     key_fields = [
