@@ -29,6 +29,7 @@ async def run_phases(deployment: Deployment, seconds: float, seed: int) -> None:
     """Inject faults for at least `seconds`, revoke members, and let the run end without faults."""
     injector, recorder = FaultInjector(deployment, seed), deployment.recorder
     await probe_running_servers(deployment, await injector.wait_for_recovery(round_count=4))
+    await injector.force_budget_refusal()
     await injector.inject_faults(seconds)
     await injector.force_skipped_round()
     await injector.revoke_bank_unknown_to_aggregators()

@@ -38,6 +38,7 @@ class Deployment:
         damaged_replicas: Those whose disk was wiped, rolled back or corrupted since all were last serving.
         forces_skipped_round: Tells the scripted banks to make the open round unusable.
         forces_plain_uploads: Tells the scripted banks to answer each assignment with one new, valid payload.
+        flooding_bank: The scripted bank that answers each assignment by using up its budget.
         probe_bank: A bank that only provokes refusals.
     """
 
@@ -60,6 +61,7 @@ class Deployment:
         self.damaged_replicas: set[str] = set()
         self.forces_skipped_round = False
         self.forces_plain_uploads = False
+        self.flooding_bank: str | None = None
         self.unrevoked_replicas = list(COORDINATORS)
 
     async def provision(self, training: dict[str, str]) -> None:

@@ -63,6 +63,17 @@ class FaultInjector:
             await self.wait_for_recovery(round_count=0)
             await self._run_fault(self.corrupt_blobs, name)
 
+    async def force_budget_refusal(self) -> None:
+        """Let a scripted bank use up its budget in a round that lacks its quorum, so that the base stays."""
+        deployment = self._deployment
+        deployment.flooding_bank = deployment.scripted_banks[0]
+        with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
+            await self.wait_until(
+                lambda: any(event.get("reason") == "budget_exceeded" for event in deployment.recorder.events),
+                "the refusal budget_exceeded",
+            )
+        deployment.flooding_bank = None
+
     async def force_skipped_round(self) -> None:
         """Leave two rounds to one real client and to scripted banks that report tiny norms.
 
@@ -344,6 +355,8 @@ class FaultInjector:
             if damage_disk:
                 self._deployment.damaged_replicas |= {damaged_name} & set(COORDINATORS)
                 await asyncio.to_thread(damage_disk, self._deployment.get_state_directory(damaged_name))
+                # A bank's copy of its meter would otherwise hide an error of the ledger.
+                shutil.rmtree(self._deployment.bundles_directory / damaged_name / "usage", ignore_errors=True)
                 self._deployment.recorder.add_event("disk_loss", node=damaged_name)
         await asyncio.sleep(self._rng.uniform(0, 2))
         async with self._restart_lock:

@@ -110,6 +110,8 @@ class ScriptedBank:
     async def _answer_assignment(self, socket: _Socket, offer: dict, view) -> None:
         async with self._trainer_lock:
             payload, _ = await asyncio.to_thread(self._trainer.train_on_view, view, None, offer["attempt"])
+        if self._deployment.flooding_bank == self._name:
+            return await _exhaust_budget(socket, offer, payload)
         if self._deployment.forces_skipped_round:
             if offer["attempt"] > ROUNDS["staleness_limit"] and not self._has_offered_stale_payload:
                 # The refusal uses up the grant, so the bank does this only once.
@@ -172,6 +174,25 @@ class ScriptedBank:
                     # An aggregator that reads a whole budget at once closes the connection without an answer.
                     await asyncio.sleep(0.03)
         return await upload(payload)
+
+
+async def _exhaust_budget(socket: _Socket, offer: dict, payload: bytes) -> None:
+    """Offer `payload` without a grant, until the refusal has another reason than that.
+
+    Half of the payload follows each refusal. So the budget gets too small for an offer before it is exceeded,
+    at which the aggregator would close the connection without an answer.
+    """
+    offer = offer | {"grant": 0, "digest": blake3(payload).hexdigest(), "size": len(payload)}
+    await _send_message(socket, "Offer", *offer.values())
+    while (frame := await socket.receive(timeout=10)).type is aiohttp.WSMsgType.BINARY:
+        match msgspec.msgpack.decode(frame.data):
+            case ["Refused", "invalid_grant", *_]:
+                await _send_message(socket, "Chunk", payload[: len(payload) // 2], True)
+                await _send_message(socket, "Offer", *offer.values())
+            case ["Refused", *_]:
+                break
+    # The notices that were skipped may have had parts of a view.
+    await socket.close()
 
 
 async def _force_skipped_round(socket: _Socket, offer: dict, payload: bytes, segment_count: int) -> None:
