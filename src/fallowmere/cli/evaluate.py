@@ -9,11 +9,13 @@ from fallowmere.cli._options import EXISTING_DIRECTORY, EXISTING_PATH, OUTPUT_FI
 from fallowmere.cli._tables import escape_text, format_json, format_table
 from fallowmere.data.output_paths import check_output_path
 from fallowmere.data.reader import SCORE_COLUMN
+from fallowmere.data.snapshot import take_snapshot
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.comparison import Comparison, Difference, compare_scores
 from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
 from fallowmere.serving.export import list_export_files, read_export
+from fallowmere.serving.own_scores import read_own_scores
 from fallowmere.serving.paired_bootstrap import Scores
 from fallowmere.training.blobs import SharedModel
 
@@ -32,10 +34,16 @@ from fallowmere.training.blobs import SharedModel
     "score_paths",
     type=EXISTING_PATH,
     multiple=True,
-    help="A Parquet or CSV file with the scores of another model, in row order. May be repeated.",
+    help="A Parquet or CSV file with the scores of another model. May be repeated.",
 )
 @click.option(
     "--score-column", default=SCORE_COLUMN, show_default=True, help="The column to read in --scores."
+)
+@click.option(
+    "--key",
+    "key_name",
+    metavar="COLUMN",
+    help="Join --scores with the rows on this column. Default: an id that both have, or else their order.",
 )
 @click.option(
     "--false-positive-rate",
@@ -57,6 +65,7 @@ def command(
     table_path: Path | None,
     score_paths: Sequence[Path],
     score_column: str,
+    key_name: str | None,
     false_positive_rate: float,
     held_out_path: Path | None,
     as_json: bool,
@@ -85,10 +94,12 @@ def command(
         rows = select_held_out_rows(bank_directory, list(models.values()), id_columns)
     else:
         assert table_path is not None
-        rows = EvaluationRows(table_path, schemas[0])
+        rows = EvaluationRows(take_snapshot(table_path), schemas[0])
     labels = rows.read_labels(schemas[0].label)
     scores: dict[str, Scores] = {str(path): rows.compute_scores(model) for path, model in models.items()}
-    scores |= {str(path): rows.read_scores(path, score_column, len(labels)) for path in score_paths}
+    scores |= {
+        str(path): read_own_scores(rows, len(labels), path, score_column, key_name) for path in score_paths
+    }
     if held_out_path:
         row_count = rows.write_rows(held_out_path)
         click.echo(f"Wrote {format_count(row_count, 'held-out row')} to {held_out_path}", err=True)

@@ -8,62 +8,50 @@ import numpy as np
 import pyarrow as pa
 
 from fallowmere.bilevel.problem import Vector
-from fallowmere.data.columns import ColumnError, convert_labels, convert_precise_numbers
+from fallowmere.data.columns import convert_labels
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.layout import VALIDATION, require_table
 from fallowmere.data.output_paths import check_outside_tables
 from fallowmere.data.reader import write_batches
 from fallowmere.data.schema import Schema
+from fallowmere.data.snapshot import TableSnapshot, take_snapshot
 from fallowmere.data.tables import Batch, list_column_names, read_batches
 from fallowmere.errors import InputError
-from fallowmere.plurals import format_count
-from fallowmere.serving.paired_bootstrap import Labels, Scores
+from fallowmere.serving.paired_bootstrap import Labels
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
 
 
 @dataclass(frozen=True)
 class EvaluationRows:
-    """The rows of the table `path` for which `mask` is true, or all of them."""
+    """The rows of the `table` for which `mask` is true, or all of them."""
 
-    path: Path
+    table: TableSnapshot
     schema: Schema
     mask: Labels | None = None
 
+    @property
+    def path(self) -> Path:
+        """The file or directory of the table."""
+        return self.table.path
+
     def read_labels(self, column_name: str) -> Labels:
         """Return whether each row is a fraud."""
-        parts = (convert_labels(batch, column_name) > 0 for batch in self._read_batches([column_name]))
+        parts = (convert_labels(batch, column_name) > 0 for batch in self.read_batches([column_name]))
         return np.concatenate([np.empty(0, bool), *parts])
 
     def compute_scores(self, model: SharedModel) -> Vector:
         """Return the scores that `fallowmere predict` gives to the rows."""
         schema = model.header.schema
-        parts = map(Scorer(model).score_batch, self._read_batches(schema.feature_columns, schema=schema))
+        parts = map(Scorer(model).score_batch, self.read_batches(schema.feature_columns, schema=schema))
         return np.concatenate([np.empty(0, np.float32), *parts])
-
-    def read_scores(self, scores_path: Path, column_name: str, row_count: int) -> Scores:
-        """Return a bank's own scores. The file has one for each of the `row_count` rows, or of the table."""
-        parts = [np.empty(0, np.float64)]
-        for batch in read_batches(scores_path, [column_name]):
-            parts.append(convert_precise_numbers(batch, column_name))
-            if not (is_finite := np.isfinite(parts[-1])).all():
-                raise ColumnError(batch, column_name, int(is_finite.argmin()), "a finite score")
-        scores = np.concatenate(parts)
-        if self.mask is not None and len(scores) == len(self.mask):
-            return scores[self.mask]
-        if len(scores) != row_count:
-            expected = f"{row_count} (one for each row of {self.path})"
-            if self.mask is not None:
-                expected = f"{row_count} (the held-out rows) or {len(self.mask)} (all rows of {self.path})"
-            raise InputError(f"{scores_path} has {format_count(len(scores), 'score')}, expected {expected}")
-        return scores
 
     def write_rows(self, output_path: Path) -> int:
         """Write the rows with all their columns, and return their number."""
         if output_path.resolve().is_relative_to(self.path.parent.resolve()):
             raise InputError(f"{output_path} must be outside the bank's directory {self.path.parent}")
         check_outside_tables(output_path, self.path.parent)
-        batches = self._read_batches((), list_column_names(self.path, self.schema))
+        batches = self.read_batches((), list_column_names(self.table, self.schema))
         tables = [pa.Table.from_batches([batch.columns]) for batch in batches]
         if not tables:
             raise InputError(f"no row of {self.path} is held out")
@@ -74,11 +62,12 @@ class EvaluationRows:
         except pa.ArrowException as error:
             raise InputError(f"cannot write the rows of {self.path} to {output_path}: {error}") from error
 
-    def _read_batches(
+    def read_batches(
         self, column_names: Sequence[str], optional_names: Sequence[str] = (), schema: Schema | None = None
     ) -> Iterator[Batch]:
+        """Yield these columns of the rows, in nonempty batches."""
         offset = 0
-        for batch in read_batches(self.path, column_names, optional_names, schema or self.schema):
+        for batch in read_batches(self.table, column_names, optional_names, schema or self.schema):
             start, offset = offset, offset + len(batch.columns)
             selected = (
                 batch if self.mask is None else batch.take_rows(np.flatnonzero(self.mask[start:offset]))
@@ -91,10 +80,11 @@ def select_held_out_rows(
     bank_directory: Path, models: Sequence[SharedModel], id_columns: Sequence[str | None]
 ) -> EvaluationRows:
     """Return the rows of a bank's validation table that the training of each of `models` holds out."""
-    path = require_table(bank_directory, VALIDATION)
+    table = take_snapshot(require_table(bank_directory, VALIDATION))
     splits = {
         (model.header.schema, model.scaling.split_version, id_column)
         for model, id_column in zip(models, id_columns, strict=True)
     }
-    masks = [find_held_out_rows(path, *split) for split in splits]
-    return EvaluationRows(path, models[0].header.schema, np.logical_and.reduce(masks))
+    masks = [find_held_out_rows(table.path, *split) for split in splits]
+    table.verify()
+    return EvaluationRows(table, models[0].header.schema, np.logical_and.reduce(masks))
