@@ -8,6 +8,7 @@ import click
 from fallowmere.cli._models import ModelLocation, add_location_options, load_model
 from fallowmere.cli._options import OUTPUT_DIRECTORY
 from fallowmere.serving.export import export_model
+from fallowmere.serving.fraud_rates import describe_fraud_rates
 
 
 @click.command("export")
@@ -34,3 +35,5 @@ def command(output_directory: Path, **location: Any) -> None:
     click.echo(f"Exported round {model.header.round} with {head}:")
     for path in paths:
         click.echo(f"  {path}")
+    if bank is not None:
+        click.echo("\n".join(describe_fraud_rates(model, bank)))
