@@ -14,7 +14,7 @@ from fallowmere.data.columns import ColumnError, convert_numbers, convert_precis
 from fallowmere.data.held_out import rank_id_name
 from fallowmere.data.schema import Schema, normalize_column_name
 from fallowmere.data.snapshot import TableSnapshot, take_snapshot
-from fallowmere.data.tables import Batch, DuplicateColumnError, list_column_names, read_batches
+from fallowmere.data.tables import Batch, DuplicateColumnError, TableFile, list_column_names, read_batches
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.evaluate import EvaluationRows
@@ -133,12 +133,11 @@ class _Pairing:
         return positions
 
     def _list_shared_names(self, score_name: str) -> list[str]:
-        schema = self.rows.schema
-        names = set(map(normalize_column_name, list_column_names(self.rows.table, schema)))
+        files = (TableFile(self.scores, path, [score_name]) for path, *_ in self.scores.files)
+        names = {normalize_column_name(name) for file in files for name in file.available_names}
         names.discard(normalize_column_name(score_name))
-        return [
-            name for name in list_column_names(self.scores, schema) if normalize_column_name(name) in names
-        ]
+        row_names = list_column_names(self.rows.table, self.rows.schema)
+        return [name for name in row_names if normalize_column_name(name) in names]
 
     def _read_column(self, name: str, is_masked: bool = True) -> tuple[pa.Array, pa.Array]:
         """Return the column `name` of the rows and of the scores, in a form that no file format changes."""
