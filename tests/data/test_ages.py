@@ -71,3 +71,11 @@ def test_milliseconds_are_refused(tmp_path):
         read_ages(tmp_path, pa.array([1000 * START] * 60))
     findings = check_bank(tmp_path / "bank", TIMED_SCHEMA)[0].findings
     assert [(finding.severity, finding.column) for finding in findings] == [("error", "booked_at")]
+
+
+@pytest.mark.parametrize("first_day", [45_352, 20_240_301])
+def test_day_numbers_are_refused(tmp_path, first_day):
+    with pytest.raises(InputError, match=f"'booked_at': as seconds, the values from {first_day} to"):
+        read_ages(tmp_path, first_day + np.arange(60) // 2)
+    assert "less than a day" in check_bank(tmp_path / "bank", TIMED_SCHEMA)[0].findings[0].message
+    assert read_ages(tmp_path, first_day + np.arange(60) * SECONDS_PER_DAY)[0].max() == 59

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fallowmere.data.ages import compute_age_days, convert_times, find_newest_time
+from fallowmere.data.ages import compute_age_days, convert_times, read_newest_time
 from fallowmere.data.cache import Extent, Footer, append_footer
 from fallowmere.data.chunks import Chunk, ChunkedTable, select_chunks
 from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories, hash_spellings
@@ -215,7 +215,7 @@ class CacheBuilder:
     def _find_newest_time(self, name: str) -> float:
         """A provisional cache reads the whole column too, because a table is usually sorted by it."""
         batches = self._table.read_chunks(self._table.chunks, [name])
-        return find_newest_time(convert_times(batch, name) for _, batch in batches)
+        return read_newest_time((batch for _, batch in batches), name)
 
     def _apply_declared_counts(self, row_counts: Vector) -> Vector:
         """Scale each class to the row count that the footer of a down-sampled table declares."""

@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
-from fallowmere.data.ages import convert_times
+from fallowmere.data.ages import convert_times, read_newest_time
 from fallowmere.data.columns import (
     ColumnError,
     convert_labels,
@@ -164,6 +164,10 @@ class _TableChecker:
                 self._check_batch(batch)
                 if self.is_valid:
                     self._reservoir.add_batch(batch)
+            if self._time_name and self.is_valid:
+                read_newest_time(
+                    read_batches(self._path, [self._time_name], schema=self._schema), self._time_name
+                )
         except InputError as error:
             self._report.findings.append(Finding("error", str(self._path), str(error)))
         for name, bitmap in self._bitmaps.items():
