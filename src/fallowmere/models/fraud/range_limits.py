@@ -75,7 +75,8 @@ def _find_limit(values: Vector, fraud_values: Vector) -> float | None:
     middle, inner, outer, end = np.quantile(values, [0.5, 0.8, 0.99, 0.999])
     # A column of few values, such as a month, can have its largest one in a fifth of the rows.
     unit = max(outer - inner, (outer - middle) / 3)
-    if end - outer > MAX_TAIL_RATIO * unit or end == values.min():
+    # A number such as 20250301 can jump between the two highest quantiles.
+    if min(end - outer, values.max() - end) > MAX_TAIL_RATIO * unit or end == values.min():
         return None
     all_values = np.concatenate([values, fraud_values])
     limit = float(all_values[all_values <= end + OUTLIER_DISTANCE * unit].max())
