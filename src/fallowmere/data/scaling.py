@@ -63,7 +63,8 @@ ENCODING_VERSION = "encoding_version"
 EXACT_CODES = "exact_codes"
 VERSION_ONE_SPELLINGS = "version_one_spellings"
 FITTED_HELD_OUT_ROWS = "fitted_held_out_rows"
-SPLIT_VERSION = 3
+SPLIT_BY_FEATURES = "split_by_features"
+FEATURE_SPLIT_VERSION, SPLIT_VERSION = 2, 3
 _UPGRADED_VERSION = 1
 
 _OPTIONAL_ARRAYS = (
@@ -74,6 +75,7 @@ _OPTIONAL_ARRAYS = (
     ENCODING_VERSION,
     VERSION_ONE_SPELLINGS,
     FITTED_HELD_OUT_ROWS,
+    SPLIT_BY_FEATURES,
 )
 _BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
@@ -132,6 +134,7 @@ class Scaling:
             `null_codes`. None in the scaling of an earlier release, and [1] after `upgrade_scaling`.
         version_one_spellings: [1] if categories have `Spelling.VERSION_ONE`.
         fitted_held_out_rows: [1] if the model descends from a baseline of format version 1, with its split.
+        split_by_features: [1] if the model descends from one whose schema had no `id`, and its own has one.
     """
 
     center: NDArray[np.float32]
@@ -150,11 +153,12 @@ class Scaling:
     version_one_spellings: NDArray[np.float32] | None = None
     common_codes: NDArray[np.float32] | None = None
     fitted_held_out_rows: NDArray[np.float32] | None = None
+    split_by_features: NDArray[np.float32] | None = None
 
     @property
     def spelling(self) -> Spelling:
         """The spelling in which the model has learned its categories and sources."""
-        return Spelling(self.split_version) if self.version_one_spellings is None else Spelling.VERSION_ONE
+        return Spelling(self.encoding_number) if self.version_one_spellings is None else Spelling.VERSION_ONE
 
     @property
     def is_upgraded(self) -> bool:
@@ -171,9 +175,15 @@ class Scaling:
         return replace(self, version_one_spellings=np.ones(1, np.float32))
 
     @property
+    def encoding_number(self) -> int:
+        """`encoding_version`, or 1 for the scaling of an earlier release."""
+        return 1 if self.encoding_version is None else int(self.encoding_version[0])
+
+    @property
     def split_version(self) -> int:
         """The version of `fallowmere.data.held_out.find_held_out_rows` under which the model is trained."""
-        return 1 if self.encoding_version is None else int(self.encoding_version[0])
+        is_inherited = self.split_by_features is not None and self.encoding_number == SPLIT_VERSION
+        return FEATURE_SPLIT_VERSION if is_inherited else self.encoding_number
 
     def get_category_hashes(self, records: Records) -> NDArray[np.uint32]:
         """Return the hash of each category of `records`, in the spelling that the model reads."""
