@@ -156,10 +156,10 @@ class TableFile:
             *in_file,
             *(key for key in partition if normalize_column_name(key) not in normalized_names),
         ]
-        self.stored_names = {name: match for name in names if (match := _match_column(path, name, available))}
+        self.stored_names = {name: match for name in names if (match := match_column(path, name, available))}
         if missing := [name for name in column_names if name not in self.stored_names]:
             raise InputError(f"{path} lacks the columns {missing}; it has {available}")
-        self._id_name = _match_column(path, schema.id, in_file) if schema and schema.id else None
+        self._id_name = match_column(path, schema.id, in_file) if schema and schema.id else None
         if self._id_name and isinstance(self.reader, ParquetFile) and self.reader.has_nulls(self._id_name):
             raise InputError(f"{path}, column {self._id_name!r}: {NULL_ID_MESSAGE}")
         self._feature_names = schema.feature_columns if schema else names
@@ -292,7 +292,7 @@ def _read_columns(
         for stored_columns, row_numbers in batches:
             check_interruption()
             columns = {
-                name: _replace_view(stored_columns[stored_names[name]])
+                name: replace_view(stored_columns[stored_names[name]])
                 if stored_names[name] in in_file
                 else pa.repeat(partition[stored_names[name]], len(row_numbers))
                 for name in names
@@ -326,7 +326,8 @@ def _translate_errors(path: Path, encoding: str | None) -> Iterator[None]:
         raise InputError(f"cannot read {path}: {error}") from error
 
 
-def _match_column(path: Path, name: str, available: Sequence[str]) -> str | None:
+def match_column(path: Path, name: str, available: Sequence[str]) -> str | None:
+    """Return the spelling of the column `name` among those `available` in `path`, if it is there."""
     matches = [stored for stored in available if stored == name] or [
         stored for stored in available if normalize_column_name(stored) == normalize_column_name(name)
     ]
@@ -335,7 +336,7 @@ def _match_column(path: Path, name: str, available: Sequence[str]) -> str | None
     return matches[0] if matches else None
 
 
-def _replace_view(column: pa.Array) -> pa.Array:
+def replace_view(column: pa.Array) -> pa.Array:
     """Return `column` without a view type, for which Arrow lacks kernels."""
     if pa.types.is_string_view(column.type):
         return column.cast(pa.string())
