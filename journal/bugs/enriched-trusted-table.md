@@ -1,0 +1,31 @@
+# An enriched trusted table multiplied the scores
+
+**Symptom.** A trusted table with 38% frauds beside a training table with 3% gave scores 7.6 times too high, silently.
+
+**Cause.** Calibration took the trusted rows for a uniform sample, and so did the votes on the consortium's share of missed frauds.
+
+**Options.** An error above some ratio of the two rates would also refuse a bank whose labels miss most frauds, and small tables by chance. The
+features tell the two apart: enrichment raises the trusted rows' mean score, and missed labels do not. `models/base_rate.py` compares three
+hypotheses: a representative table, one that was selected by its features, and an enriched one. In the last case the bank keeps its prior rate and
+does not vote. Nothing is refused.
+
+**Results.** Three banks, 3,000 trusted rows, seeds 100 to 102. The ratio is predicted over actual frauds.
+
+| Trusted table | Ratio |
+| --- | --- |
+| 20 times the frauds | 1.04-1.17 |
+| The same with nearly useless features | 0.65-0.94 |
+| 4 times the frauds | 1.04-1.16 |
+| Representative, and the training labels miss three of four frauds | 0.89-1.04 |
+| Only large amounts | 0.99-1.09, and AP 0.224; bf1bf5d had 1.16-2.12 and 0.163 |
+
+**What went wrong.** Under a prior deviation of 0.7 on the rate, a fourfold enrichment passed for missed labels (ratio 3.1). The first version also
+trusted the model's rate without limit. In a run that had taken 99% of the labels for false, an honest table then looked enriched, and the ratio was
+0.01. The test now assumes that at least half of the fraud labels are right.
+
+**Cost.** A bank with an enriched table gets no correction for the frauds that its labels miss. An enrichment below a factor of about 3 can go unnoticed.
+
+**Intervals.** `estimate_rate_interval` gives the 95% credible interval that `export` prints, under a wide prior, because the scores have already
+used the trusted rows. It covers over 90% of simulated banks with 100 and with 5,000 trusted rows. That test assumes a right ranking.
+
+**Test.** `tests/models/test_base_rate.py`. Both enriched consortia fail without the fix. At most 5% of representative tables of 5 to 3,000 rows count as enriched.
