@@ -14,8 +14,8 @@ precisions of 0.125 and 0.053 gave an interval of -0.006 to +0.157 for their dif
 | A paired bootstrap over rows | Right, but 2,000 replicates of a table with millions of rows are billions of row visits. |
 | The same over cells of rows with equal label and ranks | Chosen. Poisson weights add, so one draw serves a cell. |
 
-Up to 200 frauds, the cells are exact. Beyond that, the ranks are coarsened and the interval is shifted to the exact difference. A
-comparison of two models on 5M rows with 50,000 frauds took 17 s on one busy core. A test compares the result with a bootstrap over rows.
+The cells are exact. Beyond 200 frauds, the resampling of average precision is replaced by its linearization. Coarse ranks were used
+there first, and [gave intervals of width 0](bugs/verdicts-without-intervals.md). A test compares the result with a bootstrap over rows.
 
 How often two equally good models were declared different, at a nominal 5% (600 trials each, 2% fraud, normal scores with
 correlation 0.64, 400 replicates; the standard error is about 1 point):
