@@ -107,7 +107,7 @@ def build_onnx_model(
         metadata = {**metadata, HASHES: json.dumps(known_hashes.tolist())}
         if scaling.vocabulary.prefers_current_spelling:
             metadata = {**metadata, PREFERS_CURRENT_SPELLING: "1"}
-    helper.set_model_props(model, {**metadata, ENCODING_VERSION: str(scaling.split_version)})
+    helper.set_model_props(model, {**metadata, ENCODING_VERSION: str(scaling.encoding_number)})
     return model
 
 
