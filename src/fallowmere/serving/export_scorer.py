@@ -1,0 +1,76 @@
+"""Scores rows in memory with an export, and follows that export when it is replaced."""
+
+import logging
+import os
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from fallowmere.bilevel.problem import Vector
+from fallowmere.errors import InputError
+from fallowmere.serving.export import Export, find_export_file, read_export
+from fallowmere.serving.memory_tables import read_memory_batches
+from fallowmere.serving.scorer import Scorer
+
+_logger = logging.getLogger(__name__)
+
+
+class ScoredRows(NamedTuple):
+    """The fraud probability of each row, and the `Export.digest` of the model that computed them all."""
+
+    scores: Vector
+    version: str
+
+
+class _LoadedExport(NamedTuple):
+    export: Export
+    scorer: Scorer
+
+
+class ExportScorer:
+    """Scores with the export that is at `path` at the time of each call. Threads may share it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = find_export_file(path.absolute())
+        self._signature = self._read_signature()
+        self._loaded = self._load_export()
+
+    def score_rows(self, table: Any) -> ScoredRows:
+        """Score an Arrow table, a DataFrame or a dict of columns, as `predict` scores a Parquet file.
+
+        Raises:
+            InputError: `table` lacks a feature column, or has a value that its column does not allow.
+        """
+        self._follow_export()
+        export, scorer = self._loaded
+        parts = map(scorer.score_batch, read_memory_batches(table, export.model.header.schema))
+        return ScoredRows(np.concatenate([np.empty(0, np.float32), *parts]), export.digest)
+
+    def _follow_export(self) -> None:
+        """Load a changed file once. If it is unusable, the previous model stays in use."""
+        if (signature := self._read_signature()) == self._signature:
+            return
+        self._signature = signature
+        try:
+            self._loaded = self._load_export()
+        except InputError as error:
+            _logger.warning("still scoring with version %s: %s", self._loaded.export.digest, error)
+
+    def _load_export(self) -> _LoadedExport:
+        export = read_export(self._path)
+        if export.bank is None:
+            _logger.warning("%r has the uncalibrated shared head; export a bank's model", str(self._path))
+        return _LoadedExport(export, Scorer(export.model))
+
+    def _read_signature(self) -> tuple[int, ...] | None:
+        try:
+            status = self._path.stat()
+        except OSError:
+            return None
+        return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def load_scorer(model_path: str | os.PathLike[str]) -> ExportScorer:
+    """Return a scorer for the output of `export`, or raise `InputError` if that is missing or damaged."""
+    return ExportScorer(Path(model_path))

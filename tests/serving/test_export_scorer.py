@@ -1,0 +1,103 @@
+"""`load_scorer` gives the scores of `predict` for rows in memory, and follows its export."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fallowmere.bilevel.problem import HEAD
+from fallowmere.errors import InputError
+from fallowmere.serving.export import export_model, read_export
+from fallowmere.serving.export_scorer import load_scorer
+from tests.serving.test_export import create_random_model, predict_scores
+from tests.support.damage import flip_bit
+from tests.support.tables import SCHEMA, create_table, replace_column
+
+TABLE = replace_column(create_table(), "card type", ["DEBIT  ", "Crédit", "debit", "", None, " a "] * 10)
+FORMS = {
+    "table": lambda: TABLE,
+    "chunks": lambda: pa.concat_tables([TABLE[:7], TABLE[:0], TABLE[7:]]),
+    "record batch": lambda: TABLE.combine_chunks().to_batches()[0],
+    "data frame": lambda: pytest.importorskip("pandas") and TABLE.to_pandas()[::-1][::-1],
+    "lists": TABLE.to_pydict,
+    "arrays": lambda: {name: TABLE[name].to_numpy() for name in TABLE.column_names},
+    "other spelling": lambda: TABLE.rename_columns([name.upper() for name in TABLE.column_names]),
+    "unreadable extra column": lambda: TABLE.to_pydict() | {"extra": object(), 7: []},
+}
+
+
+@pytest.fixture
+def export_directory(tmp_path):
+    export_model(create_random_model(), None, tmp_path / "model")
+    return tmp_path / "model"
+
+
+@pytest.fixture
+def expected(export_directory, tmp_path):
+    pq.write_table(TABLE, tmp_path / "table.parquet")
+    return predict_scores(export_directory, tmp_path / "table.parquet")
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_scores_equal_those_of_predict(export_directory, expected, form):
+    scores, version = load_scorer(str(export_directory)).score_rows(FORMS[form]())
+    np.testing.assert_allclose(scores, expected, rtol=1e-5)
+    assert version == read_export(export_directory).digest
+
+
+def test_single_rows_and_no_row(export_directory, expected):
+    scorer = load_scorer(export_directory)
+    scores = [scorer.score_rows(row).scores for row in TABLE.to_pylist()]
+    np.testing.assert_allclose(np.concatenate(scores), expected, rtol=1e-5)
+    assert len(scorer.score_rows(TABLE[:0]).scores) == 0
+
+
+def test_absent_optional_column_is_null(tmp_path):
+    export_model(
+        create_random_model(schema=msgspec.structs.replace(SCHEMA, optional=("amount",))), None, tmp_path
+    )
+    scorer, nulls = load_scorer(tmp_path), replace_column(TABLE, "amount", [None] * len(TABLE))
+    np.testing.assert_array_equal(
+        scorer.score_rows(TABLE.drop_columns("amount")).scores, scorer.score_rows(nulls).scores
+    )
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        (TABLE.drop_columns("amount"), r"lacks the columns \['amount'\]"),
+        (TABLE.to_pydict() | {"amount": [1.0]}, "different lengths"),
+        (TABLE.to_pydict() | {"amount": [1.0, "x"] * 30}, "column 'amount'"),
+        (TABLE.to_pydict() | {"amount": ["1", "x"] * 30}, "column 'amount', row 2"),
+        (TABLE.to_pylist(), "not list"),
+    ],
+)
+def test_bad_table_is_refused_with_the_cause(export_directory, table, message):
+    with pytest.raises(InputError, match=message):
+        load_scorer(export_directory).score_rows(table)
+
+
+def test_scorer_follows_a_link_and_outlasts_a_damaged_version(export_directory, tmp_path, caplog):
+    model, link = create_random_model(), tmp_path / "current"
+    model = replace(model, parameters=model.parameters | {HEAD: 2 * model.parameters[HEAD]})
+    export_model(model, None, tmp_path / "next")
+    link.symlink_to(export_directory)
+    scorer = load_scorer(link)
+    first = scorer.score_rows(TABLE)
+    link.unlink()
+    assert scorer.score_rows(TABLE).version == first.version
+
+    flip_bit(tmp_path / "next" / "model.safetensors", -1)
+    link.symlink_to(tmp_path / "next")
+    np.testing.assert_array_equal(scorer.score_rows(TABLE).scores, first.scores)
+    assert "model.safetensors is damaged" in caplog.text
+    with pytest.raises(InputError, match="is damaged"):
+        load_scorer(link)
+
+    export_model(model, None, tmp_path / "next")
+    second = scorer.score_rows(TABLE)
+    assert second.version == read_export(link).digest != first.version
+    assert not np.allclose(second.scores, first.scores)
