@@ -20,7 +20,7 @@ from fallowmere.data.interruption import ReadInterruptedError
 from fallowmere.data.snapshot import TableChangedError, TableSnapshot
 from fallowmere.data.versions import has_changed, identify_data
 from fallowmere.errors import FallowmereError, InputError
-from tests.support.table_writers import SimulatedClock, append_bytes, split_csv
+from tests.support.table_writers import SimulatedClock, append_bytes, split_csv, wait_for_tick
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
 
 ROW_COUNT, FRAUD_COUNT = 200_000, 4000
@@ -470,6 +470,15 @@ def test_restart_uses_a_valid_new_table_and_no_cache_of_another_schema(location)
         pytest.raises(FallowmereError, match="lacks the columns"),
     ):
         bank_indexer.get_index()
+
+
+def test_caches_of_the_last_four_schemas_are_kept(tmp_path):
+    directory, paths = write_bank(tmp_path / "bank"), []
+    for days in range(5):
+        wait_for_tick()
+        schema = replace(SCHEMA, time="merchant", label_delay_days=days)
+        paths.append(open_index(directory, schema, tmp_path / "cache").train.path)
+    assert [path.exists() for path in paths] == [False, True, True, True, True]
 
 
 def test_offline_index_of_a_new_table_leaves_the_caches_of_the_client(location):

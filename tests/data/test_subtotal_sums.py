@@ -1,5 +1,7 @@
 """A subtotal is refused whatever its label is, and a table without one is read."""
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,6 +10,8 @@ from msgspec.structs import replace
 
 from fallowmere.data import csv_files
 from fallowmere.data.schema import Schema
+from fallowmere.data.snapshot import take_snapshot
+from fallowmere.data.subtotal_sums import SubtotalSearch
 from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
 
@@ -73,6 +77,25 @@ def test_row_without_the_declared_id_is_refused(tmp_path, null_text):
     assert count_rows(tmp_path, lines) == 21
     with pytest.raises(InputError, match="column 'id', row 10: the id is null"):
         count_rows(tmp_path, lines, schema=replace(SCHEMA, id="ID"))
+
+
+def test_snapshot_is_searched_until_one_whole_pass_finds_no_subtotal(tmp_path, monkeypatch):
+    searches, find_row_number = [], SubtotalSearch.find_row_number
+    monkeypatch.setattr(
+        SubtotalSearch, "find_row_number", lambda self: searches.append(self) or find_row_number(self)
+    )
+    for lines, expected_count in (
+        (["t,1.5,2,Shell,chip"] * 9, 1),
+        ([*create_report(",{},,,", (40, 30)), "t,1,2,a,b"], 3),
+    ):
+        (path := tmp_path / "table.csv").write_text("\n".join(["id,amount,count,merchant,channel", *lines]))
+        snapshot = take_snapshot(path)
+        searches.clear()
+        next(read_batches(snapshot, ["channel"], schema=SCHEMA))
+        for _ in range(3):
+            with suppress(InputError):
+                list(read_batches(snapshot, ["channel"], schema=SCHEMA))
+        assert len(searches) == expected_count
 
 
 def test_parquet_file_with_a_null_id_is_refused(tmp_path):

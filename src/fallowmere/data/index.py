@@ -21,6 +21,8 @@ from fallowmere.hashing import compute_digest
 
 INDEXED_TABLES = (TRAIN, VALIDATION)
 _SIGNATURE_KEY_LENGTH = 24
+# Runs with different schemas may alternate on one bank's tables.
+_MAX_OTHER_SCHEMA_COUNT = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,9 +90,17 @@ class CacheEntry:
         return cache
 
     def delete_other_caches(self, kept_paths: Collection[Path]) -> None:
-        """Delete the table's cache files, except for the current complete one and `kept_paths`."""
+        """Delete the table's cache files, except for the current complete one and `kept_paths`.
+
+        The newest cache of each of the latest _MAX_OTHER_SCHEMA_COUNT other schemas stays too.
+        """
+        own_key, other_schemas = _compute_schema_key(self.schema), dict[str, Path]()
+        for path in _list_cache_paths(self.name, "", self.directory):
+            key = path.name.removeprefix(f"{self.name}.")[: len(own_key)]
+            if key != own_key and len(other_schemas) < _MAX_OTHER_SCHEMA_COUNT and read_footer(path):
+                other_schemas.setdefault(key, path)
         for path in self.directory.glob(f"*{self.name}.*.cache*"):
-            if path != self._complete_path and path not in kept_paths:
+            if path not in (self._complete_path, *kept_paths, *other_schemas.values()):
                 path.unlink(missing_ok=True)
 
     def _build_cache(self, temporary_path: Path, can_estimate: bool) -> None:

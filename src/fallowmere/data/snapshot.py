@@ -1,7 +1,7 @@
 """One version of a table: its files, and what tells whether they are still the same."""
 
 import os
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
@@ -43,6 +43,7 @@ class TableSnapshot:
     Attributes:
         constants: As `list_file_constants` returns them.
         ignores_other_files: Whether the snapshot stays valid when the table gets or loses other files.
+        passed_checks: The keys of the checks of whole files that readers need not repeat.
     """
 
     path: Path
@@ -50,6 +51,7 @@ class TableSnapshot:
     constants: Mapping[Path, Mapping[str, str | None]]
     table_format: TableFormat = field(default_factory=TableFormat)
     ignores_other_files: bool = False
+    passed_checks: set[Hashable] = field(default_factory=set, compare=False)
 
     @cached_property
     def signature(self) -> str:

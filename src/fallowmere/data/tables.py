@@ -166,6 +166,8 @@ class TableFile:
         self._numeric_names = [
             name for name in (schema.numeric if schema else names) if name in self.stored_names
         ]
+        self._passed_checks = snapshot.passed_checks
+        self._check_key = path, self._id_name, *self._numeric_names
         self._read_columns = partial(_read_columns, path, self.reader, self.stored_names, partition)
         self._decimal_marks = DecimalMarks(
             self.reader.separator if isinstance(self.reader, CsvFile) else None,
@@ -181,10 +183,11 @@ class TableFile:
 
     def read_batches(self, names: Sequence[str], row_group: int | None = None) -> Iterator[Batch]:
         """Yield the columns `names` of the whole file, or of one row group of a Parquet file."""
-        batch, search = None, self._create_subtotal_search()
+        is_checked = self._check_key in self._passed_checks
+        batch, search = None, None if is_checked else self._create_subtotal_search()
 
         def inspect_rows(cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
-            if self._id_name:
+            if self._id_name and not is_checked:
                 self._check_ids(cells.column(self.reader.column_names.index(self._id_name)), row_numbers)
             if search:
                 search.add_rows(cells, row_numbers)
@@ -195,6 +198,7 @@ class TableFile:
             raise InputError(f"{self.path}, row {batch.row_numbers[-1]}: {TOTALS_MESSAGE}")
         if search and (row_number := search.find_row_number()):
             raise InputError(f"{self.path}, row {row_number}: {TOTALS_MESSAGE}")
+        self._passed_checks.add(self._check_key)
 
     def _check_ids(self, ids: pa.Array, row_numbers: NDArray[np.int64]) -> None:
         is_null = pc.is_in(pc.utf8_trim_whitespace(ids), pa.array(["", *NULL_TEXTS]))
