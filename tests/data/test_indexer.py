@@ -509,6 +509,39 @@ def test_change_is_noticed_by_content(tmp_path):
     assert len({identify_data(path, SCHEMA, tmp_path / "cache").digests for path in (directory, copy)}) == 2
 
 
+@pytest.mark.parametrize("is_directory", [False, True])
+@pytest.mark.parametrize(
+    "change", ["appended", "appended later", "appended after a marker", "rewritten", "touched"]
+)
+def test_only_a_write_that_continues_after_a_pause_supersedes_a_head(
+    tmp_path, clock, monkeypatch, is_directory, change
+):
+    location = directory, *_ = write_bank(tmp_path / "bank"), SCHEMA, tmp_path / "cache"
+    (directory / "train.parquet").unlink()
+    (path := directory / ("train/0.csv" if is_directory else "train.csv")).parent.mkdir(exist_ok=True)
+    start, parts = split_csv(create_table(), 30)
+    path.write_bytes(start)
+    if change == "appended after a marker":
+        (directory / "train.complete").touch()
+    open_index(*location)
+    version = versions.identify_indexed_data(*location)
+    wait_for_tick()
+    if change == "rewritten":
+        pyarrow.csv.write_csv(create_table(seed=1), path)
+    elif change == "touched":
+        path.touch()
+    elif is_directory:
+        path.with_stem("1").write_bytes(start)
+    else:
+        append_bytes(path, b"".join(parts))
+    if change == "appended later":
+        monkeypatch.setattr(versions, "MAX_PAUSE_SECONDS", 0.005)
+    elif change == "appended after a marker":
+        wait_for_tick()
+        (directory / "train.complete").touch()
+    assert versions.is_superseded(directory, version) == (change == "appended")
+
+
 def test_large_table_is_hashed_only_by_the_complete_index(location, monkeypatch):
     monkeypatch.setattr(versions, "MAX_HASHED_BYTES", 10_000)
     early = identify_data(*location)

@@ -16,6 +16,8 @@ from fallowmere.data.layout import list_file_constants, list_table_paths
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.hashing import compute_digest
 
+_BLOCK_BYTES = 1 << 22
+
 # The inode and the size of each file of a table.
 FileSizes = tuple[tuple[int, int], ...]
 
@@ -74,6 +76,12 @@ class TableSnapshot:
         sizes = dict(self.file_sizes)
         return all(sizes.get(inode, -1) >= size for inode, size in earlier_sizes)
 
+    def compute_prefix_digest(self, earlier_sizes: FileSizes) -> str:
+        """Return `compute_digest` of an earlier version if bytes and files were only appended to it."""
+        sizes = dict(earlier_sizes)
+        files = tuple(file._replace(size=sizes[file.inode]) for file in self.files if file.inode in sizes)
+        return replace(self, files=files).compute_digest()
+
     def select_files(self, files: Collection[FileVersion]) -> "TableSnapshot":
         """Return the snapshot of only `files`, which ignores all others."""
         selected = tuple(filter(set(files).__contains__, self.files))
@@ -101,7 +109,7 @@ class TableSnapshot:
 
     def compute_digest(self) -> str:
         """Return the digest of the table's bytes, partition names and format. A copy has the same."""
-        files = [(path.relative_to(self.path).parts[:-1], _hash_file(path)) for path, *_ in self.files]
+        files = [(file.path.relative_to(self.path).parts[:-1], _hash_file(file)) for file in self.files]
         return self._hash_with_format(files)
 
     def _hash_with_format(self, files: Sequence[object]) -> str:
@@ -132,13 +140,13 @@ def _read_version(path: Path) -> FileVersion:
     return FileVersion(path, status.st_size, status.st_ino, status.st_ctime_ns)
 
 
-def _hash_file(path: Path) -> str:
+def _hash_file(version: FileVersion) -> str:
     hasher = blake3()
     try:
-        with path.open("rb") as file:
-            while block := file.read(1 << 22):
+        with version.path.open("rb") as file:
+            for offset in range(0, version.size, _BLOCK_BYTES):
                 check_interruption()
-                hasher.update(block)
+                hasher.update(file.read(min(_BLOCK_BYTES, version.size - offset)))
     except OSError as error:
-        raise InputError(f"cannot read {path}: {error.strerror}") from error
+        raise InputError(f"cannot read {version.path}: {error.strerror}") from error
     return hasher.hexdigest()
