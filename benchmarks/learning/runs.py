@@ -98,7 +98,8 @@ def create_simulator(run: Run) -> Simulator:
         bank_count=len(list_banks(run.dataset.directory)),
     )
     settings = msgspec.structs.replace(run.settings, options=options)
-    return Simulator(settings, run.dataset.directory, run.dataset.cache_directory)
+    round_count = None if run.stops_itself else run.evaluated_rounds[-1]
+    return Simulator(settings, run.dataset.directory, run.dataset.cache_directory, round_count=round_count)
 
 
 def compute_test_scores(

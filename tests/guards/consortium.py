@@ -44,7 +44,7 @@ class Consortium:
         self.deployment = deployment
         self.run = load_run(deployment.directory / "run.toml")
         self.policy = self.run.get_policy()
-        self.trainer = ServerTrainer(self.run.training, self.run.schema)
+        self.trainer = ServerTrainer(self.run.training, self.run.schema, round_count=self.run.rounds.count)
         self.expected_state = ServerState()
         self.expected_state.apply_result(self.trainer.create_initial_round(self.policy.budget_bytes))
 

@@ -70,7 +70,6 @@ def add_equal_random_errors(columns, uniform_values):
     return {"label": columns["label"] | (uniform_values < 0.1), "source": np.arange(len(uniform_values)) % 2}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/latent-classes-confused.md")
 @pytest.mark.parametrize(
     ("compute_columns", "trusted_row_count"),
     [

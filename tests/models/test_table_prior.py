@@ -5,12 +5,8 @@ import pytest
 from tests.models.test_fraud_model import write_banks
 from tests.support.synthetic_banks import run_simulator
 
-HIGH_CENSUS = pytest.mark.xfail(raises=AssertionError, reason="the census of four banks is far too high")
 
-
-@pytest.mark.parametrize(
-    ("data_seed", "seeds"), [(0, range(1, 5)), pytest.param(23, [23], marks=HIGH_CENSUS)]
-)
+@pytest.mark.parametrize(("data_seed", "seeds"), [(0, range(1, 5)), (23, [23])])
 def test_run_with_mostly_false_labels_keeps_its_quality_until_the_end(tmp_path, data_seed, seeds):
     banks = {"rare": (-7.5, 15_000), "typical": (-6, 2000), "frequent": (-5, 15_000), "untrusted": (-6, 1)}
     write_banks(tmp_path, banks, 2, is_noisy=True, seed=data_seed)

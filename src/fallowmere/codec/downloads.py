@@ -111,12 +111,24 @@ def compress_table(table: Floats, width: int) -> GridTable:
     rows = read_rows(table, find_nonzero_rows(table, width), width)
     values = rows.values.astype(np.float64).ravel()
     if len(values) > _MAX_FINE_TABLE_SIZE:
-        step = _COARSE_STEP * math.sqrt(np.square(values).mean())
+        step = _choose_coarse_step(values)
     else:
         step = float(np.abs(values).max(initial=0)) / _MAX_FINE_LEVEL
     levels = np.rint(values / step).astype(np.int32)
     gaps = _deflate_words(np.diff(rows.indices, prepend=0))
     return GridTable(len(table), width, step, gaps, _deflate_words(levels << 1 ^ levels >> 31))
+
+
+def _choose_coarse_step(values: NDArray[np.float64]) -> float:
+    """Return the step of a large table. One that is on such a grid already keeps it, and so its values.
+
+    Rounding raises the root mean square, so a new step would enlarge the table each time that it is stored.
+    """
+    step = _COARSE_STEP * math.sqrt(np.square(values).mean())
+    smallest = float(np.abs(values[values != 0]).min())
+    if step / 2 < smallest < 2 * step and np.abs(values / smallest - np.rint(values / smallest)).max() < 1e-3:
+        return smallest
+    return step
 
 
 def decompress_table(table: GridTable) -> Floats:

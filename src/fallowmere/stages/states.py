@@ -1,8 +1,11 @@
 """The typed state of each stage. The headers of a committed state and of its view name the next round's."""
 
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 import msgspec
+
+# Reported while an evaluation is next: its remaining rounds. docs/stages.md lists its other metrics.
+EVALUATION_ROUNDS_METRIC = "evaluation_rounds_left"
 
 
 class ConversionState(msgspec.Struct, frozen=True, tag="conversion"):
@@ -26,8 +29,48 @@ class EncodingState(msgspec.Struct, frozen=True, tag="encoding"):
     tied_fingerprints: tuple[int, ...] = ()
 
 
-class TrainingState(msgspec.Struct, frozen=True, tag="training"):
-    """The next round is a step of the algorithm, whose own state is in the arrays."""
+class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=True):
+    """The next round is a step of the algorithm, whose own state is in the arrays.
+
+    Attributes:
+        checkpoint_rounds: The rounds whose models are kept for the evaluation.
+        passed_checkpoint_count: How many of `stages.schedule.CHECKPOINT_PROGRESS` the run has passed.
+        evaluated_round: The last round of the latest evaluation.
+        has_evaluated_convergence: Whether the algorithm had converged by then.
+    """
+
+    checkpoint_rounds: tuple[int, ...] = ()
+    passed_checkpoint_count: int = 0
+    evaluated_round: int | None = None
+    has_evaluated_convergence: bool = False
 
 
-StageState: TypeAlias = ConversionState | EncodingState | TrainingState
+EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction"]
+
+
+class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
+    """The next round is the first of `steps`; see `stages.evaluation`.
+
+    Attributes:
+        training: The state with which training continues if the run is extended.
+        last_round: The last training round.
+        has_parent: Whether the reference is a warm start's export or the choice of an earlier evaluation.
+        shares: The proposal's shares in the models that are compared with the reference.
+        figures: The metrics of the completed steps.
+    """
+
+    steps: tuple[EvaluationStep, ...]
+    training: TrainingState
+    last_round: int
+    has_parent: bool
+    shares: tuple[float, ...]
+    figures: dict[str, float] = {}
+
+    @property
+    def model_count(self) -> int:
+        """The number of models to which a bank fits its head in the next round."""
+        others = {"weighting": self.training.checkpoint_rounds, "comparison": self.shares, "correction": ()}
+        return 1 + len(others[self.steps[0]])
+
+
+StageState: TypeAlias = ConversionState | EncodingState | TrainingState | EvaluationState

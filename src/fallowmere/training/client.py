@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from fallowmere.bilevel.algorithm import Algorithm, ViewConversion
+from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
 from fallowmere.codec.payload import encode_abstention, encode_payload
@@ -26,8 +27,9 @@ from fallowmere.privacy.keys import CategoryKey
 from fallowmere.stages.bilevel import BilevelBank
 from fallowmere.stages.conversion import ConversionBank
 from fallowmere.stages.encoding import EncodingBank
+from fallowmere.stages.evaluation import EvaluationBank
 from fallowmere.stages.interface import NUMERICAL_ERRORS, Bank, BankStage, BankTask
-from fallowmere.stages.states import ConversionState, EncodingState, TrainingState
+from fallowmere.stages.states import ConversionState, EncodingState, EvaluationState, TrainingState
 from fallowmere.training.blobs import (
     JobDigests,
     ModelHeader,
@@ -186,6 +188,10 @@ class ClientTrainer:
             case TrainingState():
                 learner = self._get_checked_learner(view)
                 return BilevelBank(learner.model, learner.algorithm)
+            case EvaluationState():
+                learner = self._get_checked_learner(view)
+                assert isinstance(learner.algorithm, Fallowmere)
+                return EvaluationBank(stage, learner.model, learner.algorithm)
 
     def _get_checked_learner(self, view: View) -> Learner:
         """Return the learner of `view`, or raise `InputError` if a custom model no longer fits it."""

@@ -9,8 +9,9 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fallowmere.bilevel.algorithm import CONVERGED, Algorithm
+from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import ENCODER, Arrays
-from fallowmere.bilevel.segments import Changes, SparseRows
+from fallowmere.bilevel.segments import Changes
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.quantizer import derive_seed
@@ -18,20 +19,25 @@ from fallowmere.codec.row_indices import Indices, are_valid_indices
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.settings import CONVERGED_METRIC, FULL_BUDGET_BYTES
+from fallowmere.protocol.settings import CONVERGED_METRIC, FULL_BUDGET_BYTES, NEXT_MODEL_COUNT_METRIC
 from fallowmere.row_values import RowValues
-from fallowmere.stages.bilevel import BilevelServer, list_download_segments
+from fallowmere.stages.bilevel import BilevelServer
+from fallowmere.stages.candidates import list_table_widths
 from fallowmere.stages.conversion import ConversionServer, convert_arrays
 from fallowmere.stages.encoding import EncodingServer, complete_scaling, start_encoding
+from fallowmere.stages.evaluation import EvaluationServer
 from fallowmere.stages.interface import RunState, ServerStage, StageResult
-from fallowmere.stages.states import ConversionState, EncodingState, StageState, TrainingState
+from fallowmere.stages.schedule import EvaluatedTrainingServer, find_delivered_model
+from fallowmere.stages.states import (
+    EVALUATION_ROUNDS_METRIC,
+    ConversionState,
+    EncodingState,
+    EvaluationState,
+    StageState,
+    TrainingState,
+)
 from fallowmere.stages.upload_layouts import UploadBits
 from fallowmere.training.blobs import JobDigests, ModelHeader, is_finite, pack_model
-from fallowmere.training.descriptions import (
-    WARM_START_DIGEST_KEY,
-    compute_warm_start_digest,
-    describe_settings,
-)
 from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
 from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import TrainingSettings
@@ -43,7 +49,12 @@ from fallowmere.training.state_deltas import (
     encode_delta,
 )
 from fallowmere.training.views import View, ViewHeader
-from fallowmere.training.warm_start import keeps_plain_table, load_warm_start, read_warm_start_dimensions
+from fallowmere.training.warm_start import (
+    create_parent_arrays,
+    keeps_plain_table,
+    load_warm_start,
+    read_warm_start_dimensions,
+)
 
 _Metrics = dict[str, float]
 
@@ -54,7 +65,7 @@ class ServerTrainer:
     Attributes:
         conversion_budget_bytes: The budget that uploads must fit after a state of format version 1, which
             has none, is converted.
-        round_count: The run's `rounds.count`.
+        round_count: The run's `rounds.count`. Its last rounds are an evaluation.
     """
 
     def __init__(
@@ -89,10 +100,8 @@ class ServerTrainer:
         with learner.limit_threads():
             parameters = initial = learner.model.initialize(create_rng(self._settings.seed, "initialize"))
             scaling: Arrays = {}
-            settings = describe_settings(self._settings, self._schema)
             if path is not None:
                 parameters, scaling = load_warm_start(path, parameters, self._schema)
-                settings[WARM_START_DIGEST_KEY] = compute_warm_start_digest(path)
             if self._settings.algorithm == "default":
                 parameters = parameters | self._probe.find_encoder_bounds(initial, parameters[ENCODER])
             stage: StageState = TrainingState()
@@ -104,8 +113,10 @@ class ServerTrainer:
                 dimensions=learner.dimensions,
                 budget_bytes=budget_bytes,
             )
-            delta = _create_snapshot(header, learner.algorithm.initialize(parameters), scaling)
-            return dataclasses.replace(self._create_result(state, delta, stage, {}), settings=settings)
+            arrays = learner.algorithm.initialize(parameters)
+            if path is not None and isinstance(learner.algorithm, Fallowmere):
+                arrays |= create_parent_arrays(path, learner.algorithm, arrays)
+            return self._create_result(state, _create_snapshot(header, arrays, scaling), stage, {})
 
     def load_state(
         self,
@@ -142,17 +153,21 @@ class ServerTrainer:
                 raise ValueError(
                     f"total is not a sum of {contributor_count} uploads for round {state.round + 1}"
                 )
-            budget_bytes = stored_header.budget_bytes if stored_header else self.conversion_budget_bytes
+            header = self._create_next_header(state, state.stage, self.round_count)
+            if stored_header:
+                stage = UNSET if stored_header.stage is UNSET else header.stage
+                header = replace(header, stage=stage, round_count=stored_header.round_count)
+            if state.header.needs_conversion:
+                budget_bytes = stored_header.budget_bytes if stored_header else self.conversion_budget_bytes
+                header = replace(header, budget_bytes=budget_bytes)
             run_state = RunState(state.round, state.get_arrays(), state.scaling, state.header.limits)
-            result = self._create_stage(state.stage, state.header, budget_bytes).merge_sum(run_state, total)
+            result = self._create_stage(state.stage, header).merge_sum(run_state, total)
             try:
-                delta = self._create_stage_delta(state, run_state.arrays, result)
+                delta = _create_stage_delta(header, run_state, result)
             except FloatingPointError as error:
                 log_event("merge_not_finite", base_round=state.round, cause=repr(error))
                 result = StageResult(state.stage, limits=result.limits, is_applied=False)
-                delta = self._create_stage_delta(state, run_state.arrays, result)
-            if stored_header and stored_header.stage is UNSET:
-                delta = dataclasses.replace(delta, header=replace(delta.header, stage=UNSET))
+                delta = _create_stage_delta(header, run_state, result)
             metrics = {"skipped": float(not result.is_applied)} | result.metrics
             return self._create_result(state, delta, result.next_stage, metrics)
 
@@ -171,30 +186,42 @@ class ServerTrainer:
     def _convert_arrays(self, header: StateHeader, arrays: Arrays) -> Arrays:
         return convert_arrays(self._get_algorithm(header), arrays) if header.needs_conversion else arrays
 
-    def _create_stage(self, stage: StageState, header: StateHeader, budget_bytes: int) -> ServerStage:
+    def _create_stage(self, stage: StageState, header: StateHeader) -> ServerStage:
+        learner = self._learner.resize(header.dimensions)
+        model, algorithm = learner.model, learner.algorithm
         match stage:
             case ConversionState():
-                return ConversionServer(self._get_algorithm(header), self._job.current, budget_bytes)
+                return ConversionServer(algorithm, self._job.current, header.budget_bytes)
             case EncodingState():
                 return EncodingServer(stage, self._schema)
             case TrainingState():
                 bits = UploadBits(self._settings.upload_bits, self._settings.small_upload_bits)
-                return BilevelServer(self._get_algorithm(header), bits)
+                training = BilevelServer(algorithm, bits)
+                # The baselines train on the held-out rows. A header without a stage predates the evaluation.
+                if not isinstance(algorithm, Fallowmere) or header.stage is UNSET:
+                    return training
+                return EvaluatedTrainingServer(training, stage, model, algorithm, header.round_count or None)
+            case EvaluationState():
+                assert isinstance(algorithm, Fallowmere)
+                return EvaluationServer(stage, model, algorithm)
 
     def _pack_model(self, header: StateHeader, arrays: Arrays, scaling: Arrays) -> Buffer:
         version_one_state = arrays if header.needs_conversion else None
         algorithm, arrays = self._get_algorithm(header), self._convert_arrays(header, arrays)
-        # Version 1 gave the banks exact tables, so its rounds are exported exactly.
-        declarations = {} if header.needs_conversion else list_download_segments(algorithm, arrays)
+        state = RunState(header.round, arrays, scaling, header.limits)
+        delivered = header.stage and find_delivered_model(header.stage, header.round_count or None, state)
         return pack_model(
             ModelHeader(self._settings, self._schema, header.round, header.dimensions, header.probe_scores),
-            algorithm.get_model(arrays),
+            delivered or algorithm.get_model(arrays),
             complete_scaling(self._schema, scaling),
-            {name: entry.width for name, entry in declarations.items() if isinstance(entry, SparseRows)},
+            # Version 1 gave the banks exact tables, so its rounds are exported exactly.
+            {} if header.needs_conversion else list_table_widths(algorithm, arrays),
             version_one_state,
         )
 
-    def _create_next_header(self, state: ServerState, stage: StageState) -> StateHeader:
+    def _create_next_header(
+        self, state: ServerState, stage: StageState, round_count: int | None = None
+    ) -> StateHeader:
         return replace(
             state.header,
             job=self._job.current,
@@ -204,26 +231,15 @@ class ServerTrainer:
             zero_sizes={},
             probe_scores=self._probe.complete_scores(state.header.probe_scores),
             stage=stage,
+            round_count=round_count or UNSET,
         )
-
-    def _create_stage_delta(self, state: ServerState, arrays: Arrays, result: StageResult) -> StateDelta:
-        """Return the stored form of `result`, or raise `FloatingPointError` if it is not finite."""
-        header = self._create_next_header(state, result.next_stage)
-        if result.limits:
-            header = replace(header, **result.limits._asdict())
-        if result.replaces_arrays:
-            return _create_snapshot(header, cast(Arrays, result.changes), result.scaling)
-        if not is_finite(result.scaling):
-            raise FloatingPointError("the merged scaling contains NaN or infinity")
-        delta = _create_delta(header, arrays, state.scaling, result.changes)
-        return dataclasses.replace(delta, scaling=result.scaling or delta.scaling)
 
     def _create_result(
         self, state: ServerState, delta: StateDelta, stage: StageState, metrics: _Metrics
     ) -> RoundResult:
         """Complete `delta` with the layout and the view of the next round, which belongs to `stage`."""
         header, scaling = delta.header, delta.scaling or state.scaling
-        server_stage = self._create_stage(stage, header, header.budget_bytes)
+        server_stage = self._create_stage(stage, header)
         with state.preview_arrays(delta) as arrays:
             run_state = RunState(header.round, arrays, scaling, header.limits)
             segments, view = server_stage.create_segments(run_state), server_stage.create_view(run_state)
@@ -245,7 +261,13 @@ class ServerTrainer:
                 _list_candidate_rows(state, delta),
             )
             if CONVERGED in arrays:
-                metrics = metrics | {CONVERGED_METRIC: float(arrays[CONVERGED][0] != 0)}
+                has_ended = arrays[CONVERGED][0] != 0 and not isinstance(stage, EvaluationState)
+                metrics = metrics | {CONVERGED_METRIC: float(has_ended)}
+            if isinstance(stage, EvaluationState):
+                metrics = metrics | {
+                    EVALUATION_ROUNDS_METRIC: float(len(stage.steps)),
+                    NEXT_MODEL_COUNT_METRIC: float(stage.model_count),
+                }
         header = replace(header, layout=layout, view_digests=publication.array_digests)
         blob = encode_delta(dataclasses.replace(delta, header=header, backlogs=publication.backlogs))
         return RoundResult(
@@ -267,6 +289,20 @@ def _list_candidate_rows(state: ServerState, delta: StateDelta) -> dict[str, Ind
         indices = np.sort(np.concatenate([state.backlogs[name], changed.astype(np.uint32)])).astype(np.intp)
         candidates[name] = indices[np.diff(indices, append=-1) != 0]
     return candidates
+
+
+def _create_stage_delta(header: StateHeader, state: RunState, result: StageResult) -> StateDelta:
+    """Return the stored form of `result`, or raise `FloatingPointError` if it is not finite."""
+    if header.stage is not UNSET:
+        header = replace(header, stage=result.next_stage)
+    if result.limits:
+        header = replace(header, **result.limits._asdict())
+    if result.replaces_arrays:
+        return _create_snapshot(header, cast(Arrays, result.changes), result.scaling)
+    if not is_finite(result.scaling):
+        raise FloatingPointError("the merged scaling contains NaN or infinity")
+    delta = _create_delta(header, state.arrays, state.scaling, result.changes)
+    return dataclasses.replace(delta, scaling=result.scaling or delta.scaling)
 
 
 def _create_snapshot(header: StateHeader, arrays: Arrays, scaling: Arrays) -> StateDelta:

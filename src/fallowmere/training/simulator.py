@@ -53,14 +53,21 @@ class Simulator:
         data_directory: Path,
         cache_directory: Path,
         learner: Learner | None = None,
+        *,
+        round_count: int | None = None,
+        category_key: CategoryKey | None = None,
     ) -> None:
-        """Train `learner`, or by default the model and the algorithm that `settings` names."""
+        """Train `learner`, or by default the model and the algorithm that `settings` names.
+
+        The evaluation ends with round `round_count`. By default it follows the algorithm's convergence, and
+        its last round has the metric `converged`. By default, `category_key` follows from the seed.
+        """
         load_codec_kernels(settings)
         self.schema = load_schema(data_directory / SCHEMA_FILE_NAME)
         self.bank_ids = list_banks(data_directory)
         self.learner = learner or create_learner(settings, self.schema)
-        self.server = ServerTrainer(settings, self.schema, self.learner)
-        self.category_key = CategoryKey.from_seed(settings.seed)
+        self.server = ServerTrainer(settings, self.schema, self.learner, round_count=round_count)
+        self.category_key = category_key or CategoryKey.from_seed(settings.seed)
         self.clients = {
             bank_id: ClientTrainer(
                 settings,

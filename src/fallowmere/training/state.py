@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.codec.container import NamedArrays, unpack_container
@@ -28,7 +28,6 @@ class RoundResult:
         new_parts: Those of them that the previous round did not have, by digest.
         layout: The shape of the next round's uploads.
         metrics: Finite values for monitoring.
-        settings: In round 0, what the run began with.
     """
 
     state: Buffer
@@ -38,7 +37,6 @@ class RoundResult:
     new_parts: Mapping[str, Buffer]
     layout: UploadLayout
     metrics: dict[str, float]
-    settings: dict[str, str] = field(default_factory=dict)
 
     @property
     def is_applied(self) -> bool:

@@ -40,6 +40,7 @@ class StateHeader(msgspec.Struct, frozen=True):
         view_digests: The digest of each dense array of the view before its compression.
         budget_bytes: A bank's upload budget when the run started.
         stage: The stage of round `round + 1`. Releases up to bf1bf5d stored none (`stages.migration`).
+        round_count: The `rounds.count` under which this round was merged, if there was one.
     """
 
     job: str
@@ -55,6 +56,7 @@ class StateHeader(msgspec.Struct, frozen=True):
     budget_bytes: int = FULL_BUDGET_BYTES
     probe_scores: ProbeScores = msgspec.UNSET
     stage: StageState | msgspec.UnsetType = msgspec.UNSET
+    round_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def limits(self) -> UploadLimits:

@@ -1,12 +1,24 @@
 """Starts a run from an exported model."""
 
+import math
 from pathlib import Path
 from typing import get_args
 
 import msgspec
 import numpy as np
 
-from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, EXPORTED_BLOCKS, SCORED_BLOCKS, WARM_START, Arrays
+from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.default.algorithm import Fallowmere
+from fallowmere.bilevel.problem import (
+    BANK_COUNT,
+    EFFECTS,
+    EMBEDDING,
+    EXPORTED_BLOCKS,
+    HEAD_PRECISION,
+    SCORED_BLOCKS,
+    WARM_START,
+    Arrays,
+)
 from fallowmere.data.scaling import (
     FITTED_HELD_OUT_ROWS,
     VERSION_ONE_SPELLINGS,
@@ -19,6 +31,7 @@ from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import ModelSize
 from fallowmere.privacy.base_tables import detach_tables
+from fallowmere.stages.candidates import DELIVERED, list_table_widths, pack_candidate
 from fallowmere.training.blobs import is_finite
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.tensor_files import TensorFile, read_tensor_file
@@ -53,6 +66,25 @@ def read_warm_start_dimensions(path: str, settings: TrainingSettings) -> Dimensi
         is_version_one = metadata.get("format_version") == "1"
         _check_algorithm(path, exported.get("algorithm"), settings.algorithm, is_version_one)
     return dimensions
+
+
+def create_parent_arrays(path: str, algorithm: Fallowmere, state: Arrays) -> Arrays:
+    """Return the arrays that make the model of the initial `state`, the export at `path`, a candidate.
+
+    The baselines and format version 1 have trained on the held-out rows, so their exports are none.
+    """
+    export = _read_export(path)
+    settings = msgspec.json.decode(export.metadata.get(SETTINGS_KEY, "{}"), type=dict)
+    if settings.get("algorithm", "default") != "default" or export.metadata.get("format_version") == "1":
+        return {}
+    parent = algorithm.get_model(state)
+    del parent[HEAD_PRECISION]
+    for name in (BANK_COUNT, HEAD_PRECISION, HEAD_PRECISION):  # Exports up to bf1bf5d have neither.
+        if (value := export.tensors.get(PARAMETERS_PREFIX + name)) is not None:
+            if value.size != 1 or not 0 <= value.item() < math.inf:
+                raise InputError(f"warm_start {path} has no valid scalar {PARAMETERS_PREFIX}{name}")
+            parent[name] = create_scalar(value.item())
+    return {DELIVERED: pack_candidate(parent, list_table_widths(algorithm, state))}
 
 
 def _check_algorithm(path: str, exported_algorithm: str | None, algorithm: str, is_version_one: bool) -> None:

@@ -1,0 +1,105 @@
+"""What the evaluation stage measures with the built-in model on one bank's data."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fallowmere.bilevel.default.evaluation import (
+    NO_LOSSES,
+    CorrectionTerms,
+    RowLosses,
+    compute_tempered_losses,
+)
+from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
+from fallowmere.bilevel.problem import CORRECTION, HEAD, Arrays, Vector
+from fallowmere.data.rows import Rows
+from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
+from fallowmere.models.fraud.fit import PrivateFit, create_inner_problem, fit_private
+from fallowmere.models.fraud.network import Network
+from fallowmere.models.fraud.problem import FINAL_ITERATIONS, FraudProblem, list_chunks
+from fallowmere.models.fraud.sampling import (
+    MAX_SOURCE_COUNT,
+    VALIDATION_LEGITIMATE_RATIO,
+    NoisyRows,
+    add_source_model,
+    compute_source_rates,
+    draw_noisy_rows,
+)
+from fallowmere.models.stratified import MAX_CALIBRATION_ROWS, apply_sigmoid, fit_shift
+
+MAX_HELD_OUT_FRAUDS = 500
+FIT_ROW_COUNTS = (2_000, 12_000)  # The fraud labels and the legitimate ones to which each head is fitted.
+
+
+class HeldOutNoisyRows:
+    """Implements `fallowmere.bilevel.default.evaluation.HeldOutRows`.
+
+    All heads are fitted to one sample, which is drawn at the source weights of `context`.
+    """
+
+    def __init__(self, problem: FraudProblem, context: RoundContext, rng: np.random.Generator) -> None:
+        self._problem = problem
+        self._sample = _draw_fit_rows(problem, context, rng)
+        count, rates = round(MAX_HELD_OUT_FRAUDS / VALIDATION_SHARE), np.ones(MAX_SOURCE_COUNT, np.float32)
+        held_out = draw_noisy_rows(
+            problem.bank.train, rates, count, VALIDATION_LEGITIMATE_RATIO * count, rng, is_held_out=True
+        )
+        self._held_out = replace(held_out, assignment=self._sample.assignment)
+
+    def compute_losses(self, point: Arrays, context: RoundContext) -> RowLosses:
+        """Return the losses of predicting which rows have a fraud label, from whichever source."""
+        held_out, is_fraud = self._held_out, self._held_out.outcomes > 0
+        if not held_out.example_count:
+            return NO_LOSSES
+        fit = _fit_head(self._problem, self._sample, point, context)
+        outputs = _run_forward(self._problem, held_out.rows, point, context, fit)
+        inner = create_inner_problem(held_out, [slice(None)], outputs.logits, outputs.features, point)
+        # The intercepts absorb the rates at which the two samples were drawn.
+        shifts, own = np.tile(held_out.log_masses - self._sample.log_masses, 2), fit.own.parameters
+        likelihood = inner.evaluate(own + np.pad(shifts, (len(own) - len(shifts), 0)))
+        losses = compute_tempered_losses(likelihood.predict_fraud_labels()[0], is_fraud, held_out.weights)
+        return losses._replace(disagreement=fit.disagreement)
+
+
+def compute_correction_terms(
+    problem: FraudProblem, point: Arrays, context: RoundContext, rng: np.random.Generator
+) -> CorrectionTerms:
+    """Return the terms for the bank's own head. They are 0 if its trusted rows lack a class."""
+    rows, size = problem.bank.trusted.read(MAX_CALIBRATION_ROWS), point[CORRECTION].size
+    fraud_count = int(rows.label.sum())
+    if not 0 < fraud_count < len(rows):
+        return CorrectionTerms(np.zeros(size, np.float32), np.zeros((size, size), np.float32), 0)
+    fit = _fit_head(problem, _draw_fit_rows(problem, context, rng), point, context)
+    outputs = _run_forward(problem, rows, point, context, fit)
+    inputs = outputs.get_correction_inputs(0)
+    logits = fit.compute_fraud_logits(outputs, fit.own.parameters) + point[CORRECTION] @ inputs
+    probabilities = apply_sigmoid(logits + np.float32(fit_shift(logits, fraud_count, 0, np.inf)))
+    curvatures = probabilities * (1 - probabilities)
+    inputs = inputs - (inputs @ curvatures / (curvatures.sum() + np.float32(1e-9)))[:, None]
+    gradient = inputs @ (probabilities - rows.label)
+    return CorrectionTerms(gradient, (inputs * curvatures) @ inputs.T, fraud_count, fit.disagreement)
+
+
+def get_head_coefficients(network: Network, model: Arrays) -> Vector:
+    """Return the shared head's coefficient of each feature, on the scale of CORRECTION."""
+    coefficients: Vector = network.head_scales[0] * model[HEAD][: network.head_width - 1]
+    return coefficients
+
+
+def _draw_fit_rows(problem: FraudProblem, context: RoundContext, rng: np.random.Generator) -> NoisyRows:
+    train = problem.bank.train
+    rates = compute_source_rates(train, context.weighting, context.offset_means, FIT_ROW_COUNTS[0])
+    sample = draw_noisy_rows(train, rates, *FIT_ROW_COUNTS, rng, is_held_out=False)
+    return add_source_model(sample, problem.bank, context)
+
+
+def _fit_head(problem: FraudProblem, sample: NoisyRows, point: Arrays, context: RoundContext) -> PrivateFit:
+    rows = EncodedRows(problem.network, sample.rows, context.tables)
+    return fit_private(rows, sample, list_chunks(len(sample.rows)), point, context, FINAL_ITERATIONS)
+
+
+def _run_forward(
+    problem: FraudProblem, rows: Rows, point: Arrays, context: RoundContext, fit: PrivateFit
+) -> Outputs:
+    return EncodedRows(problem.network, rows, context.tables).run_forward(point, slice(None), fit.center)

@@ -1,0 +1,268 @@
+"""The last rounds of a run, which decide the model that it delivers (docs/algorithm.md, Evaluation).
+
+    weighting    The banks score the checkpoints, and the server averages them into a proposal.
+    comparison   The banks score the proposal against the reference: the parent model, or the last checkpoint.
+    correction   Two Newton steps refit the trusted correction of the chosen model.
+
+Each step is one sum, in which a bank occurs at most once. A step whose round is skipped is repeated.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from fallowmere.bilevel.algorithm import CONVERGED, Segments
+from fallowmere.bilevel.arrays import get_scalar
+from fallowmere.bilevel.default.algorithm import Fallowmere
+from fallowmere.bilevel.default.evaluation import HeldOutRows, ReservedTrustedRows
+from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.default.outliers import report_disagreement
+from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
+from fallowmere.bilevel.problem import BANK_COUNT, CORRECTION, Arrays, BilevelProblem, Vector
+from fallowmere.bilevel.segments import Dense
+from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
+from fallowmere.data.scaling import Scaling
+from fallowmere.models.fraud import FraudModel
+from fallowmere.models.fraud.evaluation import (
+    MAX_HELD_OUT_FRAUDS,
+    HeldOutNoisyRows,
+    compute_correction_terms,
+    get_head_coefficients,
+)
+from fallowmere.models.fraud.problem import FraudProblem
+from fallowmere.models.model import Model
+from fallowmere.privacy.base_tables import decrypt_model
+from fallowmere.stages import paired_losses, trusted_correction
+from fallowmere.stages.bilevel import list_download_segments
+from fallowmere.stages.candidates import (
+    CHANGE,
+    DELIVERED,
+    EMPTY,
+    PROPOSAL,
+    average_candidates,
+    get_checkpoint_name,
+    has_array,
+    list_table_widths,
+    pack_candidate,
+    pack_current_model,
+    read_delivered_model,
+    unpack_candidate,
+)
+from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
+from fallowmere.stages.states import EvaluationState, EvaluationStep, TrainingState
+
+MIN_FRAUD_COUNT = 20  # With fewer held-out fraud labels, the reference is delivered.
+INTERVAL_QUANTILE = 1.96
+# A proposal must beat a parent by this many standard errors.
+ACCEPTANCE_QUANTILE = 1.64
+# The average of the checkpoints is rejected if it is clearly worse than the last one by this total.
+MAX_AVERAGING_LOSS = 3 * paired_losses.TEMPERATURE
+_MEDIAN_DISAGREEMENT = "median_disagreement"
+
+
+def list_steps(model: Model) -> tuple[EvaluationStep, ...]:
+    """Return the steps of a complete evaluation. Only the built-in model has a trusted correction."""
+    corrections: tuple[EvaluationStep, ...] = ("correction",) * 2 if isinstance(model, FraudModel) else ()
+    return "weighting", "comparison", *corrections
+
+
+@dataclass(frozen=True)
+class EvaluationServer:
+    """Implements `ServerStage`."""
+
+    stage: EvaluationState
+    model: Model
+    algorithm: Fallowmere
+
+    def create_segments(self, state: RunState) -> tuple[Segment, ...]:
+        """Return the segments of the next step."""
+        if self.stage.steps[0] == "correction":
+            return trusted_correction.create_correction_segments(self.model.block_sizes[CORRECTION])
+        return paired_losses.create_loss_segments(self.stage.model_count - 1)
+
+    def create_view(self, state: RunState) -> StageView:
+        """Return the step's candidates. The algorithm's view stays, unchanged, for exports and extensions."""
+        arrays = {_get_view_name(index): item for index, item in enumerate(self._list_candidates(state))}
+        if has_array(state.arrays, CHANGE) and self.stage.steps[0] == "correction":
+            arrays[CHANGE] = state.arrays[CHANGE]
+        declarations = {name: Dense(array.size, UNCOMPRESSED_BITS) for name, array in arrays.items()}
+        return StageView(
+            self.algorithm.get_view(state.arrays) | arrays,
+            {**list_download_segments(self.algorithm, state.arrays), **declarations},
+        )
+
+    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+        """Complete the step. The metrics have all figures of this evaluation so far."""
+        if not total.payload_count:
+            return StageResult(self.stage, metrics=self.stage.figures, is_applied=False)
+        merge_step = {
+            "weighting": self._average_checkpoints,
+            "comparison": self._compare_proposal,
+            "correction": self._fit_correction,
+        }[self.stage.steps[0]]
+        changes, figures = merge_step(state, total.decode())
+        figures = self.stage.figures | figures
+        if steps := self.stage.steps[1:]:
+            return StageResult(replace(self.stage, steps=steps, figures=figures), changes, metrics=figures)
+        training = replace(
+            self.stage.training,
+            evaluated_round=state.round + 1,
+            has_evaluated_convergence=bool(get_scalar(state.arrays, CONVERGED)),
+        )
+        return StageResult(training, changes, metrics=figures)
+
+    def _list_candidates(self, state: RunState) -> list[Vector]:
+        """Return the checkpoints and the last model; or the reference and the proposal; or the choice."""
+        arrays, step = state.arrays, self.stage.steps[0]
+        if step == "correction":
+            return [arrays[DELIVERED]]
+        if step == "weighting":
+            checkpoints = [
+                arrays[get_checkpoint_name(item)] for item in self.stage.training.checkpoint_rounds
+            ]
+            return [*checkpoints, pack_current_model(self.algorithm, arrays)]
+        if not self.stage.has_parent:
+            return [pack_current_model(self.algorithm, arrays), arrays[DELIVERED]]
+        proposal = (
+            arrays[PROPOSAL] if has_array(arrays, PROPOSAL) else pack_current_model(self.algorithm, arrays)
+        )
+        return [self._pack_model(state, read_delivered_model(arrays)), proposal]
+
+    def _pack_model(self, state: RunState, model: Arrays) -> Vector:
+        return pack_candidate(model, list_table_widths(self.algorithm, state.arrays))
+
+    def _average_checkpoints(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
+        rounds = [*self.stage.training.checkpoint_rounds, self.stage.last_round]
+        losses = paired_losses.summarize_losses(sums, len(rounds) - 1)
+        weights = paired_losses.weigh_checkpoints(rounds, losses.differences)
+        if losses.fraud_count < MIN_FRAUD_COUNT:
+            weights = [0.0] * (len(rounds) - 1) + [1.0]
+        average = self._pack_model(state, average_candidates(self._list_candidates(state), weights))
+        figures = {"evaluation_mean_round": float(np.dot(weights, rounds))}
+        return {PROPOSAL if self.stage.has_parent else DELIVERED: average}, figures
+
+    def _compare_proposal(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
+        shares = self.stage.shares
+        losses = paired_losses.summarize_losses(sums, len(shares))
+        has_few_frauds = losses.fraud_count < MIN_FRAUD_COUNT
+        if self.stage.has_parent:
+            bounds = losses.differences + ACCEPTANCE_QUANTILE * losses.standard_errors
+            index = int(bounds.argmin())
+            is_accepted = bounds[index] < 0 and not has_few_frauds
+        else:
+            index = 0
+            bound = losses.differences[0] - INTERVAL_QUANTILE * losses.standard_errors[0]
+            is_accepted = bound < MAX_AVERAGING_LOSS
+        share = shares[index] if is_accepted else 0.0
+        chosen = self._pack_model(state, average_candidates(self._list_candidates(state), [1 - share, share]))
+        figures = {
+            "evaluation_has_parent": float(self.stage.has_parent),
+            "evaluation_share": share,
+            "evaluation_bank_count": float(losses.bank_count),
+            "evaluation_min_fraud_count": float(losses.fraud_count),
+            "evaluation_has_few_frauds": float(has_few_frauds),
+        }
+        if not has_few_frauds:
+            example_count = self.algorithm.get_progress(state.arrays)[2].bank_example_count
+            held_out_count = min(VALIDATION_SHARE * example_count, MAX_HELD_OUT_FRAUDS)
+            scale = (
+                1 / losses.bank_count / math.sqrt(max(held_out_count, losses.fraud_count / losses.bank_count))
+            )
+            gain = -scale * float(losses.differences[index])
+            margin = INTERVAL_QUANTILE * scale * float(losses.standard_errors[index])
+            figures |= {
+                "evaluation_gain": gain,
+                "evaluation_gain_low": gain - margin,
+                "evaluation_gain_high": gain + margin,
+            }
+        return {DELIVERED: chosen, PROPOSAL: EMPTY, CHANGE: EMPTY}, figures
+
+    def _fit_correction(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
+        assert isinstance(self.model, FraudModel)
+        model = unpack_candidate(state.arrays[DELIVERED])
+        change = trusted_correction.fit_change(
+            sums,
+            state.arrays[CHANGE] if has_array(state.arrays, CHANGE) else np.zeros_like(model[CORRECTION]),
+            get_head_coefficients(self.model.network, model),
+            _compute_present_share(self.algorithm, state.arrays, model),
+        )
+        return {CHANGE: change}, {"evaluation_is_corrected": float(change.any())}
+
+
+def start_evaluation(
+    training: TrainingState, steps: tuple[EvaluationStep, ...], algorithm: Fallowmere, state: RunState
+) -> EvaluationState:
+    """Return the state of an evaluation that follows the training round after `state`.
+
+    The proposal's share of the delivered model is at most the share of the parent's banks that this run
+    has. The others cannot report what they would lose.
+    """
+    if not has_array(state.arrays, DELIVERED):
+        return EvaluationState(steps, training, state.round + 1, has_parent=False, shares=(1.0,))
+    share = _compute_present_share(algorithm, state.arrays, unpack_candidate(state.arrays[DELIVERED]))
+    return EvaluationState(steps, training, state.round + 1, has_parent=True, shares=(share / 2, share))
+
+
+def _compute_present_share(algorithm: Fallowmere, arrays: Arrays, model: Arrays) -> float:
+    bank_count = algorithm.get_progress(arrays)[2].bank_count
+    return min(bank_count / max(get_scalar(model, BANK_COUNT), 1), 1) if bank_count else 1.0
+
+
+def _get_view_name(index: int) -> str:
+    return f"evaluation/candidate-{index}"
+
+
+@dataclass(frozen=True)
+class EvaluationBank:
+    """Implements `BankStage`. The bank's private state does not change."""
+
+    stage: EvaluationState
+    model: Model
+    algorithm: Fallowmere
+
+    def compute_upload(self, bank: Bank, task: BankTask) -> tuple[Segments, Arrays]:
+        """Fit the bank's head to each candidate, and return its paired losses or its correction terms."""
+        scaling = Scaling.from_arrays(task.scaling)
+        problem = self.model.create_problem(bank.open_data(scaling))
+        inputs = (
+            self.algorithm.create_fit_inputs(decrypt_model(model, scaling, bank.category_key)[0])
+            for model in self._iterate_models(task.arrays)
+        )
+        point, context = next(inputs)
+        median = get_scalar(task.arrays, _MEDIAN_DISAGREEMENT)
+        if self.stage.steps[0] == "correction":
+            assert isinstance(problem, FraudProblem)
+            terms = compute_correction_terms(problem, point, context, task.rng)
+            weight = report_disagreement(terms.disagreement, median)[1]
+            return trusted_correction.report_terms(terms, weight), task.private
+        rows = _open_held_out_rows(problem, context, task.rng)
+        reference = rows.compute_losses(point, context)
+        others = [rows.compute_losses(*item) for item in inputs]
+        weight = report_disagreement(reference.disagreement, median)[1]
+        return paired_losses.report_losses(reference, others, weight), task.private
+
+    def _iterate_models(self, arrays: Arrays) -> Iterator[Arrays]:
+        """Yield the reference and then the other models, one at a time: each can take 20 MB."""
+        first = arrays[_get_view_name(0)]
+        match self.stage.steps[0]:
+            case "weighting":
+                last_index = self.stage.model_count - 1
+                for index in (last_index, *range(last_index)):
+                    yield unpack_candidate(arrays[_get_view_name(index)])
+            case "comparison":
+                for share in (0.0, *self.stage.shares):
+                    yield average_candidates([first, arrays[_get_view_name(1)]], [1 - share, share])
+            case "correction":
+                yield read_delivered_model(arrays | {DELIVERED: first})
+
+
+def _open_held_out_rows(
+    problem: BilevelProblem, context: RoundContext, rng: np.random.Generator
+) -> HeldOutRows:
+    if isinstance(problem, FraudProblem):
+        return HeldOutNoisyRows(problem, context, rng)
+    return ReservedTrustedRows(problem, int(rng.integers(2**63)))

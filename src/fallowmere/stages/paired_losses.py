@@ -1,0 +1,89 @@
+"""Compares models by their losses on the same held-out rows (journal/evaluation-stage.md).
+
+A bank with n held-out fraud labels uploads, for each model, its summed loss minus that of the reference,
+divided by sqrt(n + PRIOR_FRAUD_COUNT). As in training, a bank then has the weight sqrt(n), and its sampling
+noise does not depend on n.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.default.evaluation import RowLosses
+from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
+
+PRIOR_FRAUD_COUNT = 10
+MAX_DIFFERENCE = 1.5  # The most that one bank adds to a model's total. Each value is a segment of its own.
+# A checkpoint's weight falls by a factor of e with this difference of the totals.
+TEMPERATURE = 1.0
+MAX_REPORTED_FRAUD_COUNT = (
+    20  # A bank says no more than that it has at least this many held-out fraud labels.
+)
+_BANK_COUNT, _FRAUD_COUNT = "held_out_bank", "held_out_frauds"
+_DIFFERENCE, _VARIANCE = "difference", "variance"
+_LIMITS = {_DIFFERENCE: MAX_DIFFERENCE, _VARIANCE: MAX_DIFFERENCE**2}
+
+
+class PairedLosses(NamedTuple):
+    """Each model's total over `bank_count` banks, and its standard error. The reference is not among them.
+
+    The banks have at least `fraud_count` held-out fraud labels.
+    """
+
+    bank_count: int
+    fraud_count: int
+    differences: NDArray[np.float64]
+    standard_errors: NDArray[np.float64]
+
+
+def create_loss_segments(model_count: int) -> tuple[Segment, ...]:
+    """Return the segments for `model_count` models besides the reference."""
+    limits = {f"{name}/{index}": limit for index in range(model_count) for name, limit in _LIMITS.items()}
+    limits = {_BANK_COUNT: 1.0, _FRAUD_COUNT: float(MAX_REPORTED_FRAUD_COUNT)} | limits
+    return tuple(Segment(name, 1, UNCOMPRESSED_BITS, limit) for name, limit in limits.items())
+
+
+def report_losses(reference: RowLosses, models: Sequence[RowLosses], weight: float) -> Segments:
+    """Return a bank's upload. `weight` is 1, or about 0 at a bank whose labels contradict the others'."""
+    is_fraud = reference.is_fraud
+    scale = weight / math.sqrt(is_fraud.sum() + PRIOR_FRAUD_COUNT)
+    fraud_count = round(weight * min(is_fraud.sum(), MAX_REPORTED_FRAUD_COUNT))
+    upload = {_BANK_COUNT: create_scalar(fraud_count > 0), _FRAUD_COUNT: create_scalar(fraud_count)}
+    for index, model in enumerate(models):
+        terms = scale * (model.losses - reference.losses).astype(np.float64)
+        difference = float(terms.sum().clip(-MAX_DIFFERENCE, MAX_DIFFERENCE))
+        # The number of rows with each label is fixed. With one such row, its mean is no estimate.
+        variance = sum(
+            len(part) * part.var(ddof=1) if len(part) > 1 else np.square(part).sum()
+            for part in (terms[is_fraud], terms[~is_fraud])
+        )
+        values = {_DIFFERENCE: difference, _VARIANCE: variance}
+        upload |= {f"{name}/{index}": create_scalar(value) for name, value in values.items()}
+    return upload
+
+
+def summarize_losses(sums: Segments, model_count: int) -> PairedLosses:
+    """Return the totals. A standard error describes these banks' rows, and not the choice of the banks."""
+    differences, variances = (
+        np.array([sums[f"{name}/{index}"][0] for index in range(model_count)], np.float64) for name in _LIMITS
+    )
+    bank_count, fraud_count = (max(round(float(sums[name][0])), 0) for name in (_BANK_COUNT, _FRAUD_COUNT))
+    return PairedLosses(bank_count, fraud_count if bank_count else 0, differences, np.sqrt(variances.clip(0)))
+
+
+def weigh_checkpoints(rounds: Sequence[int], differences: NDArray[np.float64]) -> list[float]:
+    """Return the weight of the model of each of the ascending `rounds`. The last is the reference.
+
+    The prior is uniform over the run from its first checkpoint on, so a model stands for the rounds that are
+    nearest to it. Models that the losses cannot tell apart are averaged, which usually beats each of them.
+    """
+    edges = np.concatenate([rounds[:1], np.add(rounds[:-1], rounds[1:]) / 2, rounds[-1:]])
+    totals = np.append(differences, 0)
+    weights = (np.diff(edges) + 0.5) * np.exp((totals.min() - totals) / TEMPERATURE)
+    shares: list[float] = (weights / weights.sum()).tolist()
+    return shares

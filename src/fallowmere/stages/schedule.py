@@ -1,0 +1,96 @@
+"""When the training rounds keep a checkpoint, when an evaluation follows them, and what a run delivers."""
+
+from dataclasses import dataclass, replace
+
+import msgspec
+
+from fallowmere.bilevel.algorithm import CONVERGED
+from fallowmere.bilevel.default.algorithm import Fallowmere
+from fallowmere.bilevel.problem import Arrays
+from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.layout import Segment
+from fallowmere.models.model import Model
+from fallowmere.protocol.settings import MAX_AUTOMATIC_ROUND_COUNT
+from fallowmere.stages.bilevel import BilevelServer
+from fallowmere.stages.candidates import (
+    DELIVERED,
+    get_checkpoint_name,
+    has_array,
+    pack_current_model,
+    read_delivered_model,
+)
+from fallowmere.stages.evaluation import list_steps, start_evaluation
+from fallowmere.stages.interface import RunState, StageResult, StageView
+from fallowmere.stages.states import EvaluationState, EvaluationStep, StageState, TrainingState
+
+# The shares of the algorithm's horizon at which a model is kept. Their number bounds the evaluation's cost.
+CHECKPOINT_PROGRESS = (0.15, 0.25, 0.35, 0.5, 0.7)
+# A shorter run is still improving in every round, so it only needs a comparison with its parent.
+MIN_STEP_COUNT = 12
+
+
+@dataclass(frozen=True)
+class EvaluatedTrainingServer:
+    """Implements `ServerStage`: the rounds of `training`, in a run whose `rounds.count` is `round_count`."""
+
+    training: BilevelServer
+    stage: TrainingState
+    model: Model
+    algorithm: Fallowmere
+    round_count: int | None
+
+    def create_segments(self, state: RunState) -> tuple[Segment, ...]:
+        """Return the algorithm's segments."""
+        return self.training.create_segments(state)
+
+    def create_view(self, state: RunState) -> StageView:
+        """Return the algorithm's view. Checkpoints are not downloaded before the evaluation."""
+        return self.training.create_view(state)
+
+    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+        """Take the algorithm's step, keep the previous model if a checkpoint is due, and pick the stage."""
+        result, stage = self.training.merge_sum(state, total), self.stage
+        step_count, horizon, _ = self.algorithm.get_progress(state.arrays)
+        passed_count = sum(0 < share * horizon <= step_count for share in CHECKPOINT_PROGRESS)
+        if passed_count > stage.passed_checkpoint_count:
+            checkpoint = {get_checkpoint_name(state.round): pack_current_model(self.algorithm, state.arrays)}
+            result = replace(result, changes={**result.changes, **checkpoint})
+            stage = msgspec.structs.replace(
+                stage,
+                checkpoint_rounds=(*stage.checkpoint_rounds, state.round),
+                passed_checkpoint_count=passed_count,
+            )
+        if steps := self._plan_steps(state, result, step_count + result.is_applied):
+            return replace(result, next_stage=start_evaluation(stage, steps, self.algorithm, state))
+        return replace(result, next_stage=stage)
+
+    def _plan_steps(
+        self, state: RunState, result: StageResult, step_count: int
+    ) -> tuple[EvaluationStep, ...]:
+        """Return the steps that begin after this round: none, or as many as the run has rounds left."""
+        steps, has_parent = list_steps(self.model), has_array(state.arrays, DELIVERED)
+        remaining_count = (self.round_count or MAX_AUTOMATIC_ROUND_COUNT) - state.round - 1
+        has_converged = result.metrics.get(CONVERGED, state.arrays[CONVERGED][0])
+        if self.round_count is None and has_converged and not self.stage.has_evaluated_convergence:
+            return steps
+        if has_parent and remaining_count == 1:
+            return ("comparison",)
+        return (
+            steps[:remaining_count]
+            if 0 < remaining_count <= len(steps) and step_count >= MIN_STEP_COUNT
+            else ()
+        )
+
+
+def find_delivered_model(stage: StageState, round_count: int | None, state: RunState) -> Arrays | None:
+    """Return the model of `state`, or None if that is the algorithm's latest.
+
+    No evaluation has checked the latest model, so it does not replace the parent at the end of a run.
+    """
+    is_chosen = isinstance(stage, EvaluationState) or state.round >= (
+        round_count or MAX_AUTOMATIC_ROUND_COUNT
+    )
+    if isinstance(stage, TrainingState):
+        is_chosen |= stage.evaluated_round == state.round
+        is_chosen |= round_count is None and stage.has_evaluated_convergence
+    return read_delivered_model(state.arrays) if is_chosen and has_array(state.arrays, DELIVERED) else None
