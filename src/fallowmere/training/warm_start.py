@@ -21,6 +21,7 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.data.scaling import (
     FITTED_HELD_OUT_ROWS,
+    SPLIT_BY_FEATURES,
     VERSION_ONE_SPELLINGS,
     Scaling,
     create_identity_scaling,
@@ -172,6 +173,14 @@ def _read_tensors(path: str, schema: Schema) -> Arrays:
             )
     if metadata.get("format_version") == "1":
         tensors[SCALING_PREFIX + VERSION_ONE_SPELLINGS] = np.ones(1, np.float32)
+    # Rows that the parent was trained on must not become held-out rows.
+    if exported.id is None and schema.id is not None:
+        tensors[SCALING_PREFIX + SPLIT_BY_FEATURES] = np.ones(1, np.float32)
+    elif exported.id is not None and schema.id is None:
+        raise InputError(
+            f"warm_start {path} was trained with id = {exported.id!r}, which selects the held-out rows, "
+            "but the schema has no id"
+        )
     has_vocabulary = any(SCALING_PREFIX + name in tensors for name in (HASHES, TOKENS))
     if not has_vocabulary and settings.get("algorithm", "default") != "default":
         tensors[SCALING_PREFIX + FITTED_HELD_OUT_ROWS] = np.ones(1, np.float32)
