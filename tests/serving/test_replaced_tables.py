@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.data import versions
 from fallowmere.data.index import open_index
 from fallowmere.errors import InputError
 from fallowmere.serving.checkpoints import LocalBank
@@ -64,6 +65,7 @@ def test_head_of_a_growing_table_is_replaced_once_the_table_is_complete(simulato
     assert "still being written" in caplog.text
     clock.advance(1000)
     np.testing.assert_array_equal(bank.personalize_model(model)["head"], expected["head"])
+    monkeypatch.setattr(versions, "MAX_PAUSE_SECONDS", 0)
     append_bytes(path, b"".join(parts))
     np.testing.assert_array_equal(bank.personalize_model(model)["head"], expected["head"])
 
