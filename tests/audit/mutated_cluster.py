@@ -34,13 +34,13 @@ PLANTED_BUGS = {
     "publish_before_commit": [
         Mutation(
             "fallowmere.coordinator.epoch:EpochRunner._commit_round",
-            "self.leader.confirm_commit(record, get_loop_time())",
+            "self.leader.machine.confirm_commit(record, get_loop_time())",
             "pass",
         ),
         Mutation(
             "fallowmere.coordinator.epoch:EpochRunner.__init__",
             "self._committer = committer",
-            "self._committer = committer; committer.publish = leader.confirm_commit",
+            "self._committer = committer; committer.publish = leader.machine.confirm_commit",
         ),
         Mutation(
             "fallowmere.coordinator.committer:Committer._commit_record",
@@ -50,9 +50,9 @@ PLANTED_BUGS = {
     ],
     "seal_one_short_of_quorum": [
         Mutation(
-            "fallowmere.protocol.leader:Leader._seal_round",
-            "state = self._open",
-            "state = self._open; groups = {name: group[:2] for name, group in groups.items()}",
+            "fallowmere.protocol.round_machine:RoundMachine._seal_round",
+            "state = self.open_round",
+            "state = self.open_round; groups = {name: group[:2] for name, group in groups.items()}",
         ),
     ],
     "meters_forget_charges": [

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.hashing import compute_digest
+from fallowmere.protocol.actions import Seal, Suspension, Unseal, WriteEntry
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.bank_messages import Offer
-from fallowmere.protocol.leader import Leader, Seal, Suspension, Unseal, WriteEntry
+from fallowmere.protocol.leader import Leader
 from fallowmere.protocol.settings import Policy
 from tests.support.records import create_initial_record
 
@@ -121,7 +122,7 @@ class Script:
     def commit(self, **record_changes):
         """Commit the sealed round, and return its banks."""
         seal, self.seal = self.seal, None
-        self.leader.begin_merge(self.now)
+        self.leader.machine.begin_merge(self.now)
         self.head = replace(
             self.head,
             round=seal.round,
@@ -130,8 +131,8 @@ class Script:
             contributions=seal.contributions,
             **record_changes,
         )
-        self._store_entry(self.leader.begin_commit(self.head.layout, self.now))
-        self.leader.confirm_commit(self.head, self.now)
+        self._store_entry(self.leader.machine.begin_commit(self.head.layout, self.now))
+        self.leader.machine.confirm_commit(self.head, self.now)
         return "".join(entry.bank for entry in seal.contributions)
 
     def run_round(self):

@@ -67,7 +67,7 @@ def test_upcoming_bank_gets_one_prefetch_at_a_time_with_only_the_parts_it_lacks(
     assert session.advance(script.now) == []
     core.directive = replace(core.directive, upcoming_banks=frozenset("z"))
     assert session.advance(script.now) == [SendPrefetch(0, ("view",))]
-    core.head = replace(core.head, round=3, view="view 3", view_parts=PARTS)
+    core.collector.head = replace(core.head, round=3, view="view 3", view_parts=PARTS)
     assert session.advance(script.now) == []
     session.confirm_prefetch()
     assert session.advance(script.now) == [SendPrefetch(3, ("new part", "view 3"))]

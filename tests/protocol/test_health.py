@@ -65,7 +65,7 @@ def test_suspension_ends_if_the_banks_cannot_move():
     script = start_round("ab", "c")
     script.upload("abc")
     script.advance()
-    script.leader.fail_sum("left", "connection refused", script.now)
+    script.leader.machine.fail_sum("left", "connection refused", script.now)
     script.advance(1)
     assert script.seal is None
     assert script.cores["left"].suspension == "connection refused"
@@ -78,7 +78,7 @@ def test_failed_sum_of_a_leaf_does_not_suspend_the_root():
     script.upload("abc")
     script.advance()
     for failed_name, expected_names in (("root", ["left", "right"]), ("left", ["right"])):
-        script.leader.fail_sum(failed_name, "no sum from left", script.now)
+        script.leader.machine.fail_sum(failed_name, "no sum from left", script.now)
         script.advance()
         assert [request.aggregator for request in script.seal.requests] == expected_names
     assert script.get_status().live_aggregators == ("right", "root")
@@ -148,7 +148,7 @@ def test_failed_sum_of_the_only_aggregator_is_retried_after_a_delay():
     script.connected = ["left"]
     script.upload("abc")
     script.advance(1.8)
-    script.leader.fail_sum("left", "connection refused", script.now)
+    script.leader.machine.fail_sum("left", "connection refused", script.now)
     script.advance(STEP_SECONDS)
     assert script.seal is None
     script.advance()

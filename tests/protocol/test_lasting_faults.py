@@ -4,7 +4,7 @@ from collections import deque
 
 import pytest
 
-from fallowmere.protocol.leader import Resignation
+from fallowmere.protocol.actions import Resignation
 from fallowmere.protocol.messages import SumRequest
 from fallowmere.transport.link import LINK_TIMEOUT_SECONDS
 from fallowmere.transport.sums import SumUnavailableError, fetch_total
@@ -67,9 +67,9 @@ def test_aggregator_is_not_suspended_while_all_push_their_sums_slowly():
     script.upload("abc")
     script.connected = []
     for step in range(40):
-        script.leader.receive_partial_report("left", script.now)
+        script.leader.scheduler.membership.receive_partial_report("left", script.now)
         if step < 20:
-            script.leader.receive_partial_report("right", script.now)
+            script.leader.scheduler.membership.receive_partial_report("right", script.now)
         else:
             script.connected = ["right"]
         script.advance(0.25)
@@ -86,7 +86,7 @@ def test_sum_that_is_being_pushed_is_not_pulled_too():
     script.send_report("left")
     script.connected = []
     for _ in range(20):
-        script.leader.receive_partial_report("left", script.now)
+        script.leader.scheduler.membership.receive_partial_report("left", script.now)
         script.advance(0.25)
     assert script.seal is None
     script.connected = ["left"]
@@ -129,8 +129,8 @@ def test_invalid_pushed_sum_suspends_its_sender():
     script = start_round("a", "bc")
     script.upload("abc")
     script.advance()
-    script.leader.confirm_sums(["left", "right"])
-    script.leader.fail_sum("left", "malformed", script.now)
+    script.leader.machine.sums.confirm_pushed_sums(["left", "right"])
+    script.leader.machine.fail_sum("left", "malformed", script.now)
     script.advance()
     assert (script.commit(), script.suspensions) == ("bc", [("left", False)])
 
@@ -139,7 +139,7 @@ def test_aggregator_that_never_answers_a_sum_request_is_suspended():
     script = start_round("a", "bc")
     script.upload("abc")
     script.advance()
-    script.leader.confirm_sum_answer("right")
+    script.leader.machine.sums.confirm_answer("right")
     script.advance(2.2)
     assert (script.commit(), script.suspensions) == ("bc", [("left", False)])
 
@@ -153,10 +153,10 @@ def test_leader_resigns_if_it_gets_no_answer_to_its_sum_requests(outcome):
     while script.now < 20:
         script.advance(STEP_SECONDS)
         if script.seal and outcome == "refused":
-            script.leader.fail_sum("left", "connection refused", script.now)
+            script.leader.machine.fail_sum("left", "connection refused", script.now)
             script.seal = None
         elif script.seal and outcome == "slow":
-            script.leader.confirm_sum_answer("left")
+            script.leader.machine.sums.confirm_answer("left")
     assert bool(script.resignation_times) == bool(script.get_status().sum_failure) == (outcome != "slow")
     assert min(script.resignation_times, default=10) >= 10
 
@@ -181,9 +181,9 @@ def test_batch_takes_in_late_uploads_once_a_pull_has_failed():
     script.upload("ab")
     script.advance(1)
     core.accept_upload(admission, script.now)
-    script.leader.fail_sum("left", "connection refused", script.now)
+    script.leader.machine.fail_sum("left", "connection refused", script.now)
     script.advance()
-    assert [entry.bank for entry in core.batch] == list("abc")
+    assert [entry.bank for entry in core.collector.batch] == list("abc")
 
 
 @pytest.mark.parametrize(("process_age_seconds", "expected_banks"), [(0.5, ""), (60.0, "abc")])

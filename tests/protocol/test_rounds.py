@@ -250,7 +250,7 @@ def test_aggregator_lost_after_the_seal_costs_an_upload_but_no_abort():
     script.advance()
     assert script.seal is not None
     script.connected = ["right"]
-    script.leader.mark_aggregator_down("left")
+    script.leader.scheduler.membership.mark_down("left")
     script.connect("a", "right")
     assert (script.run_round(), script.upload_log, script.head.attempt) == ("ab", "aba", 0)
 
@@ -350,7 +350,7 @@ def test_bank_state_needs_a_write_that_began_after_the_query():
     script = start_round()
     core, leader = script.cores["right"], script.leader
     script.now += 1.1
-    assert leader.advance(script.now) and leader.is_writing
+    assert leader.advance(script.now) and leader.scheduler.pending_write
     query_id = core.open_query("a")
     script.send_report("right")
     for is_answered in (False, True):

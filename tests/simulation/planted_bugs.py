@@ -6,9 +6,12 @@ from tests.simulation.world import run_schedule
 from tests.support.mutation import Mutation
 
 _LEADER = "fallowmere.protocol.leader:Leader"
+_SCHEDULER = "fallowmere.protocol.scheduler:Scheduler"
+_MACHINE = "fallowmere.protocol.round_machine:RoundMachine"
+_COLLECTOR = "fallowmere.protocol.round_collector:RoundCollector"
 _AGGREGATOR = "fallowmere.protocol.aggregator:AggregatorCore"
 _RUNNER = "fallowmere.coordinator.epoch:EpochRunner"
-_TALLY = "fallowmere.protocol.tally:Tally.__init__"
+_PARTICIPATION = "fallowmere.protocol.participation:RoundParticipation.__init__"
 _LEDGER = "fallowmere.protocol.ledger:Ledger"
 
 
@@ -24,7 +27,7 @@ class PlantedBug(NamedTuple):
 PLANTED_BUGS = {
     "seal_one_short_of_quorum": PlantedBug(
         "quorum",
-        Mutation(f"{_LEADER}._collect_contributions", ">= quorum", ">= max(quorum - 1, 1)"),
+        Mutation(f"{_MACHINE}._collect_contributions", ">= quorum", ">= max(quorum - 1, 1)"),
     ),
     "staleness_limit_off_by_one": PlantedBug(
         "at_most_once",
@@ -32,20 +35,20 @@ PLANTED_BUGS = {
     ),
     "aggregator_keeps_contributions_after_commit": PlantedBug(
         "at_most_once",
-        Mutation(f"{_AGGREGATOR}._open_round", "self._contributions, self._serials = {}, {}", "pass"),
+        Mutation(f"{_COLLECTOR}._open_round", "self.contributions, self.serials = {}, {}", "pass"),
     ),
     "aggregator_accepts_body_after_commit": PlantedBug(
         "at_most_once",
         Mutation(
-            f"{_AGGREGATOR}.accept_upload",
-            "self._check_base(offer)",
+            f"{_COLLECTOR}.accept_payload",
+            "self.check_base(offer)",
             "self._payload_attempts[offer.bank, offer.digest] = offer.attempt",
         ),
     ),
     "leader_trusts_lagging_report": PlantedBug(
         "at_most_once",
         Mutation(
-            _TALLY,
+            _PARTICIPATION,
             "member.report.head_round == round_number - 1",
             "True",
         ),
@@ -76,7 +79,7 @@ PLANTED_BUGS = {
         Mutation(f"{_LEADER}.__init__", "Ledger(policy, entries)", "Ledger(policy, list(entries)[-1:])"),
     ),
     "ledger_time_follows_local_clock": PlantedBug(
-        "budget", Mutation(f"{_LEADER}.__init__", "self._ledger.time - now", "0.0")
+        "budget", Mutation(f"{_SCHEDULER}.__init__", "ledger.time - now", "0.0")
     ),
     "charges_expire_early": PlantedBug(
         "budget",
@@ -94,7 +97,7 @@ PLANTED_BUGS = {
     ),
     "new_leader_does_not_wait_for_reports": PlantedBug(
         "single_upload",
-        Mutation(f"{_LEADER}._select_banks", " or self._awaits_takeover_reports(now)", ""),
+        Mutation(f"{_SCHEDULER}.awaits_takeover_reports", "now < self._takeover_deadline", "False"),
         profile="failover",
     ),
     "publish_before_commit": PlantedBug(
@@ -102,7 +105,7 @@ PLANTED_BUGS = {
         Mutation(
             f"{_RUNNER}._commit_round",
             "record = await",
-            "self.leader.confirm_commit(merged.record, get_loop_time()); self.changes.notify(); "
+            "self.leader.machine.confirm_commit(merged.record, get_loop_time()); self.changes.notify(); "
             "record = await",
         ),
     ),
@@ -111,14 +114,14 @@ PLANTED_BUGS = {
         Mutation("fallowmere.protocol.records:CommitRecord.includes", "not self.is_skipped", "True"),
     ),
     "catch_up_ignores_a_held_payload": PlantedBug(
-        "at_most_once", Mutation(f"{_LEADER}._get_bank_state", "if grant.bank == bank", "if False")
+        "at_most_once", Mutation(f"{_MACHINE}.get_bank_state", "if grant.bank == bank", "if False")
     ),
     "revoked_contribution_is_merged": PlantedBug(
-        "revocation", Mutation(_TALLY, "], revoked_serials)", "], frozenset())")
+        "revocation", Mutation(_PARTICIPATION, "], revoked_serials)", "], frozenset())")
     ),
     "revocation_returns_during_a_merge": PlantedBug(
         "revocation",
-        Mutation(f"{_RUNNER}.revoke_certificates", "self.leader.phase is Phase.MERGING", "False"),
+        Mutation(f"{_RUNNER}.revoke_certificates", "self.leader.machine.phase is Phase.MERGING", "False"),
         profile="revocation",
     ),
 }

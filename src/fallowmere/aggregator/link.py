@@ -41,10 +41,10 @@ async def exchange_reports(
     core = state.core
     sent_batch, is_first_report = None, True
     if state.batch_push_count >= MAX_PUSH_COUNT:
-        sent_batch, state.batch_push_count = core.batch, 0
+        sent_batch, state.batch_push_count = core.collector.batch, 0
 
     def has_new_batch() -> bool:
-        return core.batch is not None and core.batch is not sent_batch
+        return core.collector.batch is not None and core.collector.batch is not sent_batch
 
     def create_report() -> Report:
         nonlocal sent_batch, is_first_report
@@ -55,7 +55,7 @@ async def exchange_reports(
             # A new leader must learn of the contributions at once, so their sum follows in the next report.
             state.changes.notify()
             return replace(report, batch=None)
-        sent_batch = core.batch
+        sent_batch = core.collector.batch
         state.batch_push_count += 1
         return replace(report, batch_sum=state.batch_sum)
 

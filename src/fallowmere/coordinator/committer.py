@@ -12,7 +12,7 @@ from fallowmere.concurrency import open_task_group
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer, compute_digest
-from fallowmere.protocol.leader import Seal
+from fallowmere.protocol.actions import Seal
 from fallowmere.protocol.records import CommitRecord, Contribution, RunIdentity, compute_record_digest
 from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Leadership

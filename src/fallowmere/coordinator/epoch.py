@@ -21,7 +21,8 @@ from fallowmere.coordinator.keys import (
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.leader import Leader, Resignation, Seal, Suspension, Unseal, WriteEntry
+from fallowmere.protocol.actions import Resignation, Seal, Suspension, Unseal, WriteEntry
+from fallowmere.protocol.leader import Leader
 from fallowmere.protocol.ledger import LedgerEntry
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS
 from fallowmere.protocol.messages import Directive, Report, SumRequest
@@ -138,7 +139,7 @@ class EpochRunner:
     def close_link(self, link: Link) -> None:
         """Treat the aggregator of `link` as down, unless it has connected again."""
         if self._links[link.aggregator] is link:
-            self.leader.mark_aggregator_down(link.aggregator)
+            self.leader.scheduler.membership.mark_down(link.aggregator)
             self._wakeup.set()
 
     def receive_report(self, link: Link, report: Report) -> None:
@@ -146,7 +147,7 @@ class EpochRunner:
         self._check_link(link)
         self.leader.receive_report(link.aggregator, link.serial, report, get_loop_time())
         # Another replica may reach an aggregator that can store uploads.
-        if report.failure is None or self.leader.has_all_aggregators(get_loop_time()):
+        if report.failure is None or self.leader.scheduler.has_all_aggregators(get_loop_time()):
             self._reset_silence()
         if report.batch and report.batch_sum is not None and report.head_round == self.leader.head.round:
             self._pushed_sums[link.aggregator] = frozenset(report.batch), report.batch_sum
@@ -156,7 +157,7 @@ class EpochRunner:
     def receive_partial_report(self, link: Link) -> None:
         """Note that bytes of a report have arrived on `link`, or raise `ConnectionError` to end it."""
         self._check_link(link)
-        self.leader.receive_partial_report(link.aggregator, get_loop_time())
+        self.leader.scheduler.membership.receive_partial_report(link.aggregator, get_loop_time())
         self._reset_silence()
 
     def create_directive(self, link: Link) -> Directive:
@@ -177,7 +178,7 @@ class EpochRunner:
         self.leader.revoke_serials(serials)
         self._seal = None
         self._announce_change()
-        if self.leader.phase is Phase.MERGING:
+        if self.leader.machine.phase is Phase.MERGING:
             merged_round = self.leader.round
             await self.changes.wait_until(lambda: self._is_over or self.leader.round > merged_round)
         # This write also proves that no later leader, which may not know `serials`, has started.
@@ -253,7 +254,7 @@ class EpochRunner:
         pushed_sums = self._find_pushed_sums(seal)
         pushed_names = {request.aggregator for request, _ in pushed_sums}
         requests = [request for request in seal.requests if request.aggregator not in pushed_names]
-        self.leader.confirm_sums(pushed_names)
+        self.leader.machine.sums.confirm_pushed_sums(pushed_names)
         log_event(
             "round_sealed",
             round=seal.round,
@@ -263,18 +264,18 @@ class EpochRunner:
         await evaluate_failpoint(RoundPhase.SEAL, seal.round)
         try:
             total = await self._fetch_total(
-                requests, pushed_sums, self.leader.head.layout, self.leader.confirm_sum_answer
+                requests, pushed_sums, self.leader.head.layout, self.leader.machine.sums.confirm_answer
             )
         except SumUnavailableError as error:
             if error.aggregator in pushed_names:
                 self._pushed_sums.pop(error.aggregator, None)
             # A revocation unseals the round before this task is cancelled.
             if self._seal is seal:
-                self.leader.fail_sum(error.aggregator, str(error), get_loop_time())
+                self.leader.machine.fail_sum(error.aggregator, str(error), get_loop_time())
         else:
             if self._seal is seal:
                 log_event("round_summed", round=seal.round)
-                self.leader.begin_merge(get_loop_time())
+                self.leader.machine.begin_merge(get_loop_time())
                 await self._commit_round(seal, total)
         self._announce_change()
 
@@ -289,9 +290,9 @@ class EpochRunner:
 
     async def _commit_round(self, seal: Seal, total: IntegerSum) -> None:
         merged = await self._committer.merge_round(self.leader.head, seal, total)
-        await self.changes.wait_until(lambda: not self.leader.is_writing)
+        await self.changes.wait_until(lambda: self.leader.scheduler.pending_write is None)
         model_count = int(merged.record.metrics.get(NEXT_MODEL_COUNT_METRIC, 0))
-        write = self.leader.begin_commit(
+        write = self.leader.machine.begin_commit(
             None if merged.is_final else merged.layout, get_loop_time(), model_count
         )
         record = await self._committer.commit_merged(
@@ -299,7 +300,7 @@ class EpochRunner:
         )
         await evaluate_failpoint(RoundPhase.PUBLISH, seal.round)
         await self._announce_grants(write.entry)
-        self.leader.confirm_commit(record, get_loop_time())
+        self.leader.machine.confirm_commit(record, get_loop_time())
         self._head_blobs = _select_small_blobs(
             merged.client_blobs, MAX_ATTACHED_BLOB_BYTES // len(self._links)
         )

@@ -80,7 +80,9 @@ class BankSession:
         self._core = core
         self._bank = bank
         self._highest_round = join.highest_round
-        self._view_round = join.view_round if join.view is None or join.view in core.recent_views else -1
+        self._view_round = (
+            join.view_round if join.view is None or join.view in core.collector.recent_views else -1
+        )
         self._pending = join.pending
         self._unanswered_grant: Grant | None = None
         self._assigned_at = 0.0

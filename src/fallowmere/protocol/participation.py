@@ -12,14 +12,14 @@ from fallowmere.protocol.records import Contribution
 from fallowmere.serial_numbers import is_revoked
 
 
-class Holding(NamedTuple):
+class HeldContribution(NamedTuple):
     """A mergeable contribution and the aggregator that holds it."""
 
     aggregator: str
     contribution: Contribution
 
 
-class Tally:
+class RoundParticipation:
     """The banks of the open round at one instant. No bank is both held and working.
 
     Attributes:
@@ -39,7 +39,7 @@ class Tally:
     ) -> None:
         self.members = members
         self.held = {
-            contribution.bank: Holding(name, contribution)
+            contribution.bank: HeldContribution(name, contribution)
             for name, member in members.items()
             if member.report.head_round == round_number - 1
             for contribution in member.report.contributions

@@ -1,0 +1,76 @@
+"""What the leader's state machines ask their caller to do."""
+
+from dataclasses import dataclass, field
+
+from fallowmere.protocol.ledger import LedgerEntry
+from fallowmere.protocol.messages import SumRequest
+from fallowmere.protocol.records import Contribution
+
+
+@dataclass(frozen=True)
+class WriteEntry:
+    """Durably add `entry` and delete the entries `obsolete`, then call `Leader.confirm_entry`."""
+
+    entry: LedgerEntry
+    obsolete: tuple[int, ...]
+    is_abort: bool
+
+
+@dataclass(frozen=True)
+class Seal:
+    """Get the sums `requests`, then call `RoundMachine.begin_merge` or `RoundMachine.fail_sum`."""
+
+    round: int
+    attempt: int
+    contributions: tuple[Contribution, ...]
+    requests: tuple[SumRequest, ...]
+
+
+@dataclass(frozen=True)
+class Unseal:
+    """Stop fetching the sums of the latest `Seal`."""
+
+    cause: str
+
+
+@dataclass(frozen=True)
+class Suspension:
+    """Log that `aggregator` is not used for a while; with `is_relay_only`, only not for others' sums."""
+
+    aggregator: str
+    cause: str
+    is_relay_only: bool
+
+
+@dataclass(frozen=True)
+class Resignation:
+    """End the epoch, so that another replica leads."""
+
+    cause: str
+
+
+@dataclass(frozen=True)
+class SendDirectives:
+    """Send new directives. Every other action implies this."""
+
+
+Action = WriteEntry | Seal | Unseal | Suspension | Resignation | SendDirectives
+
+
+@dataclass
+class Outbox:
+    """The output of all state machines of one leader: their `actions`, and their earliest deadline."""
+
+    wakeup_time: float
+    actions: list[Action] = field(default_factory=list)
+
+    def has_passed(self, deadline: float, now: float) -> bool:
+        """Return whether `deadline` has passed, and otherwise have `Leader.advance` called when it does."""
+        if now < deadline:
+            self.wakeup_time = min(self.wakeup_time, deadline)
+        return now >= deadline
+
+    def pop_actions(self) -> list[Action]:
+        """Remove and return all actions, oldest first."""
+        actions, self.actions = self.actions, []
+        return actions

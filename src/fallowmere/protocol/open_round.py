@@ -1,0 +1,82 @@
+"""The leader's soft state of a run's open round, joined with what the ledger and the reports say about it."""
+
+import math
+from collections.abc import Iterable
+
+from fallowmere.protocol.deadlines import CollectionTimer
+from fallowmere.protocol.membership import Member
+from fallowmere.protocol.messages import Grant
+from fallowmere.protocol.participation import LatencyTracker, RoundParticipation
+from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.scheduler import Scheduler
+from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.tree import is_sum_pushed
+from fallowmere.protocol.window import get_request_bound
+
+
+class OpenRound:
+    """The round after `head`, under `policy`.
+
+    Attributes:
+        upload_bytes: What a grant of this round reserves.
+        timer: Runs while the open attempt has grants.
+        started_at: When the timer of this leader's first attempt started.
+        budget_wait_at: When the round last lacked banks while a candidate had no budget.
+        is_stalled: The held and the working banks are fewer than the quorum.
+        overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
+        closing_at: When the leader stopped waiting for uploads.
+    """
+
+    def __init__(self, scheduler: Scheduler, policy: Policy, head: CommitRecord, opened_at: float) -> None:
+        self.head = head
+        self.number = head.round + 1
+        self.opened_at = opened_at
+        self.upload_bytes = get_request_bound(head.layout.payload_size)
+        self.is_sum_pushed = is_sum_pushed(head.layout, policy.cohort_size)
+        self.latencies = LatencyTracker(self.number, self.is_sum_pushed)
+        self.timer: CollectionTimer | None = None
+        self.started_at = math.inf
+        self.budget_wait_at = -math.inf
+        self.is_stalled = False
+        self.overdue_sequence = 0
+        self.closing_at: float | None = None
+        self._scheduler = scheduler
+        self._policy = policy
+
+    @property
+    def attempt(self) -> int:
+        """How many attempts at this round were aborted."""
+        ledger = self._scheduler.ledger
+        return ledger.attempt if ledger.round == self.number else 0
+
+    def list_all_grants(self) -> list[Grant]:
+        """Return the durable grants of this round in order, also the closed and the stale ones."""
+        return [grant for grant in self._scheduler.ledger.round_grants if grant.round == self.number]
+
+    def list_fresh_grants(self) -> list[Grant]:
+        """Return those of `list_all_grants` that are not stale."""
+        oldest_attempt = self._policy.get_oldest_attempt(self.attempt)
+        return [grant for grant in self.list_all_grants() if grant.attempt >= oldest_attempt]
+
+    def list_awaited_grants(self, participation: RoundParticipation) -> list[Grant]:
+        """Return the working grants of `participation` that are not overdue."""
+        return [grant for grant in participation.working.values() if grant.sequence > self.overdue_sequence]
+
+    def get_participation(self, now: float) -> RoundParticipation:
+        """Return the banks at the usable aggregators. Grants that are being written count as working."""
+        grants, write = self.list_fresh_grants(), self._scheduler.pending_write
+        if write and write.entry.round == self.number:
+            grants += write.entry.grants
+        return self._create_participation(self._scheduler.membership.get_usable_members(now), grants)
+
+    def get_reported_participation(self) -> RoundParticipation:
+        """Return the held contributions, also at aggregators that are down and may come back with them."""
+        return self._create_participation(self._scheduler.membership.members, ())
+
+    def _create_participation(
+        self, members: dict[str, Member], grants: Iterable[Grant]
+    ) -> RoundParticipation:
+        oldest_attempt = self._policy.get_oldest_attempt(self.attempt)
+        return RoundParticipation(
+            members, grants, self.number, oldest_attempt, self._scheduler.revoked_serials
+        )

@@ -1,0 +1,163 @@
+"""What an aggregator holds for a run's open round: which payloads fit it, and when it stops waiting."""
+
+import math
+from collections import deque
+from collections.abc import Collection
+
+from fallowmere.protocol.bank_messages import Offer
+from fallowmere.protocol.deadlines import CollectionTimer
+from fallowmere.protocol.messages import Directive, Grant
+from fallowmere.protocol.records import CommitRecord, Contribution
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.settings import Policy
+from fallowmere.serial_numbers import is_revoked
+
+RECENT_VIEW_COUNT = 1024
+
+
+class RoundCollector:
+    """The contributions to one run. It knows nothing of the budget, the connections or other runs.
+
+    Attributes:
+        is_sealed: The leader merges the open round, so no further upload is admitted.
+        batch: The contributions that it held when it stopped waiting for more.
+        recent_views: The view digests of its latest heads, which are all of one history.
+        serials: The serial number of the certificate under which each contribution was uploaded.
+    """
+
+    def __init__(self, policy: Policy) -> None:
+        self.head: CommitRecord | None = None
+        self.is_sealed = False
+        self.batch: tuple[Contribution, ...] | None = None
+        self.recent_views: deque[str] = deque(maxlen=RECENT_VIEW_COUNT)
+        self.contributions: dict[str, Contribution] = {}
+        self.serials: dict[str, int] = {}
+        self._policy = policy
+        self._attempt = 0
+        self._is_closing = False
+        self._quorum_share = 0.0
+        self._payload_attempts: dict[tuple[str, str], int] = {}
+        self._wait_deadlines: dict[str, float] = {}
+        self._timer: CollectionTimer | None = None
+
+    def follow_directive(self, directive: Directive) -> None:
+        """Move to the round and the attempt of `directive`, and drop stale or revoked contributions."""
+        if directive.head and (self.head is None or directive.head.round > self.head.round):
+            self._open_round(directive.head)
+        is_unsealed = self.is_sealed and not directive.is_sealed
+        self._attempt, self._quorum_share = directive.attempt, directive.quorum_share
+        self.is_sealed, self._is_closing = directive.is_sealed, directive.is_closing
+        for bank, contribution in list(self.contributions.items()):
+            has_revoked_serial = is_revoked(bank, self.serials[bank], directive.revoked_serials)
+            if has_revoked_serial or self.is_stale(contribution.attempt):
+                del self.contributions[bank], self.serials[bank]
+                self.batch = None
+        if is_unsealed and self.batch != self.list_contributions():
+            # The leader may have failed to pull the contributions that arrived after the batch.
+            self.batch = None
+
+    def await_upload(self, grant: Grant, now: float) -> None:
+        """Keep the batch open for the upload under `grant`."""
+        self._wait_deadlines[grant.bank] = now + grant.wait_seconds
+        self._timer = self._timer or CollectionTimer(now, self._policy.has_spare_banks)
+        self.batch = None
+
+    def is_selected(self, bank: str) -> bool:
+        """Return whether `bank` has had a grant for the open round here."""
+        return bank in self._wait_deadlines
+
+    def is_stale(self, attempt: int) -> bool:
+        """Return whether a payload that was computed in `attempt` is past the staleness limit."""
+        return self._policy.is_stale(attempt, self._attempt)
+
+    def is_usable(self, grant: Grant, now: float) -> bool:
+        """Return whether an upload under `grant` could be merged into the open round."""
+        is_current = self.head is not None and grant.round == self.head.round + 1
+        return is_current and now < grant.deadline and not self.is_stale(grant.attempt)
+
+    # Uploads
+
+    def check_base(self, offer: Offer) -> None:
+        """Refuse `offer` unless it has the number, the base state and the payload size of the open round."""
+        head = self.head
+        if head is None:
+            raise RefusalError(Reason.UNAVAILABLE, "this aggregator has not reached the leader yet")
+        if (offer.round, offer.base) != (head.round + 1, head.state):
+            raise RefusalError(
+                Reason.WRONG_BASE,
+                f"the payload is for round {offer.round} on state {offer.base}; "
+                f"round {head.round + 1} on state {head.state} is open",
+            )
+        if offer.size != (expected_size := head.layout.payload_size):
+            reason = Reason.OVERSIZED if offer.size > expected_size else Reason.TRUNCATED
+            raise RefusalError(reason, f"the payload has {offer.size} bytes instead of {expected_size}")
+
+    def check_attempt(self, attempt: int) -> None:
+        """Refuse a payload or a grant of `attempt` if that is stale."""
+        if self.is_stale(attempt):
+            raise RefusalError(
+                Reason.STALE, f"attempt {attempt} is more than {self._policy.staleness_limit} attempts old"
+            )
+
+    def is_duplicate(self, offer: Offer) -> bool:
+        """Return whether the payload of `offer` is held. Refuse `offer` if another one of its bank is."""
+        held = self.contributions.get(offer.bank)
+        if held and held.digest != offer.digest:
+            raise RefusalError(
+                Reason.CONFLICT,
+                f"bank {offer.bank!r} already sent payload {held.digest} for round {offer.round}",
+            )
+        return held is not None
+
+    def get_payload_attempt(self, offer: Offer, grant: Grant) -> int:
+        """Return the attempt of the payload of `offer`. A new `grant` does not make it younger."""
+        return self._payload_attempts.get((offer.bank, offer.digest), min(offer.attempt, grant.attempt))
+
+    def admit_payload(self, offer: Offer, attempt: int) -> None:
+        """Refuse `offer`, or record `attempt`, the result of `get_payload_attempt`."""
+        self.check_attempt(attempt)
+        if self.is_sealed:
+            raise RefusalError(Reason.ROUND_SEALED, f"round {offer.round} is being merged")
+        self._payload_attempts[offer.bank, offer.digest] = attempt
+
+    def accept_payload(self, offer: Offer, serial: int, now: float) -> None:
+        """Hold the admitted payload of `offer`, unless the round has moved on while it arrived."""
+        self.check_base(offer)
+        attempt = self._payload_attempts[offer.bank, offer.digest]
+        self.check_attempt(attempt)
+        self.contributions[offer.bank] = Contribution(offer.bank, offer.digest, attempt)
+        self.serials[offer.bank] = serial
+        assert self._timer is not None
+        local_quorum = math.ceil(self._quorum_share * len(self._wait_deadlines))
+        self._timer.observe_count(len(self.contributions), local_quorum, now)
+
+    # The batch
+
+    def list_contributions(self) -> tuple[Contribution, ...]:
+        """Return the contributions that are held for the open round."""
+        return tuple(self.contributions.values())
+
+    def has_open_batch(self) -> bool:
+        """Return whether contributions are held and `close_batch` is outstanding."""
+        return self.batch is None and bool(self.contributions)
+
+    def get_batch_deadline(self, working_banks: Collection[str], now: float) -> float:
+        """Return when the open batch stops waiting for `working_banks`."""
+        assert self._timer is not None
+        if self._is_closing or not working_banks:
+            return now
+        return max(
+            self._timer.get_cutoff(len(working_banks)),
+            *(self._wait_deadlines[bank] for bank in working_banks),
+        )
+
+    def close_batch(self) -> tuple[Contribution, ...]:
+        """Report the held contributions as the batch, and return them."""
+        self.batch = self.list_contributions()
+        return self.batch
+
+    def _open_round(self, head: CommitRecord) -> None:
+        self.head, self.batch, self._timer = head, None, None
+        self.recent_views.append(head.view)
+        self.contributions, self.serials = {}, {}
+        self._payload_attempts, self._wait_deadlines = {}, {}
