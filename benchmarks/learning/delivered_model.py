@@ -6,6 +6,8 @@ Every figure is a change of the mean average precision on test tables with 200 f
 generated into a temporary directory. Each warm start has another training seed.
 """
 
+import math
+import statistics
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -15,6 +17,7 @@ from pathlib import Path
 
 import click
 
+from benchmarks.learning.parallel import map_banks, run_parallel_round
 from benchmarks.learning.reporting import map_in_processes, print_table
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.privacy.keys import CategoryKey
@@ -28,6 +31,7 @@ from fallowmere.training.simulator import Simulator
 REPORTED_SEEDS, BANK_COUNTS = (0, 1, 2, 3, 4), (60, 22, 8)
 TEST_FRAUD_COUNT = 200
 FIRST_CHECKPOINT_ROUND, CHECKPOINT_RATIO = 8, 1.2
+BANKS_PER_WORKER = 20
 SUBSET_CONSORTIUM_SIZE, SUBSET_SIZE = 22, 4
 
 
@@ -37,6 +41,7 @@ class Consortium:
 
     directory: Path
     seed: int
+    worker_count: int
     run_count: int = field(default=0, init=False)
 
     def train_model(
@@ -58,35 +63,40 @@ class Consortium:
         due_round: float = FIRST_CHECKPOINT_ROUND
         while not is_final_round(None, simulator.round, simulator.result.metrics):
             is_training = EVALUATION_ROUNDS_METRIC not in simulator.result.metrics
-            is_last = EVALUATION_ROUNDS_METRIC in simulator.run_round(bank_ids or simulator.bank_ids)
+            is_last = EVALUATION_ROUNDS_METRIC in run_parallel_round(
+                simulator, bank_ids or simulator.bank_ids, self.worker_count
+            )
             if scores_checkpoints and is_training and (is_last or simulator.round >= due_round):
-                checkpoints.append(measure_precision(simulator))
+                checkpoints.append(self.measure_precision(simulator))
                 due_round = CHECKPOINT_RATIO * simulator.round
         return simulator, checkpoints
 
-
-def measure_precision(simulator: Simulator, bank_ids: Sequence[str] | None = None) -> float:
-    """Return the mean average precision of the simulator's model."""
-    precision = simulator.evaluate(bank_ids).mean_average_precision
-    assert precision is not None
-    return precision
+    def measure_precision(self, simulator: Simulator, bank_ids: Sequence[str] = ()) -> float:
+        """Return the mean average precision of the simulator's model at `bank_ids`, or at all banks."""
+        qualities = map_banks(
+            lambda name: simulator.evaluate([name]), bank_ids or simulator.bank_ids, self.worker_count
+        )
+        return statistics.fmean(quality.mean_average_precision for quality in qualities.values())
 
 
 def measure_consortium(warm_start_count: int, size_and_seed: tuple[int, int]) -> list[str]:
     """Return one row of the table."""
     bank_count, seed = size_and_seed
     with tempfile.TemporaryDirectory() as directory:
-        consortium = Consortium(Path(directory), seed)
+        consortium = Consortium(Path(directory), seed, math.ceil(bank_count / BANKS_PER_WORKER))
         settings = GeneratorSettings(bank_count=bank_count, seed=seed, test_frauds=TEST_FRAUD_COUNT)
         generate_data(consortium.directory / "data", settings, 1)
         first, checkpoints = consortium.train_model(scores_checkpoints=True)
-        delivered = measure_precision(first)
+        delivered = consortium.measure_precision(first)
         ratios = [checkpoints[-1] / max(checkpoints), delivered / max(checkpoints)]
         latest, accepted_count = first, 0
-        for _ in range(warm_start_count):
+        for index in range(warm_start_count):
+            click.echo(
+                f"{bank_count} banks, seed {seed}: {ratios}; {accepted_count} of {index} accepted", err=True
+            )
             latest = consortium.train_model(latest)[0]
             accepted_count += latest.result.metrics["evaluation_share"] > 0
-        ratios.append(measure_precision(latest) / delivered)
+        ratios.append(consortium.measure_precision(latest) / delivered)
         if bank_count == SUBSET_CONSORTIUM_SIZE:
             sizes = {
                 name: client.open_bank(first.get_model().scaling).train.negative_count
@@ -95,8 +105,10 @@ def measure_consortium(warm_start_count: int, size_and_seed: tuple[int, int]) ->
             start = (bank_count - SUBSET_SIZE) // 2
             subset = sorted(sizes, key=sizes.__getitem__)[start : start + SUBSET_SIZE]
             run = consortium.train_model(first, subset)[0]
-            ratios.append(measure_precision(run, subset) / measure_precision(first, subset))
-            ratios.append(measure_precision(run) / delivered)
+            ratios.append(
+                consortium.measure_precision(run, subset) / consortium.measure_precision(first, subset)
+            )
+            ratios.append(consortium.measure_precision(run) / delivered)
     changes = [f"{ratio - 1:+.1%}" for ratio in ratios] + [""] * (5 - len(ratios))
     row = [str(bank_count), str(seed), f"{delivered:.4f}", *changes[:3], str(accepted_count), *changes[3:]]
     click.echo(" ".join(row), err=True)

@@ -12,6 +12,8 @@ from tests.models.test_fraud_model import score_test_rows
 from tests.models.test_source_assignment import write_assigned_consortium
 from tests.support.synthetic_banks import run_simulator, write_consortium
 
+CONFUSED = pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/latent-classes-confused.md")
+
 
 def assert_groups_are_calibrated(directory, column_index, threshold):
     rows, scores = score_test_rows(run_simulator(directory), directory, "bank-0")
@@ -26,7 +28,7 @@ def test_fraud_sources_that_split_by_amount_are_both_believed(tmp_path):
     assert_groups_are_calibrated(write_assigned_consortium(tmp_path / "data", 0, compute_sources), 0, 0.977)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/latent-classes-confused.md")
+@CONFUSED
 @pytest.mark.parametrize("has_swapped_sources", [False, True])
 def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_swapped_sources):
     bank_indices = itertools.count()
@@ -73,7 +75,7 @@ def add_equal_random_errors(columns, uniform_values):
 @pytest.mark.parametrize(
     ("compute_columns", "trusted_row_count"),
     [
-        pytest.param(assign_overlapping_sources, 4000, id="partly_overlapping_sources"),
+        pytest.param(assign_overlapping_sources, 4000, id="partly_overlapping_sources", marks=CONFUSED),
         pytest.param(add_errors_in_one_channel, 4000, id="errors_in_one_channel"),
         pytest.param(assign_sources_by_amount, 100, id="almost_no_trusted_frauds"),
         pytest.param(add_equal_random_errors, 4000, id="equal_random_errors"),

@@ -11,6 +11,7 @@ from fallowmere.stages.evaluation import ACCEPTANCE_QUANTILE, INTERVAL_QUANTILE
 from fallowmere.stages.paired_losses import (
     MAX_DIFFERENCE,
     PRIOR_FRAUD_COUNT,
+    PairedLosses,
     create_loss_segments,
     report_losses,
     summarize_losses,
@@ -85,10 +86,15 @@ def test_upload_states_only_a_lower_bound_of_the_fraud_count():
 
 
 def test_checkpoints_are_averaged_unless_the_losses_tell_them_apart():
-    rounds = [10, 20, 30, 40]
-    np.testing.assert_allclose(weigh_checkpoints(rounds, np.zeros(3)), np.array([1, 2, 2, 1]) / 6, atol=0.01)
-    assert weigh_checkpoints(rounds, np.array([0.0, -10, 0]))[1] > 0.999
-    assert weigh_checkpoints(rounds, np.array([3000.0, 2000, 10]))[3] > 0.999
+    def compute_weights(*differences, bank_count=5):
+        return weigh_checkpoints(
+            [10, 20, 30, 40], PairedLosses(bank_count, 99, np.array(differences), np.ones(3))
+        )
+
+    np.testing.assert_allclose(compute_weights(0, 0, 0), np.array([1, 2, 2, 1]) / 6, atol=0.01)
+    assert compute_weights(0, -10, 0)[1] > 0.999
+    assert compute_weights(3000, 2000, 10)[3] > 0.999
+    assert compute_weights(0, -20, 0, bank_count=100) == pytest.approx(compute_weights(0, -1, 0))
 
 
 def test_overconfidence_alone_does_not_raise_the_loss():

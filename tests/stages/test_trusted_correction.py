@@ -60,7 +60,7 @@ def test_error_is_recovered(error):
 def test_model_without_an_error_is_rarely_changed():
     rng = np.random.default_rng(0)
     changes = [fit_correction([draw_bank(rng, np.zeros(SIZE)) for _ in range(3)]) for _ in range(60)]
-    assert np.mean([change.any() for change in changes]) < 0.07
+    assert np.mean([change.any() for change in changes]) < 0.02
 
 
 def test_few_of_the_banks_move_the_correction_by_their_share():

@@ -59,8 +59,8 @@ MIN_FRAUD_COUNT = 20  # With fewer held-out fraud labels, the reference is deliv
 INTERVAL_QUANTILE = 1.96
 # A proposal must beat a parent by this many standard errors.
 ACCEPTANCE_QUANTILE = 1.64
-# The average of the checkpoints is rejected if it is clearly worse than the last one by this total.
-MAX_AVERAGING_LOSS = 3 * paired_losses.TEMPERATURE
+# The average of the checkpoints is rejected if it is clearly this many temperatures worse than the last.
+MAX_AVERAGING_LOSS = 2.0
 _MEDIAN_DISAGREEMENT = "median_disagreement"
 
 
@@ -138,7 +138,7 @@ class EvaluationServer:
     def _average_checkpoints(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
         rounds = [*self.stage.training.checkpoint_rounds, self.stage.last_round]
         losses = paired_losses.summarize_losses(sums, len(rounds) - 1)
-        weights = paired_losses.weigh_checkpoints(rounds, losses.differences)
+        weights = paired_losses.weigh_checkpoints(rounds, losses)
         if losses.fraud_count < MIN_FRAUD_COUNT:
             weights = [0.0] * (len(rounds) - 1) + [1.0]
         average = self._pack_model(state, average_candidates(self._list_candidates(state), weights))
@@ -156,7 +156,7 @@ class EvaluationServer:
         else:
             index = 0
             bound = losses.differences[0] - INTERVAL_QUANTILE * losses.standard_errors[0]
-            is_accepted = bound < MAX_AVERAGING_LOSS
+            is_accepted = bound < MAX_AVERAGING_LOSS * losses.temperature
         share = shares[index] if is_accepted else 0.0
         chosen = self._pack_model(state, average_candidates(self._list_candidates(state), [1 - share, share]))
         figures = {

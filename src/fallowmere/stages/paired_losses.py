@@ -19,8 +19,9 @@ from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
 
 PRIOR_FRAUD_COUNT = 10
 MAX_DIFFERENCE = 1.5  # The most that one bank adds to a model's total. Each value is a segment of its own.
-# A checkpoint's weight falls by a factor of e with this difference of the totals.
-TEMPERATURE = 1.0
+# A checkpoint's weight falls by a factor of e with this difference of the totals for each bank. Held-out rows
+# are as old as the training rows, so a smaller difference says little about later ones, however significant.
+BANK_TEMPERATURE, MIN_TEMPERATURE = 0.2, 1.0
 MAX_REPORTED_FRAUD_COUNT = (
     20  # A bank says no more than that it has at least this many held-out fraud labels.
 )
@@ -39,6 +40,11 @@ class PairedLosses(NamedTuple):
     fraud_count: int
     differences: NDArray[np.float64]
     standard_errors: NDArray[np.float64]
+
+    @property
+    def temperature(self) -> float:
+        """The difference of two totals that changes the ratio of the models' weights by a factor of e."""
+        return max(BANK_TEMPERATURE * self.bank_count, MIN_TEMPERATURE)
 
 
 def create_loss_segments(model_count: int) -> tuple[Segment, ...]:
@@ -76,14 +82,14 @@ def summarize_losses(sums: Segments, model_count: int) -> PairedLosses:
     return PairedLosses(bank_count, fraud_count if bank_count else 0, differences, np.sqrt(variances.clip(0)))
 
 
-def weigh_checkpoints(rounds: Sequence[int], differences: NDArray[np.float64]) -> list[float]:
+def weigh_checkpoints(rounds: Sequence[int], losses: PairedLosses) -> list[float]:
     """Return the weight of the model of each of the ascending `rounds`. The last is the reference.
 
     The prior is uniform over the run from its first checkpoint on, so a model stands for the rounds that are
     nearest to it. Models that the losses cannot tell apart are averaged, which usually beats each of them.
     """
     edges = np.concatenate([rounds[:1], np.add(rounds[:-1], rounds[1:]) / 2, rounds[-1:]])
-    totals = np.append(differences, 0)
-    weights = (np.diff(edges) + 0.5) * np.exp((totals.min() - totals) / TEMPERATURE)
+    totals = np.append(losses.differences, 0)
+    weights = (np.diff(edges) + 0.5) * np.exp((totals.min() - totals) / losses.temperature)
     shares: list[float] = (weights / weights.sum()).tolist()
     return shares

@@ -5,6 +5,7 @@ change has a Gaussian prior whose variances maximize the evidence, and may be 0.
 the scale of the logit, the segments' biases, and the features' coefficients.
 """
 
+import math
 from itertools import product
 
 import numpy as np
@@ -19,7 +20,7 @@ MAX_FRAUD_COUNT = 150  # A bank with more trusted frauds counts as one with this
 MAX_GRADIENT_NORM, MAX_HESSIAN_NORM = 150.0, 3000.0
 # The prior deviations of the change in the logit's scale, in a segment's bias, and in one coefficient.
 DEVIATIONS = ((0, 0.1, 0.3), (0, 0.15, 0.5, 1.5), (0, 0.03, 0.1, 0.3))
-SELECTION_COSTS = (3.0, 2.0, 4.0)  # In nats: what the evidence must gain if that deviation is not 0.
+SELECTION_COST = 4.0  # In nats: what the evidence must gain for each part whose deviation is not 0.
 # The limits on one step: on the coefficients as a share of the head's norm, and on a segment's bias.
 MAX_RELATIVE_STEP, MAX_BIAS_STEP = 0.5, 1.5
 _GRADIENT, _HESSIAN = "correction_gradient", "correction_hessian"
@@ -68,7 +69,9 @@ def fit_change(sums: Segments, change: Vector, head: Vector, present_share: floa
         _solve_prior(hessian, gradient, head, deviations, present_share)
         for deviations in product(*DEVIATIONS)
     ]
-    step = max(options, key=lambda option: option[0])[1] - change
+    gain, mode = max(options, key=lambda option: option[0])
+    # A prior that is barely selected changes little, so that chance cannot switch a large change on.
+    step = -math.expm1(-gain) * mode - change
     excess = max(
         float(np.linalg.norm(step[: len(head)]) / (np.linalg.norm(head) + 1e-9)) / MAX_RELATIVE_STEP,
         float(np.abs(step[len(head) :]).max(initial=0)) / MAX_BIAS_STEP,
@@ -89,4 +92,4 @@ def _solve_prior(
         slope @ np.linalg.solve(identity + information, slope) - np.linalg.slogdet(identity + information)[1]
     )
     mode = -root @ np.linalg.solve(identity + information / present_share, slope)
-    return gain / 2 - np.dot(SELECTION_COSTS, np.sign(deviations)), mode
+    return gain / 2 - SELECTION_COST * np.count_nonzero(deviations), mode
