@@ -81,14 +81,45 @@ def test_degenerate_rows_give_valid_bounds(labels, scores):
     labels, scores = np.array(labels), np.resize(np.array(scores, float), len(labels))
     rates, [bounds] = explain_sources(scores, 0 * labels, labels, labels)
     assert 0 == bounds.minimum <= bounds.low <= bounds.high <= 1
+    assert 0 <= bounds.maximum <= 1
+    assert 0 <= bounds.max_missed_rate <= 1
     assert all(0 <= rate <= 0.3 for rate in rates.values())
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its labels are distributed like exact ones")
 def test_source_that_labels_each_row_with_its_fraud_probability_is_not_cleared():
+    """Its labels are distributed like exact ones, so only the interval can allow for it."""
     rng, scores, is_fraud, sources = draw_rows(0)
     labels = np.where(sources == 2, rng.random(ROW_COUNT) < scores, is_fraud)
-    assert explain_sources(scores, sources, labels, is_fraud)[0].get((2, 1), 1) > 0.5
+    _, high = explain_sources(scores, sources, labels, is_fraud)[1][2].get_interval(1)
+    assert 0.5 < 1 - is_fraud[labels & (sources == 2)].mean() <= high < 1
+
+
+@pytest.mark.parametrize("kept_share", [1, 0.2])
+@pytest.mark.parametrize("trusted_count", [300, 2000, 16_000])
+def test_intervals_cover_the_true_error_rates(trusted_count, kept_share):
+    are_covered = {0: [], 1: []}
+    for seed in range(10, 22):
+        rng, scores, is_fraud, _ = draw_rows(seed)
+        draws, sources = rng.random(ROW_COUNT), rng.integers(6, size=ROW_COUNT)
+        patterns = (
+            is_fraud,
+            is_fraud & (draws < 0.2),
+            is_fraud | (draws < 0.1),
+            scores > 0.1,
+            draws < scores,
+            draws < 0.02,
+        )
+        labels = np.choose(sources, patterns)
+        is_kept = labels | (rng.random(ROW_COUNT) < kept_share)
+        noisy_scores = scores * rng.lognormal(0, 0.5, ROW_COUNT)
+        _, bounds = explain_sources(
+            noisy_scores.clip(max=1), sources, labels, is_fraud, trusted_count, is_kept
+        )
+        for source, label in np.ndindex(6, 2):
+            low, high = bounds[source].get_interval(label)
+            error_rate = np.mean(is_fraud[is_kept & (sources == source) & (labels == label)] != label)
+            are_covered[label].append(low <= error_rate <= high)
+    assert min(map(np.mean, are_covered.values())) >= 0.95
 
 
 @pytest.mark.parametrize("kept_share", [0.02, 0.05, 0.3])
@@ -105,12 +136,7 @@ def test_undeclared_downsampling_blames_no_exact_source(layout, kept_share):
     assert max(rates.values(), default=0) < 0.3
 
 
-_MISSED_DOWNSAMPLING = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/explain-undeclared-downsampling.md"
-)
-
-
-@pytest.mark.parametrize("kept_share", [1, pytest.param(0.1, marks=_MISSED_DOWNSAMPLING)])
+@pytest.mark.parametrize("kept_share", [1, 0.1])
 def test_exact_source_is_not_blamed_if_the_others_miss_most_frauds(kept_share):
     rng, scores, is_fraud, sources = draw_rows(0)
     labels = is_fraud & ((sources == 0) | (rng.random(ROW_COUNT) < 0.1))

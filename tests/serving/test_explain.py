@@ -37,6 +37,8 @@ def test_error_rates_follow_the_truth_of_each_source(explanation, bank_truth):
     weights = [entry.weight for entry in entries]
     assert np.average(weights, weights=row_counts) == pytest.approx(1, abs=0.01)
     error_rates = np.array([source.false_positives for source in sources]) / row_counts
+    for entry, error_rate in zip(entries, error_rates, strict=True):
+        assert entry.min_error_rate <= error_rate <= entry.max_error_rate
     assert np.corrcoef([entry.error_rate for entry in entries], error_rates)[0, 1] > 0.5
 
 

@@ -12,9 +12,10 @@ from fallowmere.errors import InputError
 from fallowmere.serving.explain import explain_labels
 
 _LEGEND = """
-"share wrong" is an estimate. False labels on risky rows can resemble frauds, and then it is too low.
-"at least" is a lower confidence bound for any kind of source.
-Both assume equal true fraud rates in the training and validation tables, apart from declared down-sampling.
+"at least" to "at most" is a 95% interval of the share of wrong labels; 0 to 1 means that it is unknown.
+"share wrong" is an estimate within it, and too low if a source's false labels are on risky rows.
+These rows cannot clear a source: for that, review a random sample of its fraud labels.
+All assume equal true fraud rates in the training and validation tables, apart from down-sampling.
 "unknown": the scores and the trusted rows do not determine the figure. Such a suspect is only a guess."""
 
 
@@ -41,7 +42,7 @@ def command(suspect_count: int, as_json: bool, **location: Any) -> None:
     click.echo(f"Label sources of {bank.name} after round {explanation.round} (mean weight 1 for each label)")
     click.echo(
         format_table(
-            ("source", "label", "rows", "weight", "share wrong", "at least"),
+            ("source", "label", "rows", "weight", "share wrong", "at least", "at most"),
             (_list_cells(entry, "error_rate") for entry in explanation.sources),
         )
     )

@@ -10,7 +10,7 @@ to the fraud probability, that the trusted rows do not reject. Each curve bounds
 - If the false labels rise with the score, the labels are only taken to be no worse than chance.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -31,6 +31,9 @@ _MAX_LOG_LIKELIHOOD_LOSS = 1.92  # A 95% profile likelihood interval.
 # Random scores that pass for informative would blame every source, so this test is much stricter.
 _MAX_CONSTANT_LOG_LIKELIHOOD_LOSS = 7.0
 _STANDARD_ERROR_COUNT = 2.0
+_SCORE_RANGE_COUNT = 5
+# A complete table passes for down-sampled with a probability under exp(-3), or 5%.
+_MIN_SAMPLING_LOG_RATIO = 3.0
 _EPSILON = 1e-12
 
 
@@ -41,15 +44,24 @@ class ErrorBounds:
     Attributes:
         minimum: The lower bound for any kind of source.
         low, high: The range for the kinds of source that `label_noise` assumes.
+        maximum: The upper bound for any source whose labels are no worse than its rows' scores.
+        max_missed_rate: The upper bound of the share of frauds among its legitimate labels.
     """
 
     minimum: float
     low: float
     high: float
+    maximum: float = 1.0
+    max_missed_rate: float = 1.0
+
+    def get_interval(self, label: int) -> tuple[float, float]:
+        """Return an interval that has the share of wrong labels among `label` with a probability of 95%."""
+        return (self.minimum, self.maximum) if label else (0.0, self.max_missed_rate)
 
     def supports_estimate(self, error_rate: float) -> bool:
-        """Return whether `error_rate` is at least `minimum`, and within MAX_UNCERTAINTY of both bounds."""
-        return max(self.minimum, self.high - MAX_UNCERTAINTY) <= error_rate <= self.low + MAX_UNCERTAINTY
+        """Return whether `error_rate` is within the outer bounds, and within MAX_UNCERTAINTY of the inner."""
+        lowest = max(self.minimum, self.high - MAX_UNCERTAINTY)
+        return lowest <= error_rate <= min(self.maximum, self.low + MAX_UNCERTAINTY)
 
 
 def compute_error_bounds(
@@ -66,17 +78,25 @@ def compute_error_bounds(
     curves = None
     if trusted_scores is not None and totals.any():
         curves = _fit_curves(totals, rates, trusted_scores, trusted_labels)
-    if _may_be_downsampled(histograms, rates, curves):
+    if _may_be_downsampled(histograms, rates, curves, trusted_scores):
         return [ErrorBounds(0.0, 0.0, 1.0)] * len(histograms)
     if curves is None:
         label_counts = histograms[:, 1].sum(axis=1)
         minimums = (_bound_error_rate(count, rates[-1] * totals.sum(), 2) for count in label_counts)
-        return [ErrorBounds(minimum, minimum, 1.0) for minimum in minimums]
+        bounds = [ErrorBounds(minimum, minimum, 1.0) for minimum in minimums]
+    else:
+        bounds = [
+            _bound_source_errors(counts, totals, curves, is_selected, has_excess)
+            for counts, is_selected, has_excess in zip(
+                histograms, noise.is_selected, noise.has_excess, strict=True
+            )
+        ]
+    # A source can have all of the bank's frauds, and miss them.
     return [
-        _bound_source_errors(counts, totals, curves, is_selected, has_excess)
-        for counts, is_selected, has_excess in zip(
-            histograms, noise.is_selected, noise.has_excess, strict=True
+        replace(
+            entry, max_missed_rate=1 - _bound_error_rate(count, rates[-1] * totals.sum(), 2) if count else 1
         )
+        for entry, count in zip(bounds, histograms[:, 0].sum(axis=1), strict=True)
     ]
 
 
@@ -101,7 +121,9 @@ def estimate_error_rates(
     return {key: rate for key, rate in rates.items() if is_supported.get(key[0], are_all_supported)}
 
 
-def _may_be_downsampled(histograms: Floats, rates: Floats, curves: Floats | None) -> bool:
+def _may_be_downsampled(
+    histograms: Floats, rates: Floats, curves: Floats | None, trusted_scores: Floats | None
+) -> bool:
     """Return whether omitted legitimate rows explain an excess of fraud labels as well as false labels do.
 
     Down-sampling raises the odds of a fraud label by one factor, at every score and in every source.
@@ -114,6 +136,12 @@ def _may_be_downsampled(histograms: Floats, rates: Floats, curves: Floats | None
     if not _bound_error_rate(all_labelled.sum(), fraud_count, 1):
         return False
     factor = all_labelled.sum() / fraud_count
+
+    if (
+        trusted_scores is not None
+        and _compare_sampling(histograms, factor, trusted_scores) < -_MIN_SAMPLING_LOG_RATIO
+    ):
+        return True
 
     def contradicts_factor(label_count: float, max_correct: float) -> bool:
         is_lower = np.sqrt(label_count) < np.sqrt(factor * max_correct) - _STANDARD_ERROR_COUNT / 2
@@ -136,6 +164,21 @@ def _may_be_downsampled(histograms: Floats, rates: Floats, curves: Floats | None
     return not any(
         contradicts_factor(all_labelled @ mask, (frauds @ mask).max()) for mask in (is_low, ~is_low)
     )
+
+
+def _compare_sampling(histograms: Floats, factor: float, trusted_scores: Floats) -> float:
+    """Return the log-likelihood ratio of `trusted_scores` for a complete table against a down-sampled one.
+
+    Down-sampling by `factor` adds the scores of fraud labels to the table's scores. False labels do not.
+    """
+    counts = histograms.sum(axis=0)
+    # Few ranges of scores, with equal shares of the fraud labels, so that each has enough rows.
+    ranges = (_SCORE_RANGE_COUNT * (counts[1].cumsum() - counts[1] / 2) / (counts[1].sum() + 1)).astype(int)
+    legitimate, labelled, trusted = (
+        np.bincount(ranges, row) for row in (*counts, count_scores(trusted_scores))
+    )
+    complete, restored = (legitimate + 0.5 + labelled / divisor for divisor in (1, factor))
+    return float(np.log(complete / complete.sum() / (restored / restored.sum())) @ trusted)
 
 
 def _bound_source_errors(
@@ -163,6 +206,7 @@ def _bound_source_errors(
         _bound_error_rate(labelled.sum(), _count_admitted_labels(labelled, all_frauds).max(), 2),
         _bound_error_rate(labelled.sum(), likely_max.max(), 1),
         _bound_error_rate(labelled.sum(), np.minimum(min_correct, possible_max).min(), -1),
+        _bound_error_rate(labelled.sum(), (curves @ labelled).min(), -2),
     )
 
 

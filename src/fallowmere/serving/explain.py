@@ -43,7 +43,8 @@ class SourceWeight(msgspec.Struct, frozen=True):
             model learns no weights, or if the source is too rare to be in the sample.
         error_rate: The estimated share of them whose label is wrong. None if the evidence does not
             determine it.
-        min_error_rate: A lower confidence bound of that share. It is 0 for legitimate labels.
+        min_error_rate, max_error_rate: A 95% confidence interval of that share. It starts at 0 for legitimate
+            labels.
     """
 
     source: str
@@ -52,6 +53,7 @@ class SourceWeight(msgspec.Struct, frozen=True):
     weight: float | None
     error_rate: float | None
     min_error_rate: float
+    max_error_rate: float
 
 
 class SuspectLabel(msgspec.Struct, frozen=True):
@@ -137,8 +139,8 @@ def _explain_table(
             if not (row_count := int(group.histogram.sum())):
                 continue
             weight = weights.get((model.scaling.get_source_rank(source), label))
-            error_rate, minimum = error_rates.get((index, label)), bounds[index].minimum if label else 0.0
-            entries.append(SourceWeight(source, label, row_count, weight, error_rate, minimum))
+            error_rate, interval = error_rates.get((index, label)), bounds[index].get_interval(label)
+            entries.append(SourceWeight(source, label, row_count, weight, error_rate, *interval))
             errors = noise.compute_error_probabilities(index, label, group.candidates["probability"])
             for candidate in np.argsort(-errors, stable=True)[:suspect_count]:
                 _, score, path, row = group.candidates[candidate].item()
