@@ -31,4 +31,12 @@ printed figures were off by up to 88 points.
 as an exact source's. No estimator can tell them apart without trusted rows that carry a source's label; the output says that the estimate
 can be too low. One nearly exact source among 915 got 96%, with 9 trusted frauds and a model of 2 rounds; two changes of the bounds did not remove that.
 
+**Intervals.** Each rate now has a 95% interval that allows for such a source: the upper end takes the labels to be right only as
+often as their rows' scores say, under the least favourable admitted curve. For legitimate labels, it gives the source all frauds of
+the bank. On six generated consortia of 16 small banks (seeds 0 to 2, not used for development; `typical`, `irregular` and `disputed`
+complete, and three with undeclared down-sampling), the intervals covered 549 of 551 rates of fraud labels and all 512 of legitimate
+labels. Both misses were down-sampled tables. The price is width: for fraud labels, the mean interval of a complete table was 0.01 to
+0.99. The narrow range under the estimator's assumptions stays unprinted, for the reason above. The expected failure for this source
+became a test of its interval, since no estimate can be right for both it and an exact source.
+
 **Test.** `tests/serving/test_error_bounds.py`. It replaces the `outcome` case of `test_explain.py`, which asked for a figure that the data do not determine.

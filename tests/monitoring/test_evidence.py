@@ -230,6 +230,14 @@ def test_paired_comparison_with_the_previous_model_is_shown(interval, share, exp
     assert assess_run(create_leader(), history=history).quality.selection is None
 
 
+@pytest.mark.parametrize(
+    ("metrics", "expected_limit"), [({"horizon": 50}, 55), ({"horizon": 30, "evaluation_rounds_left": 2}, 42)]
+)
+def test_round_limit_includes_the_evaluation(metrics, expected_limit):
+    history = create_history(40, get_metrics=lambda number: metrics)
+    assert assess_run(create_leader(), round_count=None, history=history).round_limit == expected_limit
+
+
 async def test_refusal_count_survives_an_aggregator_that_could_not_store_it(local_run):
     operator = load_operator(local_run)
 

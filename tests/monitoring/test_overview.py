@@ -134,7 +134,7 @@ def test_time_left_is_a_bound_if_the_run_stops_by_itself():
     }
     assert get_figures(assess_run(create_leader(), None))["Time left"].startswith("up to ")
     history = create_history(40, get_metrics=lambda number: {"horizon": 46.3})
-    assert get_figures(assess_run(create_leader(), None, history=history))["Time left"] == "up to 4 s"
+    assert get_figures(assess_run(create_leader(), None, history=history))["Time left"] == "up to 6 s"
 
 
 @pytest.mark.parametrize(("round_count", "expected_seconds"), [(160, 60), (170, 3585), (400, 7220)])

@@ -6,23 +6,30 @@ import statistics
 from fallowmere.bilevel.registry import ALGORITHMS, parse_options
 from fallowmere.monitoring.observation import Observation
 from fallowmere.protocol.settings import CONVERGED_METRIC, DEFAULT_ROUND_COUNT, MAX_AUTOMATIC_ROUND_COUNT
+from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC
 
 # The number of training rounds that the algorithm has planned for the banks' data.
 HORIZON_METRIC = "horizon"
+# The length of `stages.evaluation.list_steps` for a built-in model. A custom model has fewer steps.
+MAX_EVALUATION_ROUND_COUNT = 4
 
 
 def get_round_limit(observation: Observation) -> int:
     """Return the latest round with which the run can end."""
     if observation.run.rounds.count:
         return observation.run.rounds.count
+    history = observation.history
+    if history.rounds and (remaining_count := history.rounds[-1].metrics.get(EVALUATION_ROUNDS_METRIC)):
+        return history.committed_rounds + round(remaining_count)
     training, max_rounds = observation.run.training, None
     if training.algorithm in ALGORITHMS:
         options = parse_options(training.algorithm, training.head_mode, training.options)
         max_rounds = getattr(options, "max_rounds", None)
-    if horizon := observation.history.find_metric(HORIZON_METRIC) or max_rounds:
+    if horizon := history.find_metric(HORIZON_METRIC) or max_rounds:
+        evaluation_count = MAX_EVALUATION_ROUND_COUNT if training.algorithm == "default" else 0
         # Round 1 fits the scaling, and the algorithm does not count it.
-        return min(math.ceil(horizon) + 1, MAX_AUTOMATIC_ROUND_COUNT)
-    detects_convergence = observation.history.find_metric(CONVERGED_METRIC) is not None
+        return min(math.ceil(horizon) + 1 + evaluation_count, MAX_AUTOMATIC_ROUND_COUNT)
+    detects_convergence = history.find_metric(CONVERGED_METRIC) is not None
     return MAX_AUTOMATIC_ROUND_COUNT if detects_convergence else DEFAULT_ROUND_COUNT
 
 

@@ -62,6 +62,6 @@ def describe_selection(selection: Selection) -> str:
     relation = "better than" if low > 0 else "worse than" if high < 0 else "not clearly different from"
     return (
         f"On at least {labels} of {format_count(selection.bank_count, 'bank')}, {proposal} is {relation} "
-        f"{reference}: it gains {selection.gain:+.4f} in log-likelihood for each fraud label "
+        f"{reference}: the log-likelihood for each fraud label changes by {selection.gain:+.4f} "
         f"({format_interval(selection.gain_interval, '+.4f')}). {outcome}"
     )
