@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import onnx
+import pyarrow.parquet as pq
 import pytest
 from safetensors.numpy import save_file
 
@@ -17,9 +18,11 @@ from fallowmere.client.held_out_quality import (
 )
 from fallowmere.client.own_model import HEADS_DIRECTORY_NAME, load_own_parameters
 from fallowmere.data.index_loader import open_offline_index
+from fallowmere.data.reader import write_scores
 from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model, load_export, read_export
 from fallowmere.serving.onnx_file import read_onnx_model
+from fallowmere.training.quality import evaluate_predictions
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.tensor_files import read_tensor_file
@@ -171,3 +174,12 @@ def test_damaged_held_out_quality_is_named(simulator, bank, tmp_path):
             read_held_out_quality(directories)
     path.write_bytes(legacy_content)
     assert read_held_out_quality(directories) == expected
+
+
+def test_damaged_predictions_are_named(data_directory, tmp_path):
+    row_count = pq.read_metadata(data_directory / "bank-0000" / "test.parquet").num_rows
+    write_scores(path := tmp_path / "bank-0000.parquet", [np.random.default_rng(0).random(row_count)])
+    assert evaluate_predictions(data_directory, tmp_path).banks
+    flip_bit(path, path.stat().st_size // 4)
+    with pytest.raises(DamagedFileError, match=str(path)):
+        evaluate_predictions(data_directory, tmp_path)

@@ -135,8 +135,8 @@ def _free_head_path(paths: tuple[Path, Path]) -> Path:
             )
             return path
         _logger.warning(
-            "%r is the head of another model of this round, and is kept. Unless a restore or a new run "
-            "explains that, %r is damaged: delete it to download the model again.",
+            "%r is the head of another model of this round, and is kept. Unless the run was restored, "
+            "extended or replaced, %r is damaged: delete it to download the model again.",
             str(path),
             MODEL_FILE_NAME,
         )

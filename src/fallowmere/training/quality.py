@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fallowmere.checked_files import DamagedFileError
 from fallowmere.data.layout import TEST, find_table, list_banks
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.errors import InputError
@@ -98,6 +99,7 @@ def summarize_quality(banks: Mapping[str, BankQuality]) -> Quality:
 def evaluate_predictions(data_directory: Path, predictions_directory: Path) -> Quality:
     """Return the quality of the files `<bank_id>.parquet`, for the banks whose test table has labels."""
     # Imported here so that the metrics alone do not load pyarrow.
+    import pyarrow as pa
     import pyarrow.parquet as pq
 
     from fallowmere.data.columns import convert_labels
@@ -115,7 +117,10 @@ def evaluate_predictions(data_directory: Path, predictions_directory: Path) -> Q
         labels = np.concatenate([convert_labels(batch, schema.label) for batch in batches]) > 0
         # Arrow would take a path with a colon for a URI.
         with scores_path.open("rb") as file:
-            scores = pq.ParquetFile(file).read()[SCORE_COLUMN].to_numpy()
+            try:
+                scores = pq.ParquetFile(file, page_checksum_verification=True).read()[SCORE_COLUMN].to_numpy()
+            except (OSError, pa.ArrowException) as error:
+                raise DamagedFileError(scores_path, f"{error}; start that bank's client again") from error
         if len(scores) != len(labels):
             raise InputError(f"{scores_path} has {len(scores)} rows, but {test_path} has {len(labels)}")
         if has_both_classes(labels):
