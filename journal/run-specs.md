@@ -59,9 +59,14 @@ checks the file against the provisioned digest, which catches a stale copy at on
 **Limits.** If a coordinator lacks the file, or has pruned round 0, it cannot tell which warm start an unfinished run before format 3 had. A bank whose
 old bundle omits the run's `warm_start` is now refused, and needs the current `run.toml`.
 
+## What an export names
+
+Its run, parent and commit time come from the committed spec, which reaches a bank in the signed proof. The bundle's parent digest would be wrong
+after the file was overwritten and the run provisioned again. Putting them into the model blob would make equal models differ, and the audit compares blobs.
+
 ## Types for submitted runs
 
-`RunStatus`, `ModelSeries` and `ApprovalPolicy` are pure and have no caller yet. Three choices in them matter to the scheduler that will use them.
+`RunStatus` and `ModelSeries` are pure and have no caller yet; a client checks its `ApprovalPolicy` if `node.toml` has one. Three choices in them matter to the scheduler that will use them.
 Every event may be repeated, because a request is retried after a lost answer; for the same reason a rollback names the version that it undoes. A version becomes
 current only by a comparison with the version that is current at that moment. A bank approves a column together with its role, because a column
 that it offered as `id` would be listed in the census as a categorical one.

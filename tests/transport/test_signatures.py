@@ -20,6 +20,7 @@ class Record(msgspec.Struct):
     """The fields of a commit record that are signed."""
 
     run_id: str = "run"
+    time: float = 0.0
     round: int = 7
     state: str = "state"
     view: str = "view"

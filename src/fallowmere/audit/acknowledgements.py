@@ -1,14 +1,13 @@
 """Checks that each round was acknowledged by a majority of the replica set that its leader had."""
 
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from fallowmere.audit.chain import Chain
 from fallowmere.audit.event_logs import Event, NodeLog, RecoveryForced, RoundCommitted, SettingsLoaded
+from fallowmere.audit.migration import list_recorded_acknowledgements
 from fallowmere.audit.report import Findings
 from fallowmere.config import RUN_FILE_NAME
-from fallowmere.protocol.records import CommitRecord
 
 
 class _Term(NamedTuple):
@@ -28,7 +27,7 @@ def check_acknowledgements(
 ) -> None:
     """Check the commits in `chain` and the coordinators' `logs`. `directory_names` have a state directory."""
     processes = [process.events for log in logs for process in log.processes]
-    terms = [*_list_version_one_terms(chain.records), *map(_read_term, processes)]
+    terms = [*map(_Term, list_recorded_acknowledgements(chain.records)), *map(_read_term, processes)]
     all_names = frozenset(chain.lengths).union(directory_names, *(term.known_names for term in terms))
     # The override also admits a directory to another set, and then nothing may name the earlier one.
     was_forced = any(isinstance(event, RecoveryForced) for events in processes for event in events)
@@ -75,12 +74,3 @@ def _read_term(events: Sequence[Event]) -> _Term:
     commits = (event for event in events if isinstance(event, RoundCommitted) and event.replicas)
     logged_names = next((event.coordinators for event in events if isinstance(event, SettingsLoaded)), None)
     return _Term([(commit.round, frozenset(commit.replicas)) for commit in commits], logged_names)
-
-
-def _list_version_one_terms(records: Iterable[CommitRecord]) -> Iterator[_Term]:
-    """Format version 1 names the acknowledging replicas in the record. An epoch belongs to one process."""
-    acknowledgements = defaultdict(list)
-    for record in records:
-        if record.format_version == 1:
-            acknowledgements[record.epoch].append((record.round, frozenset(record.replicas)))
-    return map(_Term, acknowledgements.values())

@@ -22,6 +22,7 @@ from fallowmere.audit.contributions import ContributionChecker
 from fallowmere.audit.event_logs import NodeLog, read_node_log
 from fallowmere.audit.files import BLOB_DIRECTORY_NAME
 from fallowmere.audit.leaders import LeaderEvidence, collect_leader_evidence
+from fallowmere.audit.migration import get_expected_job
 from fallowmere.audit.reads import ReadChecker
 from fallowmere.audit.receipts import ReceiptChecker
 from fallowmere.audit.report import AuditReport, Findings, Promise, Verdict
@@ -114,7 +115,7 @@ class _Audit:
         self._run = replace(self._run, training=training)
         jobs = JobDigests(training, self._run.schema)
         for record in records:
-            if record.job != (jobs.version_one if record.format_version == 1 else jobs.current):
+            if record.job != get_expected_job(jobs, record):
                 spec = self._run.get_spec()
                 differences = (
                     describe_spec_differences(stored, spec)

@@ -1,11 +1,21 @@
 """Checks that a bank's state, its bundle and the rounds that it is sent belong to one run."""
 
 from fallowmere.client.storage import read_progress
-from fallowmere.config import CATEGORY_KEY_FILE_NAME, RUN_FILE_NAME, NodeConfig
+from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, RUN_FILE_NAME, NodeConfig
 from fallowmere.errors import InputError
 from fallowmere.protocol.participant import Progress
 from fallowmere.runs.migration import describe_job_differences
 from fallowmere.transport.signatures import RoundStatement, SignedSpec
+
+
+def check_approval(node: NodeConfig) -> None:
+    """Raise `InputError` if the bank `node` has an `[approval]` table that refuses its bundle's run."""
+    spec = node.run.get_spec()
+    if node.approval and (objections := node.approval.list_objections(spec)):
+        raise InputError(
+            f"[approval] in {node.bundle_directory / NODE_FILE_NAME} does not allow run {spec.id}: "
+            f"{'; '.join(objections)}"
+        )
 
 
 def read_own_progress(node: NodeConfig) -> Progress | None:

@@ -17,7 +17,7 @@ from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.meter import open_client_meter
 from fallowmere.client.meter_files import get_copy_directory
 from fallowmere.client.own_model import load_own_parameters
-from fallowmere.client.own_run import read_own_progress
+from fallowmere.client.own_run import check_approval, read_own_progress
 from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.router import open_router
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME, ProgressFile
@@ -63,6 +63,7 @@ async def run_client(node: NodeConfig) -> None:
 async def _run_client(node: NodeConfig) -> None:
     if node.data_directory is None:
         raise InputError(f"bank {node.name!r} has no data: pass --data, or set data_directory in node.toml")
+    check_approval(node)
     run, directory, policy = node.run, node.state_directory, node.run.get_policy()
     cache_directory = directory / CACHE_DIRECTORY_NAME
     with ExitStack() as stack:

@@ -10,6 +10,7 @@ from fallowmere.config.deployment import RUN_FILE_NAME, ServerConfig
 from fallowmere.config.run import RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import CategoryKey, find_category_key, read_backup_keys, read_category_key
+from fallowmere.runs.approval import ApprovalPolicy
 from fallowmere.toml_files import convert_table, read_toml
 from fallowmere.transport.identity import Credentials, Role
 from fallowmere.transport.revocations import Revocations, read_revocation_list
@@ -37,6 +38,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     predictions_path: str | None = None
     category_key_path: str | None = None
     proxy: str | None = None
+    approval: ApprovalPolicy | None = None
 
 
 class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
@@ -53,6 +55,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     predictions_path: Path | None = None
     category_key_path: Path | None = None
     proxy: str | None = None
+    approval: ApprovalPolicy | None = None
 
     @cached_property
     def revocations(self) -> Revocations:
@@ -140,5 +143,6 @@ def load_node(bundle_directory: Path, **overrides: Any) -> NodeConfig:
         predictions_path=resolve_path(settings.predictions_path),
         category_key_path=resolve_path(settings.category_key_path),
         proxy=settings.proxy,
+        approval=settings.approval,
     )
     return msgspec.structs.replace(node, **{key: item for key, item in overrides.items() if item is not None})

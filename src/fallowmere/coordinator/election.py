@@ -41,7 +41,6 @@ class Election:
         self._policy = policy
         self._replica = replica
         self._fetch_total = partial(collect_total, session, node.run.aggregator_urls)
-        self._signer = create_signer(node)
         self._trainer = ServerTrainer(node.run.training, node.run.schema, round_count=policy.round_count)
         self._trainer.conversion_budget_bytes = policy.budget_bytes
         self._epoch_starts = Signal()
@@ -96,7 +95,8 @@ class Election:
         revocations.add(leader.revoked_serials)
         # Event format 1 calls an epoch a term.
         log_event("term_started", epoch=leadership.epoch, round=leader.round)
-        return EpochRunner(leader, leadership, committer, self._fetch_total, self._signer.sign_record)
+        signer = create_signer(self.node, self.stored_run)
+        return EpochRunner(leader, leadership, committer, self._fetch_total, signer.sign_record)
 
     async def _load_last_merged_rounds(self, leader: Leader) -> None:
         """Complete `leader.last_merged_rounds` from earlier epochs' records."""

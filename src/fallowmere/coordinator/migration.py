@@ -4,11 +4,14 @@ import asyncio
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
 from safetensors import SafetensorError, safe_open
 
 from fallowmere.bilevel.problem import ENCODER
+from fallowmere.config import RunConfig
 from fallowmere.events import read_events
 from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.settings import Policy, apply_version_one_cohort
 from fallowmere.replication.replica import Replica
 from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.replication.witness import get_witness_path, read_peer_names
@@ -36,6 +39,13 @@ def has_committed_alone(state_directory: Path, name: str) -> bool:
     # A leader that is killed during a commit logs no event for it.
     head_round = records[-1].round
     return acknowledgements.get(head_round, acknowledgements.get(head_round - 1)) == [name]
+
+
+def import_policy(run: RunConfig, first_record: CommitRecord) -> Policy:
+    """Return the policy of `run`, with the default cohort size of the release that wrote `first_record`."""
+    if first_record.format_version == 1:
+        run = replace(run, rounds=apply_version_one_cohort(run.rounds, len(run.banks)))
+    return run.get_policy()
 
 
 async def describe_imported_differences(

@@ -1,5 +1,7 @@
 """Serves the proof of any committed round to the aggregators."""
 
+from functools import cache, partial
+
 from aiohttp import web
 
 from fallowmere.config import NodeConfig
@@ -11,24 +13,26 @@ from fallowmere.transport.server import get_peer
 from fallowmere.transport.signatures import PROOFS_PATH, RoundSigner, SignedSpec
 
 
-def create_signer(node: NodeConfig) -> RoundSigner:
-    """Return the signer of the coordinator `node`, for records that belong to the run of its bundle."""
-    spec = node.run.get_spec()
-    signed_spec = SignedSpec(spec.id, spec.key_fingerprint, spec.is_key_declared)
-    return RoundSigner(node.credentials, node.run.get_policy().job, signed_spec)
+def create_signer(node: NodeConfig, stored_run: StoredRunCheck) -> RoundSigner:
+    """Return a signer for the records of `stored_run`, which must be confirmed or begun by this leader."""
+    spec = stored_run.spec
+    signed_spec = SignedSpec(
+        spec.id, spec.key_fingerprint, spec.is_key_declared, spec.name, spec.parent_digest
+    )
+    return RoundSigner(node.credentials, stored_run.policy.job, signed_spec)
 
 
 def add_proof_route(
     app: web.Application, node: NodeConfig, replica: Replica, stored_run: StoredRunCheck
 ) -> None:
     """Sign the records that `replica` knows to be committed, on request."""
-    signer = create_signer(node)
+    get_signer = cache(partial(create_signer, node, stored_run))
 
     async def get_proof(request: web.Request) -> web.Response:
         get_peer(request, Role.AGGREGATOR)
         record = await replica.get_record(int(request.match_info["round"]))
-        if record.spec_id != stored_run.spec.id and not stored_run.is_confirmed:
+        if not stored_run.is_confirmed:
             raise RefusalError(Reason.UNAVAILABLE, f"round {record.round} may belong to another run")
-        return web.Response(body=signer.sign_record(record))
+        return web.Response(body=get_signer().sign_record(record))
 
     app.router.add_get(PROOFS_PATH + "/{round:[0-9]{1,15}}", get_proof)

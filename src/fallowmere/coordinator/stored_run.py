@@ -7,13 +7,12 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from fallowmere.config import RUN_FILE_NAME, NodeConfig
-from fallowmere.coordinator.migration import describe_imported_differences
+from fallowmere.coordinator.migration import describe_imported_differences, import_policy
 from fallowmere.coordinator.parent_model import FetchedParentCheck, verify_parent_digest
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.protocol.records import CommitRecord, RunIdentity
 from fallowmere.protocol.refusals import RefusalError
-from fallowmere.protocol.settings import apply_version_one_cohort
 from fallowmere.replication.commit_log import has_records
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.migration import read_parent_digest
@@ -31,6 +30,7 @@ class StoredRunCheck:
     Attributes:
         conflict: Why this coordinator must not lead, once that is known.
         is_confirmed: Whether the stored run is known to be that of `spec`.
+        spec: That of the bundle. Once the run is confirmed or begun, it has the committed parent digest.
         policy: That of the bundle, with the default cohort size that the stored run began with.
     """
 
@@ -60,10 +60,8 @@ class StoredRunCheck:
         """Set `conflict`, or raise `InputError`, if the committed `head` belongs to another run."""
         if head is None or self.is_confirmed or self.conflict:
             return
-        first_record, run = await self._replica.get_record(0), self._node.run
-        if first_record.format_version == 1:
-            rounds = apply_version_one_cohort(run.rounds, len(run.banks))
-            self.policy = replace(run, rounds=rounds).get_policy()
+        first_record = await self._replica.get_record(0)
+        self.policy = import_policy(self._node.run, first_record)
         if head.spec_id:
             stored_spec = await self._read_spec(head)
             differences = describe_spec_differences(stored_spec, self.spec)
@@ -75,8 +73,9 @@ class StoredRunCheck:
         cause = differences or await asyncio.to_thread(
             self._parent_check.describe_difference, head, parent_digest, is_finished
         )
-        self.is_confirmed = not cause
-        if cause:
+        if not cause:
+            self.is_confirmed, self.spec = True, replace(self.spec, parent_digest=parent_digest)
+        else:
             self.conflict = (
                 f"the stored run, at round {head.round}, has other settings than {RUN_FILE_NAME}: "
                 f"{cause}. To resume it, restore them. To start the next run, stop all servers, empty "
@@ -89,11 +88,9 @@ class StoredRunCheck:
     async def create_identity(self, head: CommitRecord | None) -> RunIdentity:
         """Return what the next record after `head` stores. Raise `InputError` for another parent model."""
         if head is None:
-            parent_digest = await asyncio.to_thread(verify_parent_digest, self.spec)
-        else:
-            parent_digest = read_parent_digest(await self._replica.get_record(0))
-        spec = encode_spec(replace(self.spec, parent_digest=parent_digest))
-        return RunIdentity(secrets.token_hex(16), self.spec.id, spec)
+            parent_digest = await asyncio.to_thread(verify_parent_digest, self._node.run.get_spec())
+            self.spec = replace(self.spec, parent_digest=parent_digest)
+        return RunIdentity(secrets.token_hex(16), self.spec.id, encode_spec(self.spec))
 
     async def _read_spec(self, head: CommitRecord) -> RunSpec:
         """Bisect for the first record with a `spec_id`, which is round 0 unless the run was imported."""

@@ -1,6 +1,6 @@
 """What a run is: the same object at the operator, in the commit log and on the wire."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal, get_args
 
 import msgspec
@@ -13,6 +13,7 @@ from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.stages.states import ConversionState, StageState
 from fallowmere.training.descriptions import describe_differences, describe_settings
+from fallowmere.training.origin import ModelOrigin
 from fallowmere.training.settings import TrainingSettings, compute_job_digest
 
 DEFAULT_RUN_NAME = "default"
@@ -92,6 +93,12 @@ def decode_spec(text: str | bytes) -> RunSpec:
 def find_committed_spec(records: Iterable[CommitRecord]) -> RunSpec | None:
     """Return the spec in `records`, or None if an earlier release has committed all of them."""
     return next((decode_spec(record.spec) for record in records if record.spec), None)
+
+
+def find_model_origin(records: Sequence[CommitRecord], round_number: int) -> ModelOrigin | None:
+    """Return the origin of the model of `round_number`, or None if `records` have no spec."""
+    spec, commit_time = find_committed_spec(records), records[round_number].time
+    return None if spec is None else ModelOrigin(spec.id, spec.name, spec.parent_digest, commit_time)
 
 
 def describe_spec_differences(stored: RunSpec, configured: RunSpec) -> str:

@@ -1,7 +1,7 @@
 """Reads committed models from the state directories of coordinators and banks, which may be running."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -20,6 +20,7 @@ from fallowmere.errors import InputError
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.state_chain import read_state_chain
 from fallowmere.replication.stored_history import read_stored_history
+from fallowmere.runs.spec import find_model_origin
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.server import ServerTrainer
@@ -95,7 +96,8 @@ def read_committed_model(
     trainer = ServerTrainer(run.training, run.schema)
     for directory in state_directories:
         if chain := read_state_chain(directory, records, round_number):
-            return read_model_blob(trainer.export_model(trainer.load_state(chain)))
+            model = read_model_blob(trainer.export_model(trainer.load_state(chain)))
+            return replace(model, origin=find_model_origin(records, round_number))
     blob_directories = [directory / BLOB_DIRECTORY_NAME for directory in state_directories]
     stored_rounds = [
         record.round

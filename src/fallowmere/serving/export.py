@@ -1,5 +1,6 @@
 """The exported model: a safetensors file for `predict` and warm starts, and an ONNX graph."""
 
+import importlib.metadata
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +19,7 @@ from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.onnx_file import ONNX_FILE_NAME, encode_onnx_file
 from fallowmere.serving.onnx_graph import build_onnx_model
 from fallowmere.training.blobs import ModelHeader, SharedModel, is_finite
+from fallowmere.training.descriptions import compute_tensor_digest
 from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import upgrade_settings
 from fallowmere.training.tensor_files import (
@@ -74,6 +76,11 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
         name: msgspec.json.encode(value).decode() for name, value in msgspec.to_builtins(header).items()
     }
     metadata |= {FORMAT_VERSION_KEY: EXPORT_FORMAT_VERSION, "bank": "" if bank is None else bank.name}
+    metadata |= {
+        "release": importlib.metadata.version("fallowmere"),
+        "tensor_digest": compute_tensor_digest(tensors),
+    }
+    metadata |= model.origin.to_metadata() if model.origin else {}
     if bank is not None and (id_column := read_head_id_column(model, bank.state_directory)) is not None:
         metadata["id_column"] = id_column
     files = {SAFETENSORS_FILE_NAME: encode_tensor_file(tensors, metadata)}

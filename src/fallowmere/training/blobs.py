@@ -33,6 +33,7 @@ from fallowmere.privacy.keys import CategoryKey
 from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.training.job import Learner, check_block_sizes, create_learner, restore_model
 from fallowmere.training.model_probe import ModelProbe, ProbeScores
+from fallowmere.training.origin import ModelOrigin
 from fallowmere.training.settings import (
     HeadMode,
     TrainingSettings,
@@ -76,17 +77,19 @@ class SharedModel:
 
     Attributes:
         version_one_arrays: For a round of format version 1, what its model had besides `parameters`.
+        origin: Only for an export, and None for a run without a spec. A blob does not have it.
     """
 
     header: ModelHeader
     parameters: Arrays
     scaling: Scaling
     version_one_arrays: Arrays | None = None
+    origin: ModelOrigin | None = None
 
     def decrypt_vocabulary(self, key: CategoryKey | None) -> "SharedModel":
         """Return this model in the form that can encode rows."""
         parameters, scaling = decrypt_model(self.parameters, self.scaling, key)
-        return SharedModel(self.header, parameters, scaling, self.version_one_arrays)
+        return SharedModel(self.header, parameters, scaling, self.version_one_arrays, self.origin)
 
     def restore_architecture(self) -> Model:
         """Return the model that `parameters` belong to, or raise `InputError` if they no longer fit it."""

@@ -1,8 +1,10 @@
 """The settings that a run keeps from its start to its end, in a form that can be stored and compared."""
 
 from collections.abc import Mapping
+from typing import Any
 
 import msgspec
+from numpy.typing import NDArray
 from safetensors import SafetensorError
 from safetensors.numpy import load_file
 
@@ -30,9 +32,14 @@ def describe_settings(settings: TrainingSettings, schema: Schema) -> dict[str, s
     }
 
 
+def compute_tensor_digest(tensors: Mapping[str, NDArray[Any]]) -> str:
+    """Return the digest by which a run names its parent. Two exports of one model may differ in metadata."""
+    return compute_digest(*(tensor.tobytes() for _, tensor in sorted(tensors.items())))
+
+
 def compute_warm_start_digest(path: str) -> str:
-    """Return the digest of the tensors in `path`. The order of an export's metadata varies."""
-    return compute_digest(*(tensor.tobytes() for _, tensor in sorted(load_file(path).items())))
+    """Return `compute_tensor_digest` of the export at `path`."""
+    return compute_tensor_digest(load_file(path))
 
 
 def find_warm_start_digest(path: str) -> str | None:

@@ -31,11 +31,13 @@ _RUN_SEPARATOR = "/"
 
 
 class SignedSpec(msgspec.Struct, frozen=True, array_like=True):
-    """The fields of the `RunSpec` that a bank checks before it takes part."""
+    """The fields of the `RunSpec` that a bank checks before it takes part, or names in an export."""
 
     id: str
     key_fingerprint: int | None
     is_key_declared: bool
+    name: str = ""
+    parent_digest: str | None = None
 
 
 class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
@@ -46,6 +48,7 @@ class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
         contribution_tags: A short hash of the bank and the payload digest of each applied contribution.
         revoked_serials: The certificates that were revoked when the statement was signed.
         spec: None only if a coordinator of an earlier release signed it.
+        time: That of the commit record.
     """
 
     run: str
@@ -56,6 +59,7 @@ class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
     contribution_tags: frozenset[bytes]
     revoked_serials: frozenset[int]
     spec: SignedSpec | None = None
+    time: float = 0.0
 
     @property
     def job(self) -> str:
@@ -153,7 +157,7 @@ def _create_statement(
     tags = frozenset(_compute_tag(entry.bank, entry.digest) for entry in applied)
     run = _RUN_SEPARATOR.join(filter(None, (job, record.run_id)))
     return RoundStatement(
-        run, record.round, record.state, record.view, record.model, tags, revoked_serials, spec
+        run, record.round, record.state, record.view, record.model, tags, revoked_serials, spec, record.time
     )
 
 
