@@ -20,7 +20,9 @@ class ScriptedMonitor:
     """A leader that has `records`, and a follower that lacks the last of them."""
 
     def __init__(self, state_directory, records):
-        self.operator = SimpleNamespace(state_directory=state_directory, run=create_run())
+        self.operator = SimpleNamespace(
+            bundle_directory=state_directory, state_directory=state_directory, run=create_run()
+        )
         self.request_counts = Counter()
         self._records = records
 
