@@ -1,4 +1,4 @@
-"""The Python interface: what the commands `generate`, `simulate` and `audit` do.
+"""The Python interface: what the commands `generate`, `simulate` and `audit` do, and a scorer for exports.
 
 settings = SimulationSettings(training=TrainingSettings(head="local"), rounds=RoundSettings(count=50))
 summary = simulate("data", "run", settings)
@@ -21,6 +21,7 @@ from fallowmere.data.generator import GeneratorSettings
 from fallowmere.data.generator.truth import Truth
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.settings import BudgetSettings, PositiveInt, RetentionSettings, RoundSettings
+from fallowmere.serving.export_scorer import ExportScorer, ScoredRows, load_scorer
 from fallowmere.struct_fields import convert_argument
 from fallowmere.training.settings import TrainingSettings
 
@@ -28,6 +29,7 @@ __all__ = [
     "AuditReport",
     "BudgetSettings",
     "ClusterSettings",
+    "ExportScorer",
     "FallowmereError",
     "FaultSchedule",
     "GeneratorSettings",
@@ -35,6 +37,7 @@ __all__ = [
     "ProgressListener",
     "RetentionSettings",
     "RoundSettings",
+    "ScoredRows",
     "SimulationSettings",
     "Summary",
     "TrainingSettings",
@@ -42,6 +45,7 @@ __all__ = [
     "audit_run",
     "generate_data",
     "load_schedule",
+    "load_scorer",
     "run_simulation",
     "simulate",
 ]

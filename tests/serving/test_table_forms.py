@@ -202,24 +202,17 @@ def test_form_does_not_change_rows_or_scores(tmp_path, monkeypatch, model_path, 
     )
 
 
-@pytest.mark.parametrize(
-    "exit_code",
-    [
-        0,
-        pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/assumed-decimal-point.md")),
-    ],
-)
-def test_thousands_points_between_commas_are_reported(tmp_path, caplog, exit_code):
+def test_thousands_points_between_commas_need_a_declaration(tmp_path, caplog):
     amounts = range(1000, 900_000, 1001)
     export_model(
         train_banks(tmp_path, *[create_rows(amount=amounts)] * 2).get_model(), None, tmp_path / "model"
     )
     rows = (f"{amount / 1000:.3f},{index},1,debit" for index, amount in enumerate(amounts))
     (path := tmp_path / "table.csv").write_text("\n".join(["amount,row_id,merchant,card type", *rows]))
-    output = run_command(
-        "predict", tmp_path / "model", path, "--output", tmp_path / "s.csv", exit_code=exit_code
-    )
-    assert "column 'amount'" in output + caplog.text
+    arguments = "predict", tmp_path / "model", path, "--output", tmp_path / "s.csv"
+    assert "column 'amount'" in run_command(*arguments, exit_code=1)
+    (tmp_path / "table-format.json").write_text('{"thousands_mark": "."}')
+    assert "column 'amount'" not in run_command(*arguments) + caplog.text
 
 
 def test_label_with_nulls_can_be_a_key(tmp_path, model_path):

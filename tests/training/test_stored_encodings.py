@@ -128,9 +128,7 @@ def test_held_out_rows_do_not_depend_on_the_text_of_a_timestamp(tmp_path, name):
     paths = tmp_path / "validation.parquet", tmp_path / "validation.csv"
     pq.write_table(table.append_column(name, times), paths[0])
     pyarrow.csv.write_csv(table.append_column(name, pa.array(map(str, times.to_pylist()))), paths[1])
-    for version in (2, 3):
-        first, second = (find_held_out_rows(path, SCHEMA, version) for path in paths)
-        assert np.array_equal(first, second) == (version == 3)
+    assert np.array_equal(*(find_held_out_rows(path, SCHEMA) for path in paths))
 
 
 def export_released_model(directory, is_encrypted=False, **columns):
