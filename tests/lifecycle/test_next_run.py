@@ -1,11 +1,15 @@
 """The state of one run is never taken for that of the next, and an extended run stays the same run."""
 
+from datetime import datetime
+from importlib.metadata import version
+
 import pytest
 from msgspec.structs import replace
 
 from fallowmere.config import load_run
 from fallowmere.privacy.keys import read_category_key
 from fallowmere.runs.spec import find_committed_spec
+from fallowmere.training.tensor_files import read_tensor_file
 from tests.support.consortium import Consortium
 
 
@@ -100,6 +104,38 @@ async def test_state_of_an_earlier_run_with_equal_settings_is_refused(consortium
         assert "belongs to another run" in output
     assert len(run_ids) == 3
     assert "Exported round 4" in (await consortium.export_model(old_bank, "--round", 4))[1]
+
+
+async def test_exports_name_the_committed_run_parent_and_time(consortium):
+    async def export_metadata(name, *options):
+        exit_code, output = await consortium.export_model(name, *options)
+        assert exit_code == 0, output
+        return read_tensor_file(consortium.directory / "export" / "model.safetensors").metadata
+
+    await finish_first_run(consortium)
+    coordinator, bank = consortium.servers[0], consortium.banks[0]
+    parent = await export_metadata(coordinator)
+    assert (parent["parent_digest"], parent["release"]) == ("", version("fallowmere"))
+    path = await consortium.export_warm_start()
+    await consortium.stop_members(*consortium.servers)
+    consortium.delete_state(*consortium.servers, *consortium.banks)
+    await consortium.provision_run(3, warm_start=path)
+    await consortium.finish_run(*consortium.banks)
+    # The bundles now have the digest of a file that the run did not begin from.
+    await consortium.export_warm_start()
+    await consortium.provision_run(3, warm_start=path)
+    await consortium.stop_members(*consortium.servers)
+    await consortium.finish_run(bank)
+    record = consortium.list_commits()[-1]
+    for arguments in ((coordinator,), (bank,), (bank, "--round", 3)):
+        metadata = await export_metadata(*arguments)
+        assert parent["run_id"] != metadata["run_id"] == record.spec_id
+        assert (metadata["run_name"], metadata["parent_digest"]) == ("default", parent["tensor_digest"])
+        assert datetime.fromisoformat(metadata["committed_at"]).timestamp() == pytest.approx(
+            record.time, abs=1
+        )
+    (consortium.get_state_directory(bank) / "model-origin.json").write_text("{}")
+    assert "run_id" not in await export_metadata(bank, "--round", 3)
 
 
 async def test_status_forgets_the_earlier_run(consortium):

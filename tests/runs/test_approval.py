@@ -42,7 +42,7 @@ def test_default_policy_allows_only_the_builtin_models_and_no_column():
     assert len(ApprovalPolicy().list_objections(SPEC)) == 6
 
 
-@pytest.mark.parametrize(("command", "exit_code"), [("client", 2)])
+@pytest.mark.parametrize(("command", "exit_code"), [("client", 2), ("export", 1)])
 def test_bank_imports_no_model_that_it_has_not_approved(tmp_path, monkeypatch, command, exit_code):
     marker_path = tmp_path / "imported"
     (tmp_path / "unapproved.py").write_text(f"open({str(marker_path)!r}, 'w').close()\n")

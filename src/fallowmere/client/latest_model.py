@@ -3,13 +3,15 @@
 import asyncio
 import logging
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from fallowmere.checked_files import DamagedFileError, read_with_digest_file
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel, get_signed_blob
 from fallowmere.client.meter import open_export_meter
 from fallowmere.client.meter_files import get_copy_directory
-from fallowmere.client.own_run import find_run_conflict, read_own_progress
+from fallowmere.client.model_origin import get_model_origin, read_model_origin
+from fallowmere.client.own_run import check_approval, find_run_conflict, read_own_progress
 from fallowmere.client.router import open_router
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
 from fallowmere.codec.container import ContainerError
@@ -22,6 +24,7 @@ from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.runs.migration import describe_model_differences
 from fallowmere.training.blobs import SharedModel, read_model_blob, read_model_header
 from fallowmere.training.client import ClientTrainer
+from fallowmere.training.origin import ModelOrigin
 from fallowmere.training.views import ViewCache
 from fallowmere.transport.signatures import RoundVerifier
 
@@ -44,10 +47,10 @@ def load_latest_model(node: NodeConfig, round_number: int | None = None) -> Shar
         return _download_damaged_model(node, error)
     stored_round = None if blob is None else read_model_header(blob).round
     if blob and stored_round == round_number:
-        return read_model_blob(blob)
+        return _read_model(blob, read_model_origin(node.state_directory, blob))
     progress = read_own_progress(node) or Progress(job="")
     if blob is None or progress.highest_round not in (0, stored_round):
-        return read_model_blob(asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS)))
+        return asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS))
     if not progress.spec_id and (differences := describe_model_differences(blob, node.run.get_spec())):
         raise InputError(
             f"{path} is the model of another run: {differences}. To use it, pass --round {stored_round}"
@@ -55,7 +58,7 @@ def load_latest_model(node: NodeConfig, round_number: int | None = None) -> Shar
     # A run that had ended may have been given more rounds since.
     try:
         asyncio.run(_check_reachable(node))
-        blob = bytes(asyncio.run(_fetch_model(node, progress, RECHECK_TIMEOUT_SECONDS)))
+        return asyncio.run(_fetch_model(node, progress, RECHECK_TIMEOUT_SECONDS))
     except InputError:
         raise
     except (FallowmereError, OSError) as error:
@@ -64,7 +67,11 @@ def load_latest_model(node: NodeConfig, round_number: int | None = None) -> Shar
             stored_round,
             error,
         )
-    return read_model_blob(blob)
+    return _read_model(blob, read_model_origin(node.state_directory, blob))
+
+
+def _read_model(blob: Buffer, origin: ModelOrigin | None) -> SharedModel:
+    return replace(read_model_blob(blob), origin=origin)
 
 
 def _read_stored_model(path: Path) -> bytes | None:
@@ -83,7 +90,7 @@ def _download_damaged_model(node: NodeConfig, damage: DamagedFileError) -> Share
     try:
         asyncio.run(_check_reachable(node))
         progress = read_own_progress(node) or Progress(job="")
-        blob = asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS))
+        model = asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS))
     except (FallowmereError, OSError) as error:
         raise DamagedFileError(
             damage.path,
@@ -91,7 +98,7 @@ def _download_damaged_model(node: NodeConfig, damage: DamagedFileError) -> Share
             "Restore it, or start the client while the servers have this run",
         ) from error
     _logger.warning("%s. The model was downloaded again; start the client to repair that file", damage)
-    return read_model_blob(blob)
+    return model
 
 
 async def _check_reachable(node: NodeConfig) -> None:
@@ -109,7 +116,8 @@ async def _check_reachable(node: NodeConfig) -> None:
         raise FallowmereError("no aggregator accepts a connection")
 
 
-async def _fetch_model(node: NodeConfig, progress: Progress, timeout_seconds: float) -> Buffer:
+async def _fetch_model(node: NodeConfig, progress: Progress, timeout_seconds: float) -> SharedModel:
+    check_approval(node)
     policy = node.run.get_policy()
     deadline = asyncio.get_running_loop().time() + timeout_seconds
     with open_export_meter(node.state_directory, policy, get_copy_directory(node)) as meter:
@@ -129,7 +137,7 @@ async def _fetch_model(node: NodeConfig, progress: Progress, timeout_seconds: fl
                     channel.fail(error)
 
 
-async def _request_model(node: NodeConfig, progress: Progress, job: str, channel: Channel) -> Buffer:
+async def _request_model(node: NodeConfig, progress: Progress, job: str, channel: Channel) -> SharedModel:
     await channel.send_request(ModelRequest())
     notice, blobs = await channel.receive_notice()
     if not isinstance(notice, Finished | Prefetch):
@@ -143,7 +151,7 @@ async def _request_model(node: NodeConfig, progress: Progress, job: str, channel
             f"round {progress.highest_round}; they have lost rounds"
         )
     if isinstance(notice, Finished):
-        return get_signed_blob(blobs, statement.model)
+        return _read_model(get_signed_blob(blobs, statement.model), get_model_origin(statement))
     views = ViewCache()
     views.update(get_signed_blob(blobs, statement.view), blobs)
     view = views.get_view()
@@ -163,4 +171,4 @@ async def _request_model(node: NodeConfig, progress: Progress, job: str, channel
         directory / CACHE_DIRECTORY_NAME,
         category_key=node.load_category_key(),
     )
-    return trainer.export_view_model(view)
+    return _read_model(trainer.export_view_model(view), get_model_origin(statement))

@@ -10,6 +10,7 @@ import msgspec
 from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel, get_signed_blob
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.meter import Meter
+from fallowmere.client.model_origin import write_model_origin
 from fallowmere.client.own_run import check_category_key, find_run_conflict
 from fallowmere.client.router import Router
 from fallowmere.client.storage import ProgressFile, retain_payload
@@ -112,7 +113,9 @@ class Worker:
                     self._accept_round("work_received", channel, statement, model=statement.model)
                     # An export has nobody to ask for the last outcome.
                     self.progress_file.write_progress(self.progress)
-                    return get_signed_blob(blobs, statement.model)
+                    model_blob = get_signed_blob(blobs, statement.model)
+                    write_model_origin(self.node.state_directory, statement)
+                    return model_blob
 
     def _verify_proof(self, proof: bytes) -> RoundStatement:
         """Return the statement of `proof`, which must be of the bundle's run, like every earlier one."""
