@@ -8,16 +8,16 @@ took any longer pause for the end. It was implemented twice, in the indexer and 
 after the result exists. docs/data.md has the rules. `client/stable_table.py`, the indexer's debounce, `max_ctime_ns` and the completion of a
 first index by its ctime are deleted.
 
-Each line is one run of real processes on 3 generated banks, against bf1bf5d, and only the named change acts in it. The validation tables
+Each line is one run of real processes on 3 generated banks, beside one of bf1bf5d. Each writer needs only the named change. The validation tables
 were sorted with their frauds first, and 199 rows existed at the start. The test table has 99 frauds in 28,496 rows.
 
 | Writer | bf1bf5d | Now | Change |
 | --- | --- | --- | --- |
 | Appends to `test.csv` every 2 s; the client's `time.time` is 30 s ahead | 204 scores, exit 0 | 28,496 scores | The 5 s are observed on the monotonic clock |
 | Pauses for 45 s with the file open | Head stored 37 s before the last write; 1,435 frauds predicted | 6 s after it; 102 | A file that is open for writing is not complete |
-| Pauses for 45 s with the file closed, and uses `validation.complete` | Head stored during the pause; 2,097 | After the marker; 101 | The marker |
+| Pauses for 45 s with the file closed, and uses `validation.complete` | 38 s before it; 2,081 | 1 s after it; 98 | The marker |
 | The same without a marker; the client is started again afterwards | The head stays; 1,635 | It is fitted again; 102 | An append that ends within 5 minutes supersedes the head |
-| Appends every second for 120 s under `simulate` | 1,351-1,877 in earlier runs | 100 | `simulate` uses the client's loader |
+| Appends every second for 120 s under `simulate` | 1,351-1,877 in earlier runs | 100 | `simulate` waits too |
 | Appends every 2 s without end | Waiting after 180 s | An error after 152 s | The timeout |
 
 The predicted counts overstate these gains. A change of the model, made at the same time, kept even the head of the partial table at 99-109,
@@ -36,6 +36,7 @@ SIGTERM now ends a read at the next batch. A client that was indexing 40M rows o
 | Compare the marker by mtime | It survives a copy, but `rsync -a` of half a directory would look complete. With ctime the failure is an error that says "touch". |
 | A read lease (`F_SETLEASE`) to find writers | One call, but it needs the file's owner, and I expected false alarms on NFS. Not tried. `/proc/*/fd` names the process; a scan took about 25 ms on a busy machine. |
 | An error instead of the previous rows if a file keeps growing | A bank that appends to a live CSV file would never get a head. It gets one that is marked as partial. |
+| In `simulate`, wait in the processes that index | My first version. The wait was silent, and the manifest kept the sizes of the partial table, so the run could not be resumed. |
 | Fit again after any append | A daily append would change the export of a finished round. |
 
 ## Costs and limits

@@ -54,16 +54,14 @@ def run_task(directory: RunDirectory, encoded_task: bytes) -> None:
 
 def _prepare_banks(directory: RunDirectory, task: PrepareTask) -> None:
     schema = load_run(directory.config_path).schema
-    # All banks are observed from now on, so their waits overlap.
-    loaders = {
-        bank: IndexLoader(Path(task.data_directory, bank), schema, directory.get_cache_directory(bank))
-        for bank in task.banks
-    }
-    for bank, loader in loaders.items():
+    for bank in task.banks:
+        bank_directory, cache_directory = Path(task.data_directory, bank), directory.get_cache_directory(bank)
+        # The launcher has waited for these tables.
+        loader = IndexLoader(bank_directory, schema, cache_directory, is_presumed_complete=True)
         try:
             loader.use_first_index(lambda *_: None)
             # This only finds invalid values early. The client waits for the table that it scores.
-            watcher = watch_bank_table(Path(task.data_directory, bank), TEST, is_presumed_complete=True)
+            watcher = watch_bank_table(bank_directory, TEST, is_presumed_complete=True)
             read_complete_table(watcher, partial(_check_test_table, schema))
         except TableChangedError as error:
             raise InputError(str(error)) from error

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -19,6 +20,10 @@ from fallowmere.cluster.run_directory import Manifest, RunDirectory, create_mani
 from fallowmere.cluster.settings import REAL_WINDOW_SECONDS, SimulationSettings
 from fallowmere.cluster.summary import Summary, create_summary
 from fallowmere.cluster.topology import plan_run
+from fallowmere.data.index_loader import IndexLoader
+from fallowmere.data.interruption import interrupt_on
+from fallowmere.data.snapshot import TableChangedError
+from fallowmere.data.watcher import TIMEOUT_SECONDS, TableWatcher, wait_for_tables
 from fallowmere.errors import InputError
 from fallowmere.files import lock_directory, raise_descriptor_limit, write_atomically
 from fallowmere.monitoring.page import REPORT_FILE_NAME, write_report
@@ -45,7 +50,11 @@ async def run_simulation(
     # Refuses a foreign directory before the lock writes to it.
     stored = directory.read_manifest()
     manifest = create_manifest(Path(data_directory), settings or SimulationSettings(), stored)
+    watchers = _watch_tables(directory, manifest)
     _load_model(manifest, listener)
+    await _wait_for_tables(watchers)
+    if any(watcher.is_being_written for watcher in watchers):
+        manifest = create_manifest(Path(data_directory), settings or SimulationSettings(), stored)
     raise_descriptor_limit()
     with lock_directory(directory.path), PortReservations() as reservations:
         if stored := directory.read_manifest():
@@ -76,6 +85,26 @@ async def run_simulation(
         write_atomically(directory.summary_path, encoded_summary, b"\n", is_private=False)
         write_report(directory.path, directory.path / REPORT_FILE_NAME)
         return summary
+
+
+def _watch_tables(directory: RunDirectory, manifest: Manifest) -> list[TableWatcher]:
+    loaders = (
+        IndexLoader(Path(manifest.data_directory, bank), manifest.schema, directory.get_cache_directory(bank))
+        for bank in manifest.table_bytes
+    )
+    return [watcher for loader in loaders for watcher in loader.watchers]
+
+
+async def _wait_for_tables(watchers: list[TableWatcher]) -> None:
+    """Wait for all banks at once, so that the manifest describes complete tables."""
+    stop_event = threading.Event()
+    try:
+        with interrupt_on(stop_event):
+            await asyncio.to_thread(wait_for_tables, watchers, TIMEOUT_SECONDS)
+    except TableChangedError as error:
+        raise InputError(str(error)) from error
+    finally:
+        stop_event.set()
 
 
 def _load_model(manifest: Manifest, listener: ProgressListener) -> None:

@@ -47,21 +47,27 @@ class IndexLoader:
         cache_directory: Path,
         report_fallback: Callable[[str], None] = _report_previous_index,
         is_offline: bool = False,
+        is_presumed_complete: bool = False,
     ) -> None:
-        """With `is_offline`, the caches of the client that owns `cache_directory` are only read."""
+        """With `is_offline`, the caches of the client that owns `cache_directory` are only read.
+
+        `is_presumed_complete` is for tables that another process has just awaited.
+        """
         self._schema, self._cache_directory, self._report_fallback = schema, cache_directory, report_fallback
         self._offline_directory = cache_directory / OFFLINE_DIRECTORY_NAME if is_offline else None
-        self._watchers = [
+        self.watchers = [
             watcher.TableWatcher(
-                partial(watcher.take_bank_snapshot, bank_directory, name), partial(self._is_indexed, name)
+                partial(watcher.take_bank_snapshot, bank_directory, name),
+                partial(self._is_indexed, name),
+                is_presumed_complete,
             )
             for name in INDEXED_TABLES
         ]
 
     def poll_entries(self) -> list[CacheEntry]:
         """Return the entries of the tables if both are complete, and otherwise none. This does not wait."""
-        snapshots = list(filter(None, [table_watcher.poll() for table_watcher in self._watchers]))
-        is_complete = len(snapshots) == len(self._watchers)
+        snapshots = list(filter(None, [table_watcher.poll() for table_watcher in self.watchers]))
+        is_complete = len(snapshots) == len(self.watchers)
         return create_entries(snapshots, self._schema, self._cache_directory) if is_complete else []
 
     def use_first_index(self, use: IndexUser[_Result]) -> _Result:
@@ -73,7 +79,7 @@ class IndexLoader:
         timeout_seconds = watcher.QUIET_SECONDS if has_previous else watcher.TIMEOUT_SECONDS
 
         def wait_for_tables() -> list[TableSnapshot]:
-            snapshots = watcher.wait_for_tables(self._watchers, timeout_seconds)
+            snapshots = watcher.wait_for_tables(self.watchers, timeout_seconds)
             return [snapshot.ignore_other_files() for snapshot in snapshots]
 
         return self._use_index(wait_for_tables, use, can_estimate=True)
@@ -87,10 +93,10 @@ class IndexLoader:
 
         def wait_for_tables() -> list[TableSnapshot]:
             if not self._has_previous_index(can_estimate=False):
-                return watcher.wait_for_tables(self._watchers, watcher.TIMEOUT_SECONDS)
+                return watcher.wait_for_tables(self.watchers, watcher.TIMEOUT_SECONDS)
             # The first files of a replacement are worse than the previous rows.
-            is_extended = all(map(self._extends_previous_index, INDEXED_TABLES, self._watchers))
-            return watcher.wait_for_tables(self._watchers, watcher.FALLBACK_SECONDS, is_extended)
+            is_extended = all(map(self._extends_previous_index, INDEXED_TABLES, self.watchers))
+            return watcher.wait_for_tables(self.watchers, watcher.FALLBACK_SECONDS, is_extended)
 
         return self._use_index(wait_for_tables, use, can_estimate=False)
 
