@@ -1,4 +1,4 @@
-# The dense layers can overfit late in a run (open)
+# The dense layers can overfit late in a run
 
 **Found by.** An independent tester of the model's quality (a model).
 
@@ -37,4 +37,7 @@ The longer averages were abandoned after nine other runs, all of which lost.
 None was adopted. A tolerance of 0 comes closest, but it meets the target by only 0.3%, and costs `drifting` 0.7% with a global head.
 It was not measured with changing cohorts, where the validation curve drifts by chance.
 
-**Test.** `tests/models/test_dense_prior.py`, which is expected to fail.
+**Fix.** The [evaluation](../evaluation-stage.md) averages checkpoints, with their tables, by paired losses on up to 500 held-out fraud labels
+a bank. The stop's curve had at most 128, and summed changes from round to round.
+
+**Test.** `tests/models/test_dense_prior.py`.

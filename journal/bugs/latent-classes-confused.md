@@ -49,7 +49,11 @@ Night rows now get 0.65-1.3 times their frauds, and both sizes and the channels 
 random errors, a private head gives large amounts 0.59-0.79 of their frauds, against 0.78-0.85 before (three seeds).
 On 20 generated banks, AP changed by -2% to +1% (two seeds each of `typical` and `disputed`).
 
-**Test.** `tests/models/test_latent_classes.py` and `test_source_assignment.py`. The first open case is expected to fail
-there. So is `test_each_channel_and_amount_range_is_calibrated`, in which a group gets this multiple of its share of the frauds: 0.26 with
-partly overlapping sources, 0.63 and 1.7 with errors in one channel, 0.21 with 100 trusted rows, and 0.65 with equal random errors.
-Each case passes without its overlap or its errors, or with 4,000 trusted rows.
+**The exact correction.** The [evaluation](../evaluation-stage.md) refits the linear correction on the trusted rows by Newton's method. In
+`test_each_channel_and_amount_range_is_calibrated`, a group had got this multiple of its share of the frauds: 0.26 with partly overlapping
+sources, 0.63 and 1.7 with errors in one channel, 0.21 with 100 trusted rows, and 0.65 with equal random errors. The correction alone brought
+the second and the fourth case within 20%; the third passed with the third revision of the method. Overlapping sources leave one channel at
+0.75, which the 12,000 trusted rows do not show clearly enough. With 85% or more false labels and about 100 trusted frauds, a group still gets
+0.6 to 2.2 times its frauds.
+
+**Test.** `tests/models/test_latent_classes.py`, in which those cases are expected to fail, and `test_source_assignment.py`.

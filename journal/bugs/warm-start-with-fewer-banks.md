@@ -1,14 +1,17 @@
-# A warm start by fewer banks ends below its export (open)
+# A warm start could end below its export
 
-**Found by.** An independent tester of the delivered model (a model).
+**Found by.** Independent testers of the delivered model (models).
 
-**Symptom.** Four of an export's 22 banks trained on from it, on the same rows. Average precision fell from 0.134 to
-0.093-0.096 in four runs, and from 0.142 to 0.117 with an operator's export. All 22 banks, and another four in the
-simulator, lost nothing. e486f15 fell from 0.138 to 0.126 in one run, so this may be a regression.
+**Symptom.** Four of an export's 22 banks trained on from it, and lost 24-37% of their average precision (AP). Four warm starts in a row
+with all banks, on unchanged tables, lost 4-16%.
 
-**Cause.** Not confirmed. The stopping tolerance is wide for four banks, and `row_overlap` was estimated as 0.16 on
-identical rows.
+**Cause.** The export was only the initial point. The prior has mean zero and no term for absent banks, so the run moved toward a cold start
+of the banks that took part, and nothing compared its result with the export. In three such runs, AP was 8% lower after 15% of the rounds
+and 29-32% lower at the end.
 
-**Fix.** None was tried.
+**Fix.** The export is a candidate of the [evaluation](../evaluation-stage.md). It is replaced only by a significantly better model, and at
+most by the share of its banks that take part.
 
-**Test.** None.
+**Failed attempt.** A weaker prior did not help.
+
+**Test.** `tests/stages/test_evaluation.py`, and `benchmarks.learning.delivered_model`.

@@ -175,6 +175,19 @@ def test_extended_run_compares_its_result_with_the_model_that_it_had_delivered(d
     assert isinstance(simulator.state.stage, TrainingState)
 
 
+def test_custom_model_is_evaluated_on_its_reserved_trusted_rows(directory):
+    settings = TrainingSettings(
+        model="tests.support.table_model:create_model",
+        head="global",
+        local_steps=2,
+        options={"max_rounds": 12},
+    )
+    simulator = Simulator(settings, directory / "data", directory / "cache")
+    assert finish_run(simulator)[-3:] == ["training", "weighting", "comparison"]
+    assert simulator.result.metrics["evaluation_min_fraud_count"] > 0
+    assert simulator.evaluate().mean_average_precision > 0
+
+
 def test_large_table_keeps_its_values_however_often_it_is_stored():
     model = {"table": np.random.default_rng(0).standard_normal(400_000, np.float32)}
     first = latest = unpack_candidate(pack_candidate(model, {"table": 4}))

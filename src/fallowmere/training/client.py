@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import Algorithm, ViewConversion
+from fallowmere.bilevel.algorithm import Algorithm, Segments, ViewConversion
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
@@ -101,10 +101,8 @@ class ClientTrainer:
         seed = derive_seed(self._settings.seed, "encode", *seed_parts)
         rng = create_rng(self._settings.seed, "update", *seed_parts)
         task = BankTask(header.layout, view.arrays, view.scaling, private, rng, work_share, has_lost_state)
-        stage, bank = self._create_stage(view), Bank(self._get_index, self.open_bank, self._category_key)
         try:
-            with self._learner.limit_threads(), np.errstate(all="ignore"):
-                upload, next_private = stage.compute_upload(bank, task)
+            upload, next_private = self._compute_upload(view, task)
             if not is_finite(next_private):
                 raise FloatingPointError("the private state contains NaN or infinity")
             return encode_payload(header.layout, upload, seed), pack_private_state(self._job, next_private)
@@ -178,6 +176,11 @@ class ClientTrainer:
     def open_bank(self, scaling: Scaling) -> BankData:
         """Return the bank's labelled rows under `scaling`."""
         return BankData.from_index(self._get_index(), decrypt_scaling(scaling, self._category_key))
+
+    def _compute_upload(self, view: View, task: BankTask) -> tuple[Segments, Arrays]:
+        stage, bank = self._create_stage(view), Bank(self._get_index, self.open_bank, self._category_key)
+        with self._learner.limit_threads(), np.errstate(all="ignore"):
+            return stage.compute_upload(bank, task)
 
     def _create_stage(self, view: View) -> BankStage:
         match stage := view.stage:
