@@ -11,7 +11,7 @@ from fallowmere.protocol.actions import Seal, Suspension, Unseal, WriteEntry
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.leader import Leader
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import BudgetSettings, Policy
 from tests.support.records import create_initial_record
 
 LAYOUT = UploadLayout((Segment("update", 25_000, 32, 1.0),), rotation_seed=0)
@@ -26,6 +26,7 @@ POLICY = Policy(
     budget_bytes=10**9,
     window_seconds=100.0,
 )
+BUDGET = BudgetSettings(limit_bytes=POLICY.budget_bytes, window_seconds=POLICY.window_seconds)
 STEP_SECONDS = 0.05
 PARENTS = {"left": "root", "right": "root", "root": None}
 

@@ -4,7 +4,8 @@ import msgspec
 from msgspec.structs import replace
 
 from fallowmere.protocol.ledger import Ledger, LedgerEntry
-from tests.protocol.script import POLICY, Script
+from fallowmere.protocol.migration import upgrade_entry
+from tests.protocol.script import BUDGET, POLICY, Script
 
 # Format 1: a grant of 1,000 bytes to bank a in attempt 1 of round 3, and 70 metered bytes of bank b.
 FORMAT_1_ENTRY = bytes.fromhex(
@@ -15,8 +16,12 @@ FORMAT_1_ENTRY = bytes.fromhex(
 
 
 def test_format_1_keeps_its_charges_and_attempt():
-    ledger = Ledger(POLICY, [msgspec.msgpack.decode(FORMAT_1_ENTRY, type=LedgerEntry)])
-    assert (ledger.round, ledger.attempt, ledger.get_usages(2.0)) == (3, 1, {"a": 1000, "b": 70})
+    entry = upgrade_entry(msgspec.msgpack.decode(FORMAT_1_ENTRY, type=LedgerEntry), "run", POLICY)
+    ledger = Ledger(BUDGET, [entry])
+    assert ledger.get_position("run").get_attempt(3) == 1
+    assert ledger.get_usages(2.0) == {"a": 1000, "b": 70}
+    expires_at = 2.0 + POLICY.get_grant_lifetime(1) + POLICY.window_seconds
+    assert [ledger.pop_obsolete_entries(expires_at + offset, "run") for offset in (-0.1, 0.1)] == [(), (5,)]
 
 
 def test_grant_of_format_1_does_not_delay_a_catch_up():

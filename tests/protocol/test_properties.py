@@ -16,7 +16,7 @@ from fallowmere.protocol.tree import (
     walk_requests,
 )
 from fallowmere.protocol.window import SlidingWindow
-from tests.protocol.script import POLICY
+from tests.protocol.script import BUDGET, POLICY
 
 pytestmark = pytest.mark.parametrize("seed", range(20))
 
@@ -49,19 +49,25 @@ def draw_entry(rng, sequence, time, open_grants):
     statement = Statement("leaf", sequence, {rng.choice("abc"): rng.randrange(1000)}, closed)
     grant = Grant(sequence, rng.choice("abc"), "leaf", sequence, 0, reserved_bytes=1000, deadline=0.0)
     return LedgerEntry(
-        sequence=sequence, time=time, round=sequence, attempt=0, grants=(grant,), statements=(statement,)
+        sequence=sequence,
+        time=time,
+        round=sequence,
+        attempt=0,
+        grants=(grant,),
+        grant_seconds=POLICY.get_grant_lifetime(0),
+        statements=(statement,),
     )
 
 
 def test_successor_derives_the_same_accounts_from_the_pruned_entries(seed):
-    rng, ledger, stored, time = random.Random(seed), Ledger(POLICY), {}, 0.0
+    rng, ledger, stored, time = random.Random(seed), Ledger(BUDGET), {}, 0.0
     for sequence in range(1, 100):
         time += rng.uniform(0, 20)
-        for obsolete_sequence in ledger.pop_obsolete_entries(time):
+        for obsolete_sequence in ledger.pop_obsolete_entries(time, ""):
             del stored[obsolete_sequence]
         stored[sequence] = draw_entry(rng, sequence, time, ledger.open_grants)
         ledger.apply_entry(stored[sequence])
-        successor = Ledger(POLICY, stored.values())
+        successor = Ledger(BUDGET, stored.values())
         assert [successor.get_usage(bank, time) for bank in "abc"] == [
             ledger.get_usage(bank, time) for bank in "abc"
         ]
@@ -69,12 +75,12 @@ def test_successor_derives_the_same_accounts_from_the_pruned_entries(seed):
 
 
 def test_unclosed_grant_is_charged_until_its_last_byte_could_leave_the_window(seed):
-    rng, ledger = random.Random(seed), Ledger(POLICY)
+    rng, ledger = random.Random(seed), Ledger(BUDGET)
     ledger.apply_entry(draw_entry(rng, 1, issued_at := rng.uniform(0, 1000), ()))
     (grant,) = ledger.open_grants
     released_at = issued_at + POLICY.get_grant_lifetime(0) + POLICY.window_seconds
     for time, expected_usage in ((released_at - 0.01, grant.reserved_bytes), (released_at + 0.01, 0)):
-        ledger.pop_obsolete_entries(time)
+        ledger.pop_obsolete_entries(time, "")
         assert ledger.get_usage(grant.bank, time) == expected_usage
 
 

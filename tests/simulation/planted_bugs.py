@@ -76,7 +76,7 @@ PLANTED_BUGS = {
     ),
     "new_leader_forgets_charges": PlantedBug(
         "budget",
-        Mutation(f"{_LEADER}.__init__", "Ledger(policy, entries)", "Ledger(policy, list(entries)[-1:])"),
+        Mutation(f"{_LEADER}.__init__", "for entry in entries", "for entry in list(entries)[-1:]"),
     ),
     "ledger_time_follows_local_clock": PlantedBug(
         "budget", Mutation(f"{_SCHEDULER}.__init__", "ledger.time - now", "0.0")
@@ -93,7 +93,7 @@ PLANTED_BUGS = {
         is_rare=True,
     ),
     "charges_expire_far_too_late": PlantedBug(
-        "liveness", Mutation(f"{_LEDGER}.__init__", "Window(policy.window", "Window(100 * policy.window")
+        "liveness", Mutation(f"{_LEDGER}.__init__", "Window(budget.window", "Window(100 * budget.window")
     ),
     "new_leader_does_not_wait_for_reports": PlantedBug(
         "single_upload",

@@ -8,11 +8,12 @@ from fallowmere.protocol.leader_status import create_leader_status
 from fallowmere.protocol.ledger import Ledger, LedgerEntry
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS
 from fallowmere.protocol.messages import Directive, Report
+from fallowmere.protocol.migration import upgrade_entry
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.round_machine import RoundMachine
 from fallowmere.protocol.scheduler import Scheduler
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import BudgetSettings, Policy
 from fallowmere.protocol.status import LeaderStatus, Phase
 from fallowmere.protocol.tree import Parents, find_live_ancestor
 
@@ -33,7 +34,9 @@ class Leader:
         head_age_seconds: float = 0.0,
     ) -> None:
         self.epoch = epoch
-        self.scheduler = Scheduler(Ledger(policy, entries), parents, epoch, now)
+        budget = BudgetSettings(limit_bytes=policy.budget_bytes, window_seconds=policy.window_seconds)
+        ledger = Ledger(budget, (upgrade_entry(entry, head.run_id, policy) for entry in entries))
+        self.scheduler = Scheduler(ledger, parents, epoch, now)
         self.machine = RoundMachine(self.scheduler, policy, head, rng, now - head_age_seconds)
         self._directive_number = 0
 

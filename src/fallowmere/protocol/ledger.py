@@ -7,13 +7,14 @@ never hastens it, whatever the wall clocks say.
 
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from itertools import accumulate, islice, takewhile
 
 from msgspec import Struct
 
 from fallowmere.errors import FallowmereError
 from fallowmere.protocol.messages import Grant, Statement
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.protocol.window import (
     CONNECTION_BURST_BYTES,
     REQUEST_OVERHEAD_BYTES,
@@ -21,50 +22,68 @@ from fallowmere.protocol.window import (
     get_connection_reserve,
 )
 
-# Format 2 added two fields with defaults to `Grant`, so format 1 decodes as it is.
-LEDGER_FORMAT_VERSION = 2
+# Format 2 added two fields with defaults to `Grant`, so format 1 decodes as it is. Format 3 added the two
+# fields of `LedgerEntry` that `migration.upgrade_entry` fills in.
+LEDGER_FORMAT_VERSION = 3
 # Bounds the size of the write after a long wait.
 MAX_DELETIONS_PER_ENTRY = 64
 
 
 class LedgerEntry(Struct, frozen=True, kw_only=True):
-    """Grants, metered bytes and the open attempt. Nothing in it may be acted on before it is durable."""
+    """Metered bytes, and one run's grants and open attempt. Nothing may act on it before it is durable.
+
+    Attributes:
+        grant_seconds: For how long after `time` its grants can admit bytes.
+    """
 
     format_version: int = LEDGER_FORMAT_VERSION
     sequence: int
     time: float
+    run_id: str = ""
     round: int
     attempt: int
     grants: tuple[Grant, ...]
+    grant_seconds: float = 0.0
     statements: tuple[Statement, ...]
 
 
+@dataclass
+class RunPosition:
+    """The latest `round` and `attempt` of one run, and the open and closed `grants` of that round."""
+
+    round: int = 0
+    attempt: int = 0
+    grants: list[Grant] = field(default_factory=list)
+
+    def get_attempt(self, round_number: int) -> int:
+        """Return how many attempts at the open round `round_number` were aborted."""
+        return self.attempt if self.round == round_number else 0
+
+
 class Ledger:
-    """What each bank has sent and may still send.
+    """What each bank has sent and may still send, across all runs.
 
     A grant is charged in full until its aggregator closes it with a statement. If the aggregator dies
     first, the charge stays until every byte that the grant could have admitted has left the window.
     """
 
-    def __init__(self, policy: Policy, entries: Iterable[LedgerEntry] = ()) -> None:
-        control_reserve = policy.budget_bytes // 100 + 3 * REQUEST_OVERHEAD_BYTES
-        self.max_reservable_bytes = policy.budget_bytes - control_reserve
-        self._connection_reserve = get_connection_reserve(policy.budget_bytes, policy.window_seconds)
-        self._policy = policy
+    def __init__(self, budget: BudgetSettings, entries: Iterable[LedgerEntry] = ()) -> None:
+        budget_bytes, self._window_seconds = budget.get_limit(), budget.window_seconds
+        control_reserve = budget_bytes // 100 + 3 * REQUEST_OVERHEAD_BYTES
+        self.max_reservable_bytes = budget_bytes - control_reserve
+        self._connection_reserve = get_connection_reserve(budget_bytes, budget.window_seconds)
         self._expiry_times: deque[tuple[int, float]] = deque()
         self._metered: defaultdict[str, SlidingWindow] = defaultdict(
-            lambda: SlidingWindow(policy.window_seconds)
+            lambda: SlidingWindow(budget.window_seconds)
         )
         self._open_grants: dict[tuple[int, str], Grant] = {}
         self._reserved: defaultdict[str, int] = defaultdict(int)
         self._statement_numbers: dict[str, int] = {}
-        self._is_last_entry_empty = False
+        self._positions: defaultdict[str, RunPosition] = defaultdict(RunPosition)
+        # The run of the last entry, if that has neither grants nor statements.
+        self._empty_entry_run_id: str | None = None
         self.sequence = 0
         self.time = 0.0
-        self.round = 0
-        self.attempt = 0
-        # All grants for `round`, open or closed, in order.
-        self.round_grants: list[Grant] = []
         for entry in entries:
             self.apply_entry(entry)
 
@@ -73,17 +92,21 @@ class Ledger:
         """The grants that no statement has closed."""
         return self._open_grants.values()
 
+    def get_position(self, run_id: str) -> RunPosition:
+        """Return what the latest entries of the run `run_id` say. It changes with `apply_entry`."""
+        return self._positions[run_id]
+
     def apply_entry(self, entry: LedgerEntry) -> None:
         """Fold in the next durable `entry`."""
         if entry.format_version > LEDGER_FORMAT_VERSION:
             raise FallowmereError(f"ledger format {entry.format_version} needs a newer release")
-        if entry.round != self.round:
-            self.round_grants = []
+        position = self._positions[entry.run_id]
+        if entry.round != position.round:
+            position.grants = []
+        position.round, position.attempt = entry.round, entry.attempt
         self.sequence, self.time = entry.sequence, entry.time
-        self.round, self.attempt = entry.round, entry.attempt
-        lifetime = self._policy.get_grant_lifetime(entry.attempt)
-        self._expiry_times.append((entry.sequence, entry.time + lifetime + self._policy.window_seconds))
-        self._is_last_entry_empty = not entry.grants and not entry.statements
+        self._expiry_times.append((entry.sequence, entry.time + entry.grant_seconds + self._window_seconds))
+        self._empty_entry_run_id = None if entry.grants or entry.statements else entry.run_id
         for statement in entry.statements:
             self._statement_numbers[statement.incarnation] = statement.number
             for bank, byte_count in statement.bytes_by_bank.items():
@@ -97,13 +120,13 @@ class Ledger:
             self._reserved[grant.bank] += grant.reserved_bytes
         # The processes that hold grants of format 1 speak another protocol version, so they deliver nothing.
         if entry.format_version > 1:
-            self.round_grants += entry.grants
+            position.grants += entry.grants
 
-    def pop_obsolete_entries(self, time: float) -> tuple[int, ...]:
-        """Release expired grants, and return the sequence numbers of entries that no longer charge anyone."""
-        # An entry that holds only the time and the attempt is superseded by the next one.
-        superseded = (self._expiry_times.pop()[0],) if self._is_last_entry_empty else ()
-        self._is_last_entry_empty = False
+    def pop_obsolete_entries(self, time: float, run_id: str) -> tuple[int, ...]:
+        """Release expired grants, and return the entries that the next one, of `run_id`, makes obsolete."""
+        # An entry that holds only the time and the attempt is superseded by the next one of its run.
+        superseded = (self._expiry_times.pop()[0],) if self._empty_entry_run_id == run_id else ()
+        self._empty_entry_run_id = None
         expired = takewhile(lambda item: item[1] < time, self._expiry_times)
         sequences = tuple(sequence for sequence, _ in islice(expired, MAX_DELETIONS_PER_ENTRY))
         for _ in sequences:
@@ -125,12 +148,12 @@ class Ledger:
         return tuple(
             (max(time - charged_at, 0.0), byte_count)
             for charged_at, byte_count in charges
-            if byte_count and time - charged_at < self._policy.window_seconds
+            if byte_count and time - charged_at < self._window_seconds
         )
 
     def get_reservation_delay(self, bank: str, byte_count: int, time: float) -> float:
         """Return the seconds until `bank` can reserve `byte_count`, if none of its open grants is closed."""
-        charges, window_seconds = list(self._metered[bank].charges), self._policy.window_seconds
+        charges, window_seconds = list(self._metered[bank].charges), self._window_seconds
         if self._reserved[bank]:
             charges += [
                 (expiry_time - window_seconds, grant.reserved_bytes)

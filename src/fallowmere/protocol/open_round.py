@@ -42,16 +42,16 @@ class OpenRound:
         self.closing_at: float | None = None
         self._scheduler = scheduler
         self._policy = policy
+        self._position = scheduler.ledger.get_position(head.run_id)
 
     @property
     def attempt(self) -> int:
         """How many attempts at this round were aborted."""
-        ledger = self._scheduler.ledger
-        return ledger.attempt if ledger.round == self.number else 0
+        return self._position.get_attempt(self.number)
 
     def list_all_grants(self) -> list[Grant]:
         """Return the durable grants of this round in order, also the closed and the stale ones."""
-        return [grant for grant in self._scheduler.ledger.round_grants if grant.round == self.number]
+        return [grant for grant in self._position.grants if grant.round == self.number]
 
     def list_fresh_grants(self) -> list[Grant]:
         """Return those of `list_all_grants` that are not stale."""
@@ -65,7 +65,7 @@ class OpenRound:
     def get_participation(self, now: float) -> RoundParticipation:
         """Return the banks at the usable aggregators. Grants that are being written count as working."""
         grants, write = self.list_fresh_grants(), self._scheduler.pending_write
-        if write and write.entry.round == self.number:
+        if write and (write.entry.run_id, write.entry.round) == (self.head.run_id, self.number):
             grants += write.entry.grants
         return self._create_participation(self._scheduler.membership.get_usable_members(now), grants)
 

@@ -52,7 +52,8 @@ class RoundMachine:
         self, scheduler: Scheduler, policy: Policy, head: CommitRecord, rng: random.Random, opened_at: float
     ) -> None:
         self.policy = policy
-        self.cohorts = CohortPlanner(policy, rng, [grant.bank for grant in scheduler.ledger.round_grants])
+        previous_cohort = [grant.bank for grant in scheduler.ledger.get_position(head.run_id).grants]
+        self.cohorts = CohortPlanner(policy, rng, previous_cohort)
         self.sums = SumTracker(scheduler)
         self.round_durations = RecentDurations()
         self.last_merged_rounds: dict[str, int] = {}
@@ -100,14 +101,13 @@ class RoundMachine:
         ):
             self._unseal_round(cause)
         write = self._scheduler.pending_write
-        if self.phase is Phase.COLLECTING and not (write and write.is_abort):
+        is_aborting = write and write.is_abort and write.entry.run_id == self.open_round.head.run_id
+        if self.phase is Phase.COLLECTING and not is_aborting:
             self._collect_contributions(now)
 
     def write_entry(self, attempt: int, grants: tuple[Grant, ...], now: float) -> None:
         """Have `grants` of the open round recorded. A later `attempt` than the open one aborts that."""
-        state = self.open_round
-        write = self._scheduler.begin_write(state.number, attempt, grants, attempt > state.attempt, now)
-        self._outbox.actions.append(write)
+        self._outbox.actions.append(self._begin_write(self.open_round.number, attempt, grants, now))
 
     def confirm_abort(self) -> None:
         """Begin the next attempt: the entry that aborts the open one is durable."""
@@ -138,7 +138,7 @@ class RoundMachine:
         if layout is not None:
             upload_bytes = get_request_bound(layout.payload_size)
             grants = self._grant_planner.plan_next_round(self.open_round, upload_bytes, now)
-        return self._scheduler.begin_write(self.open_round.number + 1, 0, grants, False, now)
+        return self._begin_write(self.open_round.number + 1, 0, grants, now)
 
     def confirm_commit(self, record: CommitRecord, now: float) -> None:
         """Publish the committed `record`, and open the next round with the entry of `begin_commit`."""
@@ -181,6 +181,12 @@ class RoundMachine:
                 f"uploads, but one upload for round {state.number} needs {state.upload_bytes}; "
                 "raise the limit"
             )
+
+    def _begin_write(
+        self, round_number: int, attempt: int, grants: tuple[Grant, ...], now: float
+    ) -> WriteEntry:
+        run_id, grant_seconds = self.open_round.head.run_id, self.policy.get_grant_lifetime(attempt)
+        return self._scheduler.begin_write(run_id, round_number, attempt, grants, grant_seconds, now)
 
     def _collect_contributions(self, now: float) -> None:
         """Seal, abort or issue grants, in this order of priority, if any of them is due."""

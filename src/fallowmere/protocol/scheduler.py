@@ -142,19 +142,28 @@ class Scheduler:
         return is_old and (is_collecting or bool(statements))
 
     def begin_write(
-        self, round_number: int, attempt: int, grants: tuple[Grant, ...], is_abort: bool, now: float
+        self,
+        run_id: str,
+        round_number: int,
+        attempt: int,
+        grants: tuple[Grant, ...],
+        grant_seconds: float,
+        now: float,
     ) -> WriteEntry:
-        """Return the write that records `grants`, the open `attempt` and the aggregators' new statements."""
+        """Return the write of the next entry. The scheduler adds its number, its time and the statements."""
         assert self.pending_write is None
         entry = LedgerEntry(
             sequence=self.ledger.sequence + 1,
             time=self.get_ledger_time(now),
+            run_id=run_id,
             round=round_number,
             attempt=attempt,
             grants=grants,
+            grant_seconds=grant_seconds,
             statements=self._find_new_statements(),
         )
-        self.pending_write = WriteEntry(entry, self.ledger.pop_obsolete_entries(entry.time), is_abort)
+        is_abort = attempt > self.ledger.get_position(run_id).get_attempt(round_number)
+        self.pending_write = WriteEntry(entry, self.ledger.pop_obsolete_entries(entry.time, run_id), is_abort)
         return self.pending_write
 
     def confirm_write(self) -> WriteEntry:

@@ -1,0 +1,56 @@
+"""One ledger under several runs, and under settings that change between two leaders."""
+
+from msgspec.structs import replace
+
+from fallowmere.protocol.ledger import Ledger
+from fallowmere.protocol.messages import Grant
+from fallowmere.protocol.scheduler import Scheduler
+from fallowmere.protocol.window import get_request_bound
+from tests.protocol.script import BUDGET, LAYOUT, PARENTS, start_round
+
+
+def write_entry(scheduler, run_id, round_number, attempt=0, banks="", grant_seconds=10.0, now=0.0):
+    sequence = scheduler.ledger.sequence + 1
+    grants = tuple(Grant(sequence, bank, "left", round_number, attempt, 1000, now) for bank in banks)
+    scheduler.begin_write(run_id, round_number, attempt, grants, grant_seconds, now)
+    return scheduler.confirm_write()
+
+
+def test_shorter_timeout_of_a_new_leader_releases_no_open_grant_early():
+    script = start_round()
+    script.connected = []
+    script.policy = replace(script.policy, timeout_seconds=1.0)
+    script.elect_leader()
+    # An upload in the last of the grant's 20 seconds stays in the window for 100 more.
+    script.advance(115)
+    assert script.get_status().usage_by_bank["a"] == get_request_bound(LAYOUT.payload_size)
+    script.advance(10)
+    assert script.get_status().usage_by_bank["a"] == 0
+
+
+def test_runs_share_the_usage_but_not_the_round_or_the_attempt():
+    scheduler = Scheduler(Ledger(BUDGET), PARENTS, epoch=1, now=0.0)
+    writes = [
+        write_entry(scheduler, "first", 7, banks="ab"),
+        write_entry(scheduler, "second", 7, banks="a"),
+        write_entry(scheduler, "first", 7, attempt=1),
+        write_entry(scheduler, "second", 7),
+        write_entry(scheduler, "second", 8),
+    ]
+    assert [write.is_abort for write in writes] == [False, False, True, False, False]
+    # Entry 3 has the only record of the abort, so no entry of the other run supersedes it.
+    assert [write.obsolete for write in writes] == [(), (), (), (), (4,)]
+    successor = Ledger(BUDGET, [write.entry for write in writes if write.entry.sequence != 4])
+    first, second = map(successor.get_position, ("first", "second"))
+    assert (first.round, first.attempt, [grant.bank for grant in first.grants]) == (7, 1, ["a", "b"])
+    assert (second.round, second.attempt, second.grants) == (8, 0, [])
+    assert successor.get_usages(0.0) == {"a": 2000, "b": 1000}
+
+
+def test_each_grant_stays_charged_for_the_lifetime_of_its_own_run():
+    scheduler = Scheduler(Ledger(BUDGET), PARENTS, epoch=1, now=0.0)
+    write_entry(scheduler, "first", 1, banks="a", grant_seconds=10.0)
+    write_entry(scheduler, "second", 1, banks="b", grant_seconds=500.0)
+    for now, expected in ((111.0, {"a": 0, "b": 1000}), (601.0, {"a": 0, "b": 0})):
+        write_entry(scheduler, "first", 1, now=now)
+        assert scheduler.ledger.get_usages(now) == expected
