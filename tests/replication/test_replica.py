@@ -14,6 +14,7 @@ from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication import blobs, disk, history, member
+from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
 from fallowmere.replication.environment import create_replica
 from fallowmere.replication.errors import EtcdError
 from fallowmere.replication.etcd_client import PAGE_KEY_COUNT, EtcdClient, create_etcd_session
@@ -84,7 +85,7 @@ async def test_leader_resigns_if_its_log_shows_a_later_epoch_before_its_mirror_d
         _, leadership = await wait_for_leader(replicas)
         parent = await commit_state(leadership, b"zero")
         successor_record = create_record(parent, leadership.epoch + 1, parent.state)
-        await leadership._history.log_head(history.Head(encode_record(successor_record)))
+        await leadership._history.log_head(COMMIT_RECORD_CODEC.decode_entry(encode_record(successor_record)))
         with pytest.raises(LeadershipLostError, match="another replica claimed epoch 2"):
             await leadership.commit_round(create_record(parent, leadership.epoch, parent.state), {}, {}, ())
 

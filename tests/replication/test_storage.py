@@ -15,6 +15,7 @@ from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication import mirror as mirror_module
 from fallowmere.replication.blob_store import BATCH_BYTES, BlobStore
 from fallowmere.replication.commit_log import CommitLog, read_commits
+from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
 from fallowmere.replication.disk import Disk
 from fallowmere.replication.errors import DataUnavailableError, StorageError, SupersededError
 from fallowmere.replication.mirror import Mirror, MirrorState
@@ -31,13 +32,13 @@ def create_chain(count):
 
 
 def write_log(directory, records, **retention):
-    log = CommitLog(directory, RetentionSettings(**retention))
+    log = CommitLog(directory, COMMIT_RECORD_CODEC, RetentionSettings(**retention))
     assert log.append_records([encode_record(record) for record in records]) == len(records)
     return log
 
 
 def write_mirror(directory):
-    mirror = Mirror(directory)
+    mirror = Mirror(directory, COMMIT_RECORD_CODEC)
     mirror.replace_entries(Watermark(3, 5), {"a/1": b"first", "a/2": b"second", "b": b""})
     mirror.apply_changes(Watermark(3, 6), {"a/1": None, "a/2": b"marker-value", "absent": None})
     mirror.close()
@@ -54,7 +55,7 @@ async def store(tmp_path):
 
 def test_mirror_survives_a_restart(tmp_path):
     write_mirror(tmp_path)
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     assert mirror.state == MirrorState(promised_generation=3, watermark=Watermark(3, 6))
     assert mirror.read_prefix("") == {"a/2": b"marker-value", "b": b""}
     assert list(mirror.read_prefix("a/")) == ["a/2"]
@@ -62,10 +63,10 @@ def test_mirror_survives_a_restart(tmp_path):
 
 def test_promise_durably_refuses_earlier_generations(tmp_path):
     write_mirror(tmp_path)
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     mirror.promise_generation(7)
     mirror.close()
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     with pytest.raises(SupersededError):
         mirror.apply_changes(Watermark(3, 7), {"b": b"late"})
     with pytest.raises(SupersededError):
@@ -88,28 +89,28 @@ def test_corrupt_mirror_counts_as_empty(tmp_path, damage):
     write_mirror(tmp_path)
     path = tmp_path / "mirror.sqlite"
     path.write_bytes(damage(path.read_bytes()))
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     assert (mirror.state, mirror.read_prefix("")) == (MirrorState(), {})
     assert (tmp_path / "mirror.corrupt").exists()
 
 
 def test_mirror_with_any_sector_zeroed_is_intact_or_counts_as_empty(tmp_path):
     entries = {f"key/{index}": b"value" * 20 for index in range(100)}
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     mirror.replace_entries(Watermark(3, 5), entries)
     mirror.close()
     path = tmp_path / "mirror.sqlite"
     content = path.read_bytes()
     for offset in range(0, len(content), 512):
         path.write_bytes(content[:offset] + bytes(512) + content[offset + 512 :])
-        mirror = Mirror(tmp_path)
+        mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
         actual = (mirror.state.watermark, mirror.read_prefix(""))
         assert actual in ((Watermark(3, 5), entries), (Watermark(), {}))
         mirror.close()
 
 
 def test_damage_to_an_open_mirror_is_detected(tmp_path):
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     # Larger than SQLite's page cache, so that the first entry is read from the file again.
     padding = {f"padding/{index}": bytes(1000) for index in range(5000)}
     mirror.replace_entries(Watermark(3, 5), {"first": b"marker-value", **padding})
@@ -121,10 +122,10 @@ def test_damage_to_an_open_mirror_is_detected(tmp_path):
 
 
 def test_inaccessible_mirror_is_not_discarded(tmp_path):
-    open_mirror = Mirror(tmp_path)
+    open_mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     open_mirror.promise_generation(3)
     with pytest.raises(sqlite3.OperationalError, match="locked"):
-        Mirror(tmp_path)
+        Mirror(tmp_path, COMMIT_RECORD_CODEC)
     assert not (tmp_path / "mirror.corrupt").exists()
 
 
@@ -132,7 +133,7 @@ def test_mirror_of_another_format_is_refused(tmp_path, monkeypatch):
     write_mirror(tmp_path)
     monkeypatch.setattr(mirror_module, "MIRROR_FORMAT_VERSION", 1)
     with pytest.raises(FallowmereError, match="has format 2"):
-        Mirror(tmp_path)
+        Mirror(tmp_path, COMMIT_RECORD_CODEC)
 
 
 def test_log_accepts_only_the_next_link_of_the_chain(tmp_path):
@@ -149,9 +150,11 @@ def test_newer_format_in_the_log_is_damage_only_if_the_mirror_has_reached_that_r
     content = b"%s\n%s\n" % (first, re.sub(rb'"format_version":\d', b'"format_version":9', second))
     (tmp_path / "commits.jsonl").write_bytes(content)
     with pytest.raises(FallowmereError, match="newer release"):
-        CommitLog(tmp_path, RetentionSettings(), mirrored_round=0)
+        CommitLog(tmp_path, COMMIT_RECORD_CODEC, RetentionSettings(), mirrored_index=0)
     assert (tmp_path / "commits.jsonl").read_bytes() == content
-    assert CommitLog(tmp_path, RetentionSettings(), mirrored_round=1).index.tail.round == 0
+    assert (
+        CommitLog(tmp_path, COMMIT_RECORD_CODEC, RetentionSettings(), mirrored_index=1).index.tail.index == 0
+    )
 
 
 def test_reader_continues_from_an_offset_and_skips_an_incomplete_line(tmp_path):
@@ -176,8 +179,8 @@ def test_log_keeps_the_intact_prefix_and_discards_the_rest(tmp_path, damage, exp
     path = tmp_path / "commits.jsonl"
     damaged = damage(path.read_bytes())
     path.write_bytes(damaged)
-    log = CommitLog(tmp_path, RetentionSettings())
-    assert log.index.tail.record == records[expected_round]
+    log = CommitLog(tmp_path, COMMIT_RECORD_CODEC, RetentionSettings())
+    assert log.index.tail.entry.body == records[expected_round]
     assert path.read_bytes() + (tmp_path / "commits.discarded").read_bytes() == damaged
     log.append_records([encode_record(record) for record in records[expected_round + 1 :]])
     assert read_commits(tmp_path)[0] == records
@@ -211,7 +214,7 @@ def stage_write(mirror, base, previous_token=b"own"):
 
 
 def test_only_the_direct_successor_is_staged(tmp_path):
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     mirror.replace_entries(Watermark(3, 5), {"token": b"own"})
     assert not any(stage_write(mirror, Watermark(*base)) for base in [(3, 4), (3, 6), (4, 5)])
     assert not stage_write(mirror, Watermark(3, 5), b"deposed")
@@ -223,7 +226,7 @@ def test_only_the_direct_successor_is_staged(tmp_path):
 
 @pytest.mark.parametrize("event", ["none", "torn", "applied"])
 def test_staged_write_survives_a_restart_unless_it_is_torn_or_obsolete(tmp_path, event):
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     mirror.replace_entries(Watermark(3, 5), {"token": b"own"})
     stage_write(mirror, Watermark(3, 5))
     if event == "applied":
@@ -231,7 +234,7 @@ def test_staged_write_survives_a_restart_unless_it_is_torn_or_obsolete(tmp_path,
     mirror.close()
     if event == "torn":
         (tmp_path / "staged.bin").write_bytes((tmp_path / "staged.bin").read_bytes()[:-2] + b"??")
-    mirror = Mirror(tmp_path)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
     assert mirror.state.has_staged_write == (mirror.staged_write is not None) == (event == "none")
 
 

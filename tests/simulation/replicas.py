@@ -13,6 +13,7 @@ from fallowmere.concurrency import open_task_group
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
+from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
 from fallowmere.replication.election import find_leader
 from fallowmere.replication.errors import PeerError, PeerNotFoundError
 from fallowmere.replication.mirror import STAGED_FILE_NAME
@@ -143,7 +144,9 @@ class ReplicaSet:
 
     @asynccontextmanager
     async def _open_environment(self, machine):
-        async with open_storage(machine.state_directory, self.retention, machine.witness_path) as storage:
+        async with open_storage(
+            machine.state_directory, COMMIT_RECORD_CODEC, self.retention, machine.witness_path
+        ) as storage:
             machine.storage = storage
             others = [other for other in self.machines.values() if other is not machine]
             yield Environment(
@@ -175,10 +178,10 @@ class ReplicaSet:
                 for path in (directory / SNAPSHOT_DIRECTORY_NAME).iterdir():
                     os.truncate(path, self._rng.randrange(path.stat().st_size))
                 self.coverage["torn_snapshot"] += 1
-        synced_round = storage._log._synchronized_tail.round
-        if loses_power and synced_round < storage.index.tail.round:
+        synced_index = storage._log._synchronized_tail.index
+        if loses_power and synced_index < storage.log.tail.index:
             size = self._rng.randrange(
-                storage.index.entries[synced_round + 1].offset, storage.index.byte_count
+                storage.log.get_summary(synced_index + 1).offset, storage.log.byte_count
             )
             os.truncate(directory / COMMIT_FILE_NAME, size)
             self.coverage["torn_log"] += 1

@@ -20,7 +20,7 @@ def mutate(target, original, replacement):
 PLANTED_BUGS = {
     "store_skips_older_deltas": (
         {"majority"},
-        mutate("blobs:Blobs.ensure_chain", "known_round < record.round - 1", "False"),
+        mutate("blobs:Blobs.ensure_chain", "known_index < entry.index - 1", "False"),
     ),
     "store_accepts_torn_delta": (
         {"no_crash", "exact_state", "durability"},

@@ -28,7 +28,7 @@ from tests.simulation.scenario_steps import (
 
 def has_round(machine, record):
     staged, head = machine.storage.staged_write, machine.replica._assembly.history.position.head
-    return head.record == record or (staged and staged.changes.get(HEAD_KEY) == encode_record(record))
+    return head.body == record or (staged and staged.changes.get(HEAD_KEY) == encode_record(record))
 
 
 async def stop_with_newest_leader(replicas, workload):
@@ -41,7 +41,7 @@ async def stop_with_newest_leader(replicas, workload):
         await asyncio.sleep(0.8)
         for machine in followers:
             machine.disk_seconds = leader.disk_seconds
-        record = leader.replica._assembly.history.position.head.record
+        record = leader.replica._assembly.history.position.head.body
         if not any(has_round(machine, record) for machine in followers):
             await stop_replicas(replicas)
             return leader, record
@@ -210,7 +210,7 @@ def test_blobs_that_an_earlier_retention_pruned_do_not_count_as_missing():
         await workload.wait_for_recovery()
         await asyncio.sleep(3.0)
         for machine in replicas.machines.values():
-            assert set(machine.storage.index.retained_blobs) - set(machine.storage.blobs.digests)
+            assert set(machine.storage.log.retained_blobs) - set(machine.storage.blobs.digests)
             assert get_status(machine).missing_blob_count == 0
 
     check_scenario(inject_faults)

@@ -66,7 +66,7 @@ class Committer:
 
     async def load_head(self) -> CommitRecord:
         """Return the latest commit record, after committing round 0 if the run is new."""
-        head = await self._leadership.read_head()
+        head: CommitRecord | None = await self._leadership.read_head()
         if head is None:
             result = await asyncio.to_thread(self._trainer.create_initial_round, self._policy.budget_bytes)
             head = await self._commit_record(

@@ -57,7 +57,7 @@ class Assembly:
     def get_report(self) -> ReplicaReport:
         """Return this replica's current report."""
         storage = self._environment.storage
-        state, tail, is_leading = storage.state, storage.index.tail, self._is_leading()
+        state, tail, is_leading = storage.state, storage.log.tail, self._is_leading()
         return ReplicaReport(
             name=self._environment.name,
             replica_names=self.peers.replica_names,
@@ -74,7 +74,7 @@ class Assembly:
             has_staged_write=state.has_staged_write,
             summary=state.summary,
             origin=self.history.origin,
-            head_round=tail.round,
+            head_round=tail.index,
             head_digest=tail.digest,
             verified_head=self.history.verified_head,
             forked_names=self.history.list_forked_names(),

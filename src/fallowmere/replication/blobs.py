@@ -10,12 +10,12 @@ from functools import partial
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.records import CommitRecord
+from fallowmere.replication.entry import LogEntry
 from fallowmere.replication.errors import DataUnavailableError, PeerError, PeerNotFoundError
 from fallowmere.replication.history import History
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
 from fallowmere.replication.ports import Chunks
-from fallowmere.replication.writes import HEAD_KEY, Head, StagedWrite
+from fallowmere.replication.writes import HEAD_KEY, StagedWrite
 
 MAINTENANCE_INTERVAL_SECONDS = 1.0
 TRANSFER_STALL_SECONDS = 0.25
@@ -41,7 +41,7 @@ class Blobs:
         self._peers = peers
         self._signal = signal
         # The round for which each blob was stored. It is kept until that round is committed.
-        self._pending_rounds: dict[str, int] = {}
+        self._pending_indexes: dict[str, int] = {}
         self._transfer_count = 0
         self._received_chunk_count = 0
         self._recent_writes = deque[Mapping[str, Buffer]](maxlen=RECENT_WRITE_COUNT)
@@ -66,11 +66,11 @@ class Blobs:
             self._transfer_count -= 1
             self._signal.notify()
 
-    async def wait_for_leader_transfer(self, record: CommitRecord) -> None:
-        """Wait while the state of `record` may be arriving, instead of fetching it a second time."""
+    async def wait_for_leader_transfer(self, entry: LogEntry) -> None:
+        """Wait while the state of `entry` may be arriving, instead of fetching it a second time."""
 
         def has_state() -> bool:
-            return record.state in self._files.digests or self._find_in_memory(record.state) is not None
+            return entry.state in self._files.digests or self._find_in_memory(entry.state) is not None
 
         chunk_count = self._received_chunk_count
         await self._signal.wait_until(has_state, TRANSFER_STALL_SECONDS)
@@ -82,13 +82,13 @@ class Blobs:
                 return
 
     def hold_in_memory(self, blobs: Mapping[str, Buffer]) -> None:
-        """Serve the `blobs` of a staged write from memory. They get files once etcd has their record."""
+        """Serve the `blobs` of a staged write from memory. They get files once etcd has their entry."""
         if blobs:
             self._recent_writes.append(blobs)
 
-    async def store_blob(self, digest: str, content: Buffer | Chunks, round_number: int) -> None:
-        """Durably store a blob that the leader is about to commit in `round_number`."""
-        self._keep_until(digest, round_number)
+    async def store_blob(self, digest: str, content: Buffer | Chunks, index: int) -> None:
+        """Durably store a blob that the leader is about to commit in `index`."""
+        self._keep_until(digest, index)
         await self._files.write_blob(digest, content)
 
     async def read_local_blob(self, digest: str) -> Buffer:
@@ -97,11 +97,11 @@ class Blobs:
         return await self._files.read_blob(digest) if content is None else content
 
     async def get_blob(self, digest: str) -> Buffer:
-        """Return the verified blob `digest`. The client blobs of the latest round are served from memory."""
+        """Return the verified blob `digest`. The `served_blobs` of the latest entry come from memory."""
         if (content := self._find_in_memory(digest)) is None:
             content = await self._read_or_repair(digest)
-            if (head := self._history.tail.record) is not None and digest in head.client_blobs:
-                self._cache = {item: self._cache[item] for item in head.client_blobs if item in self._cache}
+            if (head := self._history.tail.entry) is not None and digest in head.served_blobs:
+                self._cache = {item: self._cache[item] for item in head.served_blobs if item in self._cache}
                 self._cache[digest] = content
         return content
 
@@ -115,31 +115,31 @@ class Blobs:
         await _run_concurrently(load_blob, digests)
         return [contents[digest] for digest in digests]
 
-    async def ensure_chain(self, record: CommitRecord, known_round: int) -> None:
-        """Store the blobs of `record` and the states that it builds on, apart from those up to `known_round`.
+    async def ensure_chain(self, entry: LogEntry, known_index: int) -> None:
+        """Store the blobs of `entry` and the states that it builds on, apart from those up to `known_index`.
 
-        The log must have the ancestors of `record`.
+        The log must have the ancestors of `entry`.
         """
-        digests, index = list(record.blobs), self._storage.index
-        if not record.is_snapshot and known_round < record.round - 1:
-            first_round = max(index.find_base_round(record.round - 1), known_round + 1)
-            digests += [entry.state for entry in index.entries[first_round : record.round]]
-        await self._ensure_files(digests, record.round)
+        digests, log = list(entry.blobs), self._storage.log
+        if not entry.is_snapshot and known_index < entry.index - 1:
+            first_index = max(log.find_snapshot_index(entry.index - 1), known_index + 1)
+            digests += [summary.state for summary in log.list_summaries(first_index, entry.index)]
+        await self._ensure_files(digests, entry.index)
 
     async def ensure_omitted_files(self, write: StagedWrite) -> None:
-        """Store the blobs that the commit record in `write` names and `write` does not carry."""
+        """Store the blobs that the log entry in `write` names and `write` does not carry."""
         if (encoded := write.changes.get(HEAD_KEY)) is not None:
-            record = Head(encoded).record
-            await self._ensure_files([item for item in record.blobs if item not in write.blobs], record.round)
+            entry = self._storage.codec.decode_entry(encoded)
+            await self._ensure_files([item for item in entry.blobs if item not in write.blobs], entry.index)
 
     async def store_staged_blobs(self) -> None:
         """Give files to the blobs of the staged write, which the mirror drops when it moves on."""
         if (staged := self._storage.staged_write) is not None and HEAD_KEY in staged.changes:
             await self._ensure_files(list(staged.blobs), self._storage.state.summary.head.round)
 
-    async def verify_blobs(self, record: CommitRecord) -> None:
-        """Return once this replica has an intact copy of each blob of `record`."""
-        await _run_concurrently(self._read_or_repair, record.blobs)
+    async def verify_blobs(self, entry: LogEntry) -> None:
+        """Return once this replica has an intact copy of each blob of `entry`."""
+        await _run_concurrently(self._read_or_repair, entry.blobs)
 
     async def verify_files(self) -> None:
         """Delete each file that was damaged while the replica was stopped, so that it is fetched again."""
@@ -163,7 +163,7 @@ class Blobs:
         async def restore_blob(digest: str) -> None:
             nonlocal deadline
             lacking_names: set[str] = set()
-            while digest in self._storage.index.retained_blobs:
+            while digest in self._storage.log.retained_blobs:
                 names = [name for name in self._peers.list_sources() if name not in lacking_names]
                 is_copied, undecided_names = await self._request_blob(digest, names)
                 lacking_names.update(set(names).difference(undecided_names))
@@ -184,7 +184,7 @@ class Blobs:
         # A file from before the restart may belong to a commit that is still in progress.
         head = self._history.position.head
         for digest in list(self._files.digests):
-            self._keep_until(digest, 0 if head is None else head.record.round + 1)
+            self._keep_until(digest, 0 if head is None else head.index + 1)
         self.has_caught_up.set()
 
     async def maintain_blobs(self) -> None:
@@ -199,8 +199,8 @@ class Blobs:
         """Verify the retained blobs at a limited rate, newest first, and repair those that are corrupt."""
         await self.has_caught_up.wait()
         while True:
-            for digest in reversed(list(self._storage.index.retained_blobs)):
-                if digest in self._storage.index.retained_blobs:
+            for digest in reversed(list(self._storage.log.retained_blobs)):
+                if digest in self._storage.log.retained_blobs:
                     size = 0
                     with suppress(DataUnavailableError):
                         size = len(await self._read_or_repair(digest))
@@ -209,11 +209,11 @@ class Blobs:
             await self._files.refresh_digests()
 
     async def _delete_unneeded_blobs(self) -> None:
-        head_round = self._history.tail.round
-        self._pending_rounds = {
-            item: last for item, last in self._pending_rounds.items() if last > head_round
+        head_round = self._history.tail.index
+        self._pending_indexes = {
+            item: last for item, last in self._pending_indexes.items() if last > head_round
         }
-        for digest in sorted(set(self._files.digests).difference(self._storage.index.retained_blobs)):
+        for digest in sorted(set(self._files.digests).difference(self._storage.log.retained_blobs)):
             if not self._is_needed(digest):
                 await self._files.delete_unless(digest, self._is_needed)
 
@@ -223,41 +223,41 @@ class Blobs:
         self._absent_digests.intersection_update(missing)
         if self._absent_digests:
             # An earlier `[retention]` has pruned these. Only the scrubber asks for them again.
-            pruned_digests = self._absent_digests - self._storage.index.list_required_blobs()
+            pruned_digests = self._absent_digests - self._storage.log.list_required_blobs()
             missing = [digest for digest in missing if digest not in pruned_digests]
         self.missing_count = len(missing)
         deadline = get_loop_time() + MAINTENANCE_INTERVAL_SECONDS
         # Blobs that no peer had last time must not hold up the others, and none may hold up the pruning.
         for digest in sorted(missing, key=self._unobtainable.__contains__):
-            if get_loop_time() < deadline and digest in self._storage.index.retained_blobs:
+            if get_loop_time() < deadline and digest in self._storage.log.retained_blobs:
                 with suppress(DataUnavailableError):
                     await self._obtain_blob(digest)
                     self.missing_count -= 1
 
     def _list_missing(self) -> list[str]:
-        return sorted(set(self._storage.index.retained_blobs).difference(self._files.digests))
+        return sorted(set(self._storage.log.retained_blobs).difference(self._files.digests))
 
     def _find_in_memory(self, digest: str) -> Buffer | None:
         staged = self._storage.staged_write
         sources = (self._cache, *self._recent_writes, staged.blobs if staged else {})
         return next((blobs[digest] for blobs in sources if digest in blobs), None)
 
-    async def _ensure_files(self, digests: Sequence[str], round_number: int) -> None:
+    async def _ensure_files(self, digests: Sequence[str], index: int) -> None:
         for digest in digests:
-            self._keep_until(digest, round_number)
+            self._keep_until(digest, index)
         await _run_concurrently(
             self._obtain_blob, (item for item in digests if item not in self._files.digests)
         )
 
-    def _keep_until(self, digest: str, round_number: int) -> None:
-        self._pending_rounds[digest] = max(round_number, self._pending_rounds.get(digest, 0))
+    def _keep_until(self, digest: str, index: int) -> None:
+        self._pending_indexes[digest] = max(index, self._pending_indexes.get(digest, 0))
 
     def _is_needed(self, digest: str) -> bool:
         head = self._history.position.head
         return (
-            digest in self._pending_rounds
-            or (head is not None and digest in head.record.blobs)
-            or digest in self._storage.index.retained_blobs
+            digest in self._pending_indexes
+            or (head is not None and digest in head.blobs)
+            or digest in self._storage.log.retained_blobs
         )
 
     async def _read_or_repair(self, digest: str) -> bytes:

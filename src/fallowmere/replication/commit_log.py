@@ -12,7 +12,8 @@ from fallowmere.files import sync_directory
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.protocol.settings import RetentionSettings
-from fallowmere.replication.record_index import LogTail, RecordIndex
+from fallowmere.replication.entry import EntryCodec, LogEntry
+from fallowmere.replication.log_index import LogIndex, LogTail
 
 COMMIT_FILE_NAME = "commits.jsonl"
 DISCARDED_FILE_NAME = "commits.discarded"
@@ -44,11 +45,14 @@ class CommitLog:
     One thread calls the methods. Any thread may read `index` and call `synchronize`.
 
     Args:
-        mirrored_round: The round of the mirror's record, which is checksummed and has a known format.
+        mirrored_index: The index of the mirror's entry, which is checksummed and has a known format.
     """
 
-    def __init__(self, directory: Path, retention: RetentionSettings, mirrored_round: int = -1) -> None:
-        self._mirrored_round = mirrored_round
+    def __init__(
+        self, directory: Path, codec: EntryCodec, retention: RetentionSettings, mirrored_index: int = -1
+    ) -> None:
+        self._codec = codec
+        self._mirrored_index = mirrored_index
         self._path = directory / COMMIT_FILE_NAME
         self._retention = retention
         self._file = self._path.open("a+b")
@@ -60,10 +64,10 @@ class CommitLog:
         """Close the file, without the unwritten bytes that a full disk may have left in its buffer."""
         self._file.raw.close()
 
-    def read_records(self, first_round: int, count: int) -> list[bytes]:
-        """Return up to `count` verified, encoded records from `first_round` on."""
+    def read_records(self, first_index: int, count: int) -> list[bytes]:
+        """Return up to `count` verified, encoded records from `first_index` on."""
         records = []
-        for entry in self.index.entries[first_round : first_round + count]:
+        for entry in self.index.list_summaries(first_index, first_index + count):
             encoded = os.pread(self._file.fileno(), entry.size, entry.offset)
             if compute_digest(encoded) != entry.digest:
                 raise OSError(errno.EIO, f"the record at offset {entry.offset} is corrupt", str(self._path))
@@ -73,11 +77,11 @@ class CommitLog:
     def append_records(self, records: Sequence[bytes]) -> int:
         """Append the longest prefix of `records` that extends the chain, and return its length."""
         for appended_count, encoded in enumerate(records):
-            if (record := self.index.decode_successor(encoded)) is None:
+            if (entry := self.index.decode_successor(encoded)) is None:
                 return appended_count
             self._file.write(encoded + b"\n")
             self._file.flush()
-            self.index.append_record(record, encoded)
+            self.index.append_entry(entry)
         return len(records)
 
     def synchronize(self) -> None:
@@ -88,30 +92,32 @@ class CommitLog:
 
     def truncate(self, record_count: int) -> None:
         """Keep `record_count` records, and move the rest of the file to `commits.discarded`."""
-        if record_count < len(self.index.entries):
+        if record_count <= self.index.tail.index:
             self._load_records(record_count)
 
-    def _decode_line(self, index: RecordIndex, line: bytes) -> CommitRecord | None:
+    def _decode_line(self, index: LogIndex, line: bytes) -> LogEntry | None:
         """Return the record that follows `index`, or None if `line` is damaged."""
         try:
             return index.decode_successor(line[:-1]) if line.endswith(b"\n") else None
         except FallowmereError:
             # The format version never decreases within a run.
-            if index.tail.round < self._mirrored_round:
+            if index.tail.index < self._mirrored_index:
                 return None
             raise
 
     def _load_records(self, max_count: int | None) -> None:
-        index = RecordIndex(self._retention)
+        index = LogIndex(self._codec, self._retention)
         self._file.seek(0)
         for line in islice(self._file, max_count):
-            if (record := self._decode_line(index, line)) is None:
+            if (entry := self._decode_line(index, line)) is None:
                 break
-            index.append_record(record, line[:-1])
+            index.append_entry(entry)
         self.index = index
         self._file.seek(index.byte_count)
         if discarded := self._file.read():
-            log_event("commit_log_truncated", record_count=len(index.entries), discarded_bytes=len(discarded))
+            log_event(
+                "commit_log_truncated", record_count=index.tail.index + 1, discarded_bytes=len(discarded)
+            )
             with self._path.with_name(DISCARDED_FILE_NAME).open("ab") as discarded_file:
                 discarded_file.write(discarded)
                 discarded_file.flush()

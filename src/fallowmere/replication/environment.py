@@ -9,6 +9,7 @@ from functools import partial
 
 from fallowmere.config import NodeConfig
 from fallowmere.replication.binary import find_etcd
+from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
 from fallowmere.replication.etcd_client import create_etcd_session
 from fallowmere.replication.member import MemberLauncher
 from fallowmere.replication.peer_http import connect_peer
@@ -34,7 +35,7 @@ async def _open_environment(node: NodeConfig, compact_chain: CompactChain) -> As
     async with AsyncExitStack() as stack:
         enter_context = stack.enter_async_context
         storage = await enter_context(
-            open_storage(directory, node.run.retention, get_witness_path(directory))
+            open_storage(directory, COMMIT_RECORD_CODEC, node.run.retention, get_witness_path(directory))
         )
         sessions = [await enter_context(create_session(node.credentials, Role.COORDINATOR)) for _ in range(2)]
         etcd_session = await enter_context(create_etcd_session(node.etcd_credentials))

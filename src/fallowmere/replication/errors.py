@@ -20,7 +20,11 @@ class HistoryConflictError(FallowmereError):
 
 
 class DataUnavailableError(FallowmereError):
-    """A blob or commit record is missing, or its content does not have its digest."""
+    """A blob or log entry is missing, or its content does not have its digest."""
+
+
+class CompactedError(DataUnavailableError):
+    """The requested log entry precedes the first index of the log."""
 
 
 class PeerError(FallowmereError):

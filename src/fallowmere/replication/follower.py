@@ -22,7 +22,6 @@ from fallowmere.replication.writes import (
     GENERATION_KEY,
     HEAD_KEY,
     Changes,
-    Head,
     decode_ancestry,
 )
 
@@ -48,6 +47,7 @@ class Follower:
         self._client = client
         self._generation = generation
         self._history = history
+        self._decode_entry = history.storage.codec.decode_entry
         self._blobs = blobs
         self._on_delay = on_delay
 
@@ -82,7 +82,7 @@ class Follower:
             watermark = Watermark(self._generation, revision)
             if watermark < (mirrored := self._history.storage.state.watermark):
                 raise EtcdError(f"etcd answered a read at {watermark}, and the mirror is at {mirrored}")
-            head = Head(entries[HEAD_KEY]) if HEAD_KEY in entries else None
+            head = self._decode_entry(entries[HEAD_KEY]) if HEAD_KEY in entries else None
             is_overridden = is_first_load and self._history.is_overridden(ancestry)
             if is_first_load:
                 await self._history.discard_abandoned_records(head, is_overridden)
@@ -90,8 +90,8 @@ class Follower:
                 if head is not None:
                     previous = await self._history.read_mirrored_head()
                     await self._history.log_ancestors(head, previous, is_overridden)
-                    await self._blobs.ensure_chain(head.record, known_round=-1)
-                    await self._blobs.verify_blobs(head.record)
+                    await self._blobs.ensure_chain(head, known_index=-1)
+                    await self._blobs.verify_blobs(head)
             except DataUnavailableError as error:
                 self.is_blocked = True
                 self._on_delay(str(error))
@@ -114,7 +114,7 @@ class Follower:
 
     async def _apply_batch(self, batch: Sequence[tuple[int, Changes]]) -> None:
         watermark, epoch, head = self._history.position
-        revision, known_round = watermark.revision, -1 if head is None else head.record.round
+        revision, known_index = watermark.revision, -1 if head is None else head.index
         final_values: dict[str, bytes | None] = {}
         for next_revision, changes in batch:
             # The watch covers all keys, and every revision changes at least one.
@@ -123,11 +123,11 @@ class Follower:
             revision = next_revision
             final_values.update(changes)
             if (encoded := changes.get(HEAD_KEY)) is not None:
-                previous, head = head, Head(encoded)
+                previous, head = head, self._decode_entry(encoded)
                 await self._history.log_ancestors(head, previous)
         if head is not None and HEAD_KEY in final_values:
-            await self._blobs.wait_for_leader_transfer(head.record)
-            await self._blobs.ensure_chain(head.record, known_round)
+            await self._blobs.wait_for_leader_transfer(head)
+            await self._blobs.ensure_chain(head, known_index)
         await self._blobs.store_staged_blobs()
         epoch = int(final_values.get(EPOCH_KEY) or epoch)
         position = Position(Watermark(self._generation, revision), epoch, head)

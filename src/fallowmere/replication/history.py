@@ -15,12 +15,12 @@ import msgspec
 
 from fallowmere.concurrency import Signal, open_task_group
 from fallowmere.hashing import Buffer, compute_digest
-from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.replication.divergence import extend_ancestry, has_new_override, lacks_led_generation
+from fallowmere.replication.entry import LogEntry
 from fallowmere.replication.errors import DataUnavailableError, HistoryConflictError, PeerError
+from fallowmere.replication.log_index import LogTail
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import Environment, EtcdApi
-from fallowmere.replication.record_index import LogTail
 from fallowmere.replication.reports import Ancestor, RecordId, Watermark
 from fallowmere.replication.writes import (
     ANCESTRY_KEY,
@@ -30,7 +30,6 @@ from fallowmere.replication.writes import (
     HEAD_KEY,
     REVOKED_PREFIX,
     Changes,
-    Head,
     StagedWrite,
     parse_revoked_serials,
 )
@@ -46,7 +45,7 @@ class Position(NamedTuple):
 
     watermark: Watermark
     epoch: int
-    head: Head | None
+    head: LogEntry | None
 
 
 class History:
@@ -69,39 +68,38 @@ class History:
     @property
     def tail(self) -> LogTail:
         """The end of the commit log."""
-        return self.storage.index.tail
+        return self.storage.log.tail
 
     @property
     def verified_head(self) -> RecordId:
         """The last record of the log that cannot be a damaged line, and that the mirror has reached."""
-        index, summary = self.storage.index, self.storage.state.summary
-        tail = index.tail
-        round_number = tail.round - (tail.digest == self._unverified_digest)
+        log, summary = self.storage.log, self.storage.state.summary
+        tail = log.tail
+        index = tail.index - (tail.digest == self._unverified_digest)
         if summary.is_log_ahead:
-            round_number = min(round_number, summary.head.round)
-        return RecordId(round_number, index.entries[round_number].digest) if round_number >= 0 else RecordId()
+            index = min(index, summary.head.round)
+        return RecordId(index, log.get_summary(index).digest) if index >= 0 else RecordId()
 
     @property
     def origin(self) -> str | None:
         """The digest of round 0, if the log has verified it."""
-        entries = self.storage.index.entries
-        return entries[0].digest if entries and self.verified_head.round >= 0 else None
+        return self.storage.log.get_summary(0).digest if self.verified_head.round >= 0 else None
 
     def list_forked_names(self) -> tuple[str, ...]:
         """Return the peers whose verified head differs from this replica's verified record of that round."""
-        verified_round = self.verified_head.round
+        verified_index = self.verified_head.round
         return tuple(
             name
             for name, report in self._peers.reports.items()
-            if report.verified_head.round <= verified_round
-            and not self.storage.index.has_record(*report.verified_head)
+            if report.verified_head.round <= verified_index
+            and not self.storage.log.has_entry(*report.verified_head)
         )
 
     async def verify_tail(self) -> None:
         """Check the last line of the log against the mirror. Its successor verifies every other line."""
         digests = [self.storage.state.summary.head.digest]
         if (head := await self.read_mirrored_head()) is not None:
-            digests += [head.digest, head.record.parent]
+            digests += [head.digest, head.parent]
         self._unverified_digest = None if self.tail.digest in digests else self.tail.digest
 
     async def load_revocations(self) -> None:
@@ -123,24 +121,24 @@ class History:
         entries = await self.storage.read_entries(DATA_PREFIX + prefix)
         return {key.removeprefix(DATA_PREFIX): value for key, value in entries.items()}
 
-    async def read_mirrored_head(self) -> Head | None:
+    async def read_mirrored_head(self) -> LogEntry | None:
         """Return the head in the mirror, which `position` lacks until the replica has caught up."""
         encoded = (await self.storage.read_entries(HEAD_KEY)).get(HEAD_KEY)
-        return None if encoded is None else Head(encoded)
+        return None if encoded is None else self.storage.codec.decode_entry(encoded)
 
-    async def read_record(self, round_number: int) -> CommitRecord:
-        """Return the committed record of `round_number`."""
-        if not 0 <= round_number <= self.tail.round:
-            raise DataUnavailableError(f"this replica has no committed round {round_number}")
-        (encoded,) = await self.storage.read_records(round_number, 1)
-        return decode_record(encoded)
+    async def read_entry(self, index: int) -> LogEntry:
+        """Return the committed entry at `index`."""
+        if not 0 <= index <= self.tail.index:
+            raise DataUnavailableError(f"this replica has no committed round {index}")
+        (encoded,) = await self.storage.read_records(index, 1)
+        return self.storage.codec.decode_entry(encoded)
 
-    async def read_chain(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
-        """Return one page of encoded records, if this replica's record of `last_round` is `digest`."""
-        if not self.storage.index.has_record(last_round, digest):
-            raise DataUnavailableError(f"this replica has no record {digest} of round {last_round}")
-        count = min(last_round + 1 - first_round, RECORD_PAGE_COUNT)
-        return await self.storage.read_records(first_round, count)
+    async def read_chain(self, first_index: int, last_index: int, digest: str) -> list[bytes]:
+        """Return one page of encoded records, if this replica's record of `last_index` is `digest`."""
+        if not self.storage.log.has_entry(last_index, digest):
+            raise DataUnavailableError(f"this replica has no record {digest} of round {last_index}")
+        count = min(last_index + 1 - first_index, RECORD_PAGE_COUNT)
+        return await self.storage.read_records(first_index, count)
 
     async def export_mirror(self, client: EtcdApi, generation: int, is_forced: bool) -> None:
         """Copy the mirror and its staged write, which may have been acknowledged, into an empty cluster."""
@@ -184,7 +182,7 @@ class History:
         self.position = position
         self._signal.notify()
 
-    async def log_head(self, head: Head) -> None:
+    async def log_head(self, head: LogEntry) -> None:
         """Append `head`, which a majority has fsynced, unless the log already has it."""
         await self.storage.append_records([head.encoded])
         self._signal.notify()
@@ -194,7 +192,7 @@ class History:
         head = self.position.head
         return (
             head is not None
-            and head.record.parent == self.tail.digest
+            and head.parent == self.tail.digest
             and any(report.head_digest == head.digest for report in self._peers.reports.values())
         )
 
@@ -209,76 +207,78 @@ class History:
         """Return whether the operator has chosen the generation with `ancestry` over this disk's history."""
         return self.is_forced or has_new_override(ancestry, self.storage.state.summary)
 
-    async def discard_abandoned_records(self, head: Head | None, is_overridden: bool) -> None:
+    async def discard_abandoned_records(self, head: LogEntry | None, is_overridden: bool) -> None:
         """Discard the records beyond `head`, which only a damaged line or another history leaves."""
-        if head is None or self.tail.round > head.record.round:
-            await self._abandon_rounds(0 if head is None else head.record.round + 1, is_overridden)
-        if head is not None and not self.storage.index.has_record(head.record.round, head.digest):
-            await self._truncate_log(head.record.round, is_overridden)
+        if head is None or self.tail.index > head.index:
+            await self._abandon_rounds(0 if head is None else head.index + 1, is_overridden)
+        if head is not None and not self.storage.log.has_entry(head.index, head.digest):
+            await self._truncate_log(head.index, is_overridden)
 
-    async def archive_abandoned_writes(self, head: Head | None, ancestry: Sequence[Ancestor]) -> None:
+    async def archive_abandoned_writes(self, head: LogEntry | None, ancestry: Sequence[Ancestor]) -> None:
         """Archive the disk if the generation with `head` and `ancestry` may lack acknowledged writes of it.
 
         The log must have the ancestors of `head`.
         """
         summary = self.storage.state.summary
-        is_head_kept = self.storage.index.has_record(*summary.head) or (
+        is_head_kept = self.storage.log.has_entry(*summary.head) or (
             head is not None and head.digest == summary.head.digest
         )
         if lacks_led_generation(ancestry, summary) or (self.is_overridden(ancestry) and not is_head_kept):
             await self._write_archive()
 
-    async def log_ancestors(self, head: Head, previous: Head | None, is_overridden: bool = False) -> None:
+    async def log_ancestors(
+        self, head: LogEntry, previous: LogEntry | None, is_overridden: bool = False
+    ) -> None:
         """Complete the log up to the parent of `head`. A leader builds only on committed rounds."""
-        last_round, digest = head.record.round - 1, head.record.parent
-        if digest is None or self.storage.index.has_record(last_round, digest):
+        last_index, digest = head.index - 1, head.parent
+        if digest is None or self.storage.log.has_entry(last_index, digest):
             return
         summary = self.storage.state.summary
-        if self.tail.round <= summary.head.round < last_round and not summary.is_log_ahead:
+        if self.tail.index <= summary.head.round < last_index and not summary.is_log_ahead:
             # A backup of this moment is complete, unlike one whose mirror is older than its other files.
             await self.storage.mark_log_ahead()
         if previous is not None and previous.digest == digest:
             await self.log_ancestors(previous, None, is_overridden)
             await self.log_head(previous)
-        while not self.storage.index.has_record(last_round, digest):
+        while not self.storage.log.has_entry(last_index, digest):
             tail = self.tail
-            first_round = min(tail.round + 1, last_round)
-            records = await self._fetch_records(first_round, last_round, digest)
+            first_index = min(tail.index + 1, last_index)
+            records = await self._fetch_records(first_index, last_index, digest)
             is_appended = await self.storage.append_records(records)
-            if not is_appended and not self.storage.index.has_record(first_round, compute_digest(records[0])):
+            if not is_appended and not self.storage.log.has_entry(first_index, compute_digest(records[0])):
                 # They contradict the last record, which is therefore fetched too.
-                await self._truncate_log(max(tail.round, 0), is_overridden)
+                await self._truncate_log(max(tail.index, 0), is_overridden)
 
     async def _truncate_log(self, record_count: int, is_overridden: bool) -> None:
-        is_unverified = (record_count, self._unverified_digest) == (self.tail.round, self.tail.digest)
+        is_unverified = (record_count, self._unverified_digest) == (self.tail.index, self.tail.digest)
         if is_unverified and not is_overridden and record_count <= self.storage.state.summary.head.round:
             await self.storage.truncate_records(record_count)
         else:
             await self._abandon_rounds(record_count, is_overridden or is_unverified)
 
-    async def _abandon_rounds(self, first_round: int, is_overridden: bool) -> None:
-        if first_round > self.tail.round:
+    async def _abandon_rounds(self, first_index: int, is_overridden: bool) -> None:
+        if first_index > self.tail.index:
             return
         summary = self.storage.state.summary
-        if not is_overridden and not (summary.is_log_ahead and first_round > summary.head.round):
+        if not is_overridden and not (summary.is_log_ahead and first_index > summary.head.round):
             raise HistoryConflictError(
-                f"this replica has committed round {self.tail.round}, which is not in the generation's "
+                f"this replica has committed round {self.tail.index}, which is not in the generation's "
                 "history; move its state directory away, or abandon its rounds with --force-recovery"
             )
         await self._write_archive()
-        await self.storage.truncate_records(first_round)
+        await self.storage.truncate_records(first_index)
 
     async def _write_archive(self) -> None:
         if not self._is_archived:
             await self.storage.write_archive()
             self._is_archived = True
 
-    async def _fetch_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
+    async def _fetch_records(self, first_index: int, last_index: int, digest: str) -> list[bytes]:
         for name in self._peers.list_sources():
             with suppress(PeerError):
                 async with self._peers.open_transfer(name) as peer:
-                    return await peer.read_records(first_round, last_round, digest)
-        raise DataUnavailableError(f"no reachable replica has the commit record of round {last_round}")
+                    return await peer.read_records(first_index, last_index, digest)
+        raise DataUnavailableError(f"no reachable replica has the commit record of round {last_index}")
 
 
 def _split_entries(entries: Changes) -> Iterator[Changes]:

@@ -18,8 +18,8 @@ from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.records import CommitRecord, encode_record
 from fallowmere.replication.blobs import Blobs
+from fallowmere.replication.entry import LogEntry
 from fallowmere.replication.errors import DataUnavailableError, EtcdError, StorageError
 from fallowmere.replication.health import HealthMonitor
 from fallowmere.replication.history import History
@@ -33,7 +33,6 @@ from fallowmere.replication.writes import (
     HEAD_KEY,
     TOKEN_KEY,
     Changes,
-    Head,
     StagedWrite,
 )
 
@@ -116,10 +115,10 @@ class Leadership:
         """Return when this epoch is over."""
         await self._signal.wait_until(lambda: self.loss_reason is not None)
 
-    async def read_head(self) -> CommitRecord | None:
-        """Return the latest committed record, or None before round 0."""
+    async def read_head(self) -> Any:
+        """Return the body of the latest committed entry, or None if the log is empty."""
         self._check_leading()
-        return self._history.tail.record
+        return entry.body if (entry := self._history.tail.entry) else None
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return the entries whose keys start with `prefix`, ordered by key."""
@@ -131,23 +130,23 @@ class Leadership:
 
     async def commit_round(
         self,
-        record: CommitRecord,
+        body: object,
         blobs: Mapping[str, Buffer],
         puts: Mapping[str, bytes],
         deletes: Sequence[str],
     ) -> list[str]:
-        """Make `record` the next round, in one write with `puts` and `deletes`; return who has fsynced it.
+        """Append the entry with `body`, in one write with `puts` and `deletes`; return who has fsynced it.
 
         `blobs` are its new blobs by digest. They must not change, because transfers outlast this call.
         """
-        return await self._run_operation(
-            self._commit_head(Head(encode_record(record)), blobs, _prefix_keys(puts, deletes))
-        )
+        codec = self._history.storage.codec
+        head = codec.decode_entry(codec.encode_body(body))
+        return await self._run_operation(self._commit_head(head, blobs, _prefix_keys(puts, deletes)))
 
     def _check_leading(self) -> None:
         # A replica that catches up extends its log before its mirror moves on.
-        record = self._history.tail.record
-        latest_epoch = max(self._history.position.epoch, record.epoch if record else 0)
+        entry = self._history.tail.entry
+        latest_epoch = max(self._history.position.epoch, entry.epoch if entry else 0)
         if latest_epoch > self.epoch:
             self.resign(f"another replica claimed epoch {latest_epoch}")
         if self.loss_reason is not None:
@@ -203,25 +202,25 @@ class Leadership:
         if self._history.position.head is not None:
             await self._history.log_head(self._history.position.head)
 
-    async def _commit_head(self, head: Head, blobs: Mapping[str, Buffer], changes: Changes) -> list[str]:
+    async def _commit_head(self, head: LogEntry, blobs: Mapping[str, Buffer], changes: Changes) -> list[str]:
         async with self._commit_lock:
             self._check_leading()
-            tail, record = self._history.tail, head.record
-            if (record.round, record.parent, record.epoch) != (tail.round + 1, tail.digest, self.epoch):
+            tail = self._history.tail
+            if (head.index, head.parent, head.epoch) != (tail.index + 1, tail.digest, self.epoch):
                 raise ValueError(
-                    f"the record has round {record.round}, parent {record.parent} and epoch {record.epoch}; "
-                    f"expected {tail.round + 1}, {tail.digest} and {self.epoch}"
+                    f"the entry has index {head.index}, parent {head.parent} and epoch {head.epoch}; "
+                    f"expected {tail.index + 1}, {tail.digest} and {self.epoch}"
                 )
             views = {digest: memoryview(content).cast("B") for digest, content in blobs.items()}
             small = {digest: view for digest, view in views.items() if len(view) <= MAX_STAGED_BLOB_BYTES}
             self._monitor.round_size = len(head.encoded) + sum(map(len, views.values()))
             with self._monitor.transfers.measure():
                 if large := {digest: view for digest, view in views.items() if digest not in small}:
-                    await self._replicator.store_blobs(large, record.round)
-                write = await self._propose_write({**changes, HEAD_KEY: head.encoded}, small, record.round)
+                    await self._replicator.store_blobs(large, head.index)
+                write = await self._propose_write({**changes, HEAD_KEY: head.encoded}, small, head.index)
                 await self._wait_for_followers(*write)
             replicas = await self._wait_for_majority(*write)
-            log_event("round_stored", round=record.round, replicas=replicas)
+            log_event("round_stored", round=head.index, replicas=replicas)
             await self._history.log_head(head)
             return replicas
 
@@ -229,7 +228,7 @@ class Leadership:
         await self._wait_for_majority(*await self._propose_write(changes, {}, None))
 
     async def _propose_write(
-        self, changes: Changes, blobs: dict[str, memoryview], round_number: int | None
+        self, changes: Changes, blobs: dict[str, memoryview], index: int | None
     ) -> tuple[int, PendingWrite]:
         """Send a write to the replicas and to etcd. Return it and its revision once etcd has accepted it."""
         size = sum(len(key) + len(value or b"") + _OPERATION_OVERHEAD_BYTES for key, value in changes.items())
@@ -242,10 +241,10 @@ class Leadership:
             revision = max(self._revision, mirrored.revision * (mirrored.generation == self.generation))
             write = StagedWrite(Watermark(self.generation, revision), self._token, changes, blobs)
             pending = self._pending = self._replicator.stage_write(write)
-            if round_number is not None:
+            if index is not None:
                 # If etcd gets a record whose blobs never leave this machine, a new generation must start.
                 await self._replicator.wait_until_sent(pending)
-                await evaluate_failpoint(RoundPhase.COMMIT, round_number)
+                await evaluate_failpoint(RoundPhase.COMMIT, index)
             await self._swap_token(TOKEN_KEY, self._token, changes)
             return self._revision, pending
 

@@ -14,6 +14,7 @@ from fallowmere.events import log_event
 from fallowmere.files import sync_directory
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.replication.disk import overwrite_file
+from fallowmere.replication.entry import EntryCodec
 from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.reports import MirrorSummary, RecordId, Watermark
@@ -23,7 +24,6 @@ from fallowmere.replication.writes import (
     HEAD_KEY,
     TOKEN_KEY,
     Changes,
-    Head,
     StagedWrite,
     decode_ancestry,
     decode_write,
@@ -65,7 +65,8 @@ class Mirror:
         on_change: Gets each new state once it is durable, and before it appears in `state`.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, codec: EntryCodec) -> None:
+        self._codec = codec
         self._path = directory / MIRROR_FILE_NAME
         self._staged_path = directory / STAGED_FILE_NAME
         self.state = MirrorState()
@@ -169,11 +170,11 @@ class Mirror:
     def _add_summary(self, state: MirrorState) -> MirrorState:
         staged = self.staged_write.changes if self.staged_write and state.has_staged_write else {}
         encoded = staged.get(HEAD_KEY) or self.read_value(HEAD_KEY)
-        head = None if encoded is None else Head(encoded)
+        head = None if encoded is None else self._codec.decode_entry(encoded)
         summary = MirrorSummary(
             decode_ancestry(self.read_value(ANCESTRY_KEY)),
             int(self.read_value(EPOCH_KEY) or 0),
-            RecordId() if head is None else RecordId(head.record.round, head.digest),
+            RecordId() if head is None else RecordId(head.index, head.digest),
             state.summary.is_log_ahead,
         )
         return replace(state, summary=summary)

@@ -50,13 +50,13 @@ class _RemotePeer:
     async def stage_write(self, chunks: Chunks) -> bool:
         return await self._call_method(self._write_session, "POST", "writes", bool, chunks)
 
-    async def read_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
+    async def read_records(self, first_index: int, last_index: int, digest: str) -> list[bytes]:
         return await self._call_method(
-            self._session, "GET", f"records/{first_round}/{last_round}/{digest}", list[bytes]
+            self._session, "GET", f"records/{first_index}/{last_index}/{digest}", list[bytes]
         )
 
-    async def store_blob(self, digest: str, round_number: int, chunks: Chunks) -> None:
-        await self._call_method(self._write_session, "POST", f"blobs/{digest}/{round_number}", object, chunks)
+    async def store_blob(self, digest: str, index: int, chunks: Chunks) -> None:
+        await self._call_method(self._write_session, "POST", f"blobs/{digest}/{index}", object, chunks)
 
     async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
         async with self._open_request(self._session, "GET", f"blobs/{digest}", None) as response:

@@ -10,8 +10,9 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 from fallowmere.hashing import Buffer
+from fallowmere.replication.entry import EntryCodec
+from fallowmere.replication.log_index import LogIndex
 from fallowmere.replication.mirror_state import MirrorState
-from fallowmere.replication.record_index import RecordIndex
 from fallowmere.replication.reports import Lineage, ReplicaReport, Watermark
 from fallowmere.replication.writes import Changes, StagedWrite
 from fallowmere.transport.revocations import Revocations
@@ -57,8 +58,12 @@ class Storage(Protocol):
         """The write that follows the mirror's watermark, if one is staged."""
 
     @property
-    def index(self) -> RecordIndex:
-        """The committed records."""
+    def codec(self) -> EntryCodec:
+        """The format of the log's entries."""
+
+    @property
+    def log(self) -> LogIndex:
+        """The committed entries."""
 
     @property
     def lineage(self) -> Lineage:
@@ -98,8 +103,8 @@ class Storage(Protocol):
     async def verify_entries(self) -> None:
         """Fail if the mirror was damaged after it was opened."""
 
-    async def read_records(self, first_round: int, count: int) -> list[bytes]:
-        """Return up to `count` verified, encoded records from `first_round` on."""
+    async def read_records(self, first_index: int, count: int) -> list[bytes]:
+        """Return up to `count` verified, encoded records from `first_index` on."""
 
     async def append_records(self, records: Sequence[bytes]) -> int:
         """Append the longest prefix of `records` that extends the chain, and return its length."""
@@ -110,8 +115,8 @@ class Storage(Protocol):
     async def write_archive(self) -> None:
         """Durably keep a copy of the mirror, the staged write, the log and the blobs."""
 
-    async def write_snapshot(self, round_number: int, content: Buffer) -> None:
-        """Replace the local snapshot by `content`, the whole state of the committed `round_number`."""
+    async def write_snapshot(self, index: int, content: Buffer) -> None:
+        """Replace the local snapshot by `content`, the whole state at the committed `index`."""
 
     async def read_snapshot(self, rounds: range) -> tuple[int, bytes] | None:
         """Return the round and content of an intact local snapshot of one of `rounds`."""
@@ -135,11 +140,11 @@ class PeerApi(Protocol):
     async def stage_write(self, chunks: Chunks) -> bool:
         """Return whether the replica has fsynced this encoded write and all that it builds on."""
 
-    async def read_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
-        """Return encoded records from `first_round` on, of the chain that has `digest` at `last_round`."""
+    async def read_records(self, first_index: int, last_index: int, digest: str) -> list[bytes]:
+        """Return encoded records from `first_index` on, of the chain that has `digest` at `last_index`."""
 
-    async def store_blob(self, digest: str, round_number: int, chunks: Chunks) -> None:
-        """Fsync a blob, and keep it at least until `round_number` is committed."""
+    async def store_blob(self, digest: str, index: int, chunks: Chunks) -> None:
+        """Fsync a blob, and keep it at least until `index` is committed."""
 
     async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
         """Pass the content of the blob `digest` to `consume`, which must verify it."""

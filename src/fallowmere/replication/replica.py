@@ -2,13 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import AbstractAsyncContextManager, contextmanager
+from typing import Any
 
 from msgspec import Struct
 
 from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.replication.assembly import Assembly
 from fallowmere.replication.election import find_leader
@@ -110,28 +110,29 @@ class Replica:
         return find_leader([self._assembly.get_report(), *self._assembly.peers.reports.values()])
 
     @property
-    def head(self) -> CommitRecord | None:
-        """The latest record that this replica knows to be committed. Its round never decreases."""
-        return self._get_assembly().history.tail.record if self._has_caught_up() else None
+    def head(self) -> Any:
+        """The body of the latest entry that this replica knows to be committed. Its index never decreases."""
+        entry = self._get_assembly().history.tail.entry if self._has_caught_up() else None
+        return entry.body if entry else None
 
     def is_committed_blob(self, digest: str) -> bool:
         """Return whether `digest` is a blob of a committed round that is still retained."""
-        return self._has_caught_up() and digest in self._get_assembly().history.storage.index.retained_blobs
+        return self._has_caught_up() and digest in self._get_assembly().history.storage.log.retained_blobs
 
     async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`, after repairing it from a peer if it is missing or corrupt."""
         with self._open_read() as assembly:
             return await assembly.blobs.get_blob(digest)
 
-    async def read_state_chain(self, round_number: int) -> list[Buffer]:
-        """Return a snapshot and the deltas that lead from it to the state of the committed `round_number`."""
+    async def read_state_chain(self, index: int) -> list[Buffer]:
+        """Return a snapshot and the deltas that lead from it to the state of the committed `index`."""
         with self._open_read() as assembly:
-            return await assembly.snapshots.read_chain(round_number)
+            return await assembly.snapshots.read_chain(index)
 
-    async def get_record(self, round_number: int) -> CommitRecord:
-        """Return the committed record of `round_number`."""
+    async def get_record(self, index: int) -> Any:
+        """Return the body of the committed entry at `index`."""
         with self._open_read() as assembly:
-            return await assembly.history.read_record(round_number)
+            return (await assembly.history.read_entry(index)).body
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return this replica's copy of the entries under `prefix`. It may lag, or have a pending write."""

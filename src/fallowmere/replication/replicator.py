@@ -106,7 +106,7 @@ class Replicator:
             names.update(pending.staged_names)
         return sorted(names)
 
-    async def store_blobs(self, blobs: Mapping[str, Buffer], round_number: int) -> None:
+    async def store_blobs(self, blobs: Mapping[str, Buffer], index: int) -> None:
         """Fsync large `blobs` on a majority. Transfers to the other replicas continue until the next call."""
         # A slow replica pins the buffers of one round at most. It fetches what it missed by itself.
         while self._late_transfers:
@@ -123,7 +123,7 @@ class Replicator:
             if self._is_redundant(name):
                 await asyncio.sleep(hedge_seconds)
             while not has_majority():
-                if self._peers.is_serving(name) and await self._send_blobs(name, blobs, round_number):
+                if self._peers.is_serving(name) and await self._send_blobs(name, blobs, index):
                     stored_names.append(name)
                     return
                 await asyncio.sleep(RETRY_SECONDS)
@@ -131,7 +131,7 @@ class Replicator:
         self._late_transfers = [self._start_task(send_until_stored(name)) for name in self._peers.names]
         async with open_task_group() as tasks:
             for digest, content in blobs.items():
-                tasks.create_task(self._blobs.store_blob(digest, content, round_number))
+                tasks.create_task(self._blobs.store_blob(digest, content, index))
         await self._signal.wait_until(has_majority)
         self._store_seconds = get_loop_time() - start_time
         self._fastest_names = stored_names[: self._peers.required_count]
@@ -188,11 +188,11 @@ class Replicator:
         except PeerError:
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _send_blobs(self, name: str, blobs: Mapping[str, Buffer], round_number: int) -> bool:
+    async def _send_blobs(self, name: str, blobs: Mapping[str, Buffer], index: int) -> bool:
         """Return whether `name` has fsynced all `blobs`."""
         with suppress(PeerError):
             async with self._peers.open_transfer(name) as peer, open_task_group() as tasks:
                 for digest, content in blobs.items():
-                    tasks.create_task(peer.store_blob(digest, round_number, split_chunks(content)))
+                    tasks.create_task(peer.store_blob(digest, index, split_chunks(content)))
             return True
         return False

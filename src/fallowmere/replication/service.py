@@ -73,16 +73,16 @@ class PeerService:
             sample.is_representative = is_staged and bool(write.blobs)
         return is_staged
 
-    async def read_records(self, first_round: int, last_round: int, digest: str) -> list[bytes]:
+    async def read_records(self, first_index: int, last_index: int, digest: str) -> list[bytes]:
         """Return one page of commit records."""
-        return await self._history.read_chain(first_round, last_round, digest)
+        return await self._history.read_chain(first_index, last_index, digest)
 
-    async def store_blob(self, digest: str, round_number: int, chunks: Chunks) -> None:
+    async def store_blob(self, digest: str, index: int, chunks: Chunks) -> None:
         """Durably store a large blob of the next round."""
         if (phase := self._get_report().phase) is not Phase.SERVING:
             raise RefusalError(Reason.UNAVAILABLE, f"this replica is {phase}")
         with self._blobs.track_transfer(chunks) as tracked:
-            await self._blobs.store_blob(digest, tracked, round_number)
+            await self._blobs.store_blob(digest, tracked, index)
 
     async def read_blob(self, digest: str) -> Buffer:
         """Return a verified blob. That is safe in every phase, because the digest defines it."""

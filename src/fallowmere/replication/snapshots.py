@@ -24,17 +24,17 @@ class Snapshots:
         self._compact_chain = environment.compact_chain
         self._blobs = blobs
         self._signal = signal
-        self._snapshot_round = 0
+        self._snapshot_index = 0
         self._interval_rounds = MIN_SNAPSHOT_INTERVAL_ROUNDS
 
-    async def read_chain(self, round_number: int) -> list[Buffer]:
-        """Return a snapshot and the deltas that lead from it to the committed `round_number`."""
-        index = self._storage.index
-        first_round = index.find_base_round(round_number)
+    async def read_chain(self, index: int) -> list[Buffer]:
+        """Return a snapshot and the deltas that lead from it to the state at the committed `index`."""
+        log = self._storage.log
+        first_index = log.find_snapshot_index(index)
         chain: list[Buffer] = []
-        if snapshot := await self._storage.read_snapshot(range(first_round, round_number + 1)):
-            first_round, chain = snapshot[0] + 1, [snapshot[1]]
-        digests = [entry.state for entry in index.entries[first_round : round_number + 1]]
+        if snapshot := await self._storage.read_snapshot(range(first_index, index + 1)):
+            first_index, chain = snapshot[0] + 1, [snapshot[1]]
+        digests = [entry.state for entry in log.list_summaries(first_index, index + 1)]
         for offset in range(0, len(digests), CONCURRENT_BLOB_COUNT):
             if sum(map(len, chain[1:])) > MAX_DELTA_BYTES_IN_MEMORY:
                 chain = [await asyncio.to_thread(self._compact_chain, chain)]
@@ -46,19 +46,19 @@ class Snapshots:
         await self._blobs.has_caught_up.wait()
         while True:
             await self._signal.wait_until(
-                lambda: self._storage.index.tail.round >= self._snapshot_round + self._interval_rounds
+                lambda: self._storage.log.tail.index >= self._snapshot_index + self._interval_rounds
             )
-            self._snapshot_round = self._storage.index.tail.round
-            if not self._storage.index.entries[self._snapshot_round].is_snapshot:
+            self._snapshot_index = self._storage.log.tail.index
+            if not self._storage.log.get_summary(self._snapshot_index).is_snapshot:
                 with suppress(DataUnavailableError):
-                    await self._write_snapshot(self._snapshot_round)
+                    await self._write_snapshot(self._snapshot_index)
 
-    async def _write_snapshot(self, round_number: int) -> None:
-        chain = await self.read_chain(round_number)
+    async def _write_snapshot(self, index: int) -> None:
+        chain = await self.read_chain(index)
         content = await asyncio.to_thread(self._compact_chain, chain)
         # The cost for each round then depends on the size of a delta, not on that of the state.
         delta_count = min(len(content) // len(chain[-1]), MAX_SNAPSHOT_INTERVAL_ROUNDS)
         self._interval_rounds = max(delta_count, MIN_SNAPSHOT_INTERVAL_ROUNDS)
         chain.clear()
-        await self._storage.write_snapshot(round_number, content)
-        log_event("snapshot_written", round=round_number, size=len(content))
+        await self._storage.write_snapshot(index, content)
+        log_event("snapshot_written", round=index, size=len(content))

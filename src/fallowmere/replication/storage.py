@@ -10,10 +10,11 @@ from fallowmere.replication.archive import write_archive
 from fallowmere.replication.blob_store import BlobStore
 from fallowmere.replication.commit_log import CommitLog
 from fallowmere.replication.disk import Disk, overwrite_file
+from fallowmere.replication.entry import EntryCodec
+from fallowmere.replication.log_index import LogIndex
 from fallowmere.replication.mirror import Mirror
 from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.ports import Storage
-from fallowmere.replication.record_index import RecordIndex
 from fallowmere.replication.reports import Lineage, Watermark
 from fallowmere.replication.state_chain import read_snapshot, write_snapshot
 from fallowmere.replication.witness import Witness
@@ -23,7 +24,10 @@ PROBE_FILE_NAME = "probe.bin"
 
 
 class _FileStorage:
-    def __init__(self, disk: Disk, mirror: Mirror, log: CommitLog, witness: Witness) -> None:
+    def __init__(
+        self, disk: Disk, mirror: Mirror, log: CommitLog, witness: Witness, codec: EntryCodec
+    ) -> None:
+        self.codec = codec
         self.blobs = BlobStore(disk)
         self._disk = disk
         self._mirror = mirror
@@ -39,7 +43,7 @@ class _FileStorage:
         return self._mirror.staged_write
 
     @property
-    def index(self) -> RecordIndex:
+    def log(self) -> LogIndex:
         return self._log.index
 
     @property
@@ -82,8 +86,8 @@ class _FileStorage:
     async def verify_entries(self) -> None:
         await self._disk.run_ordered(self._mirror.verify_entries)
 
-    async def read_records(self, first_round: int, count: int) -> list[bytes]:
-        return await self._disk.run_on_log(self._log.read_records, first_round, count)
+    async def read_records(self, first_index: int, count: int) -> list[bytes]:
+        return await self._disk.run_on_log(self._log.read_records, first_index, count)
 
     async def append_records(self, records: Sequence[bytes]) -> int:
         return await self._disk.run_on_log(self._log.append_records, records)
@@ -96,14 +100,14 @@ class _FileStorage:
             write_archive, self._disk.directory, self._mirror, list(self.blobs.digests)
         )
 
-    async def write_snapshot(self, round_number: int, content: Buffer) -> None:
-        digest = self.index.entries[round_number].digest
-        await self._disk.run_parallel(write_snapshot, self._disk.directory, round_number, digest, content)
+    async def write_snapshot(self, index: int, content: Buffer) -> None:
+        digest = self.log.get_summary(index).digest
+        await self._disk.run_parallel(write_snapshot, self._disk.directory, index, digest, content)
 
     async def read_snapshot(self, rounds: range) -> tuple[int, bytes] | None:
-        entries = self.index.entries
+        log = self.log
         return await self._disk.run_parallel(
-            read_snapshot, self._disk.directory, rounds, lambda round_number: entries[round_number].digest
+            read_snapshot, self._disk.directory, rounds, lambda index: log.get_summary(index).digest
         )
 
     async def write_probe(self, size: int) -> None:
@@ -112,20 +116,20 @@ class _FileStorage:
 
 @asynccontextmanager
 async def open_storage(
-    directory: Path, retention: RetentionSettings, witness_path: Path
+    directory: Path, codec: EntryCodec, retention: RetentionSettings, witness_path: Path
 ) -> AsyncIterator[Storage]:
     """Verify the files in the state directory `directory`, and keep them open until the context exits."""
     disk = Disk(directory)
     async with AsyncExitStack() as stack, AsyncExitStack() as thread_stack:
         # The threads must have finished before the files are closed.
         thread_stack.push_async_callback(disk.close)
-        mirror = await disk.run_ordered(Mirror, directory)
+        mirror = await disk.run_ordered(Mirror, directory, codec)
         stack.callback(mirror.close)
         witness = await disk.run_ordered(Witness, witness_path, mirror.state)
         stack.callback(witness.close)
         mirror.on_change = witness.record_state
-        log = await disk.run_on_log(CommitLog, directory, retention, mirror.state.summary.head.round)
+        log = await disk.run_on_log(CommitLog, directory, codec, retention, mirror.state.summary.head.round)
         stack.callback(log.close)
-        storage = _FileStorage(disk, mirror, log, witness)
+        storage = _FileStorage(disk, mirror, log, witness, codec)
         await storage.blobs.open()
         yield storage

@@ -9,7 +9,8 @@ from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
-from fallowmere.replication.record_index import RecordIndex
+from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
+from fallowmere.replication.log_index import LogIndex
 
 
 @dataclass(frozen=True)
@@ -60,12 +61,12 @@ def _read_log(state_directory: Path) -> StoredLog:
         lines = (state_directory / COMMIT_FILE_NAME).read_bytes().split(b"\n")[:-1]
     except FileNotFoundError:
         lines = []
-    index = RecordIndex(RetentionSettings())
+    index = LogIndex(COMMIT_RECORD_CODEC, RetentionSettings())
     records: list[CommitRecord] = []
     for line in lines:
-        if (record := index.decode_successor(line)) is None:
+        if (entry := index.decode_successor(line)) is None:
             # The damage may be in the previous line, which only this one's parent digest covers.
             return StoredLog(lines, records[:-1])
-        index.append_record(record, line)
-        records.append(record)
+        index.append_entry(entry)
+        records.append(entry.body)
     return StoredLog(lines, records)

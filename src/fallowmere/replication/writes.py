@@ -7,7 +7,6 @@ import msgspec
 from msgspec import Struct
 
 from fallowmere.hashing import DIGEST_LENGTH, Buffer, compute_digest
-from fallowmere.protocol.records import decode_record
 from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.reports import Ancestor, Watermark
 
@@ -25,15 +24,6 @@ _HEADER_SIZE = DIGEST_LENGTH + 8
 
 Changes = Mapping[str, bytes | None]
 """New values by key. None deletes the key."""
-
-
-class Head:
-    """A commit record as etcd holds it. It may not be on a majority yet."""
-
-    def __init__(self, encoded: bytes) -> None:
-        self.encoded = encoded
-        self.record = decode_record(encoded)
-        self.digest = compute_digest(encoded)
 
 
 class StagedWrite(Struct, frozen=True):
