@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 from unittest import mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -15,7 +16,7 @@ from tests.simulation.virtual_loop import run_virtually
 def test_stale_link_does_not_mark_a_reconnected_aggregator_down():
     async def check_links():
         script = Script()
-        runner, core = EpochRunner(script.leader, None, None, None, None), script.cores["left"]
+        runner, core = EpochRunner(script.leader, Mock(), None, None, None), script.cores["left"]
         stale_link, link = runner.open_link("left", 1), runner.open_link("left", 1)
         runner.receive_report(link, core.create_report(0.0))
         with pytest.raises(ConnectionAbortedError, match="newer link"):
@@ -30,7 +31,7 @@ def test_stale_link_does_not_mark_a_reconnected_aggregator_down():
 def test_each_link_gets_an_unchanged_proof_once():
     async def check_proofs():
         script = Script()
-        runner = EpochRunner(script.leader, None, None, None, lambda record: b"proof")
+        runner = EpochRunner(script.leader, Mock(), None, None, lambda record: b"proof")
         for _ in range(2):
             link = runner.open_link("left", 1)
             runner.receive_report(link, script.cores["left"].create_report(0.0))

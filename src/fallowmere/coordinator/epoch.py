@@ -133,6 +133,7 @@ class EpochRunner:
 
     def open_link(self, aggregator: str, serial: int) -> Link:
         """Return a link to `aggregator`, whose certificate has `serial`. It replaces any earlier one."""
+        self._leadership.confirm_aggregator()
         link = self._links[aggregator] = Link(aggregator, serial)
         return link
 

@@ -10,6 +10,8 @@ from fallowmere.events import log_event
 from fallowmere.replication.election import (
     can_lead,
     choose_successor,
+    find_closer_replica,
+    get_aggregator_distance,
     get_claim_rank,
     is_probe_due,
     list_central_candidates,
@@ -18,7 +20,7 @@ from fallowmere.replication.election import (
 from fallowmere.replication.health import LEADER_TRIAL_TIMEOUT_SECONDS, TICK_SECONDS, HealthMonitor
 from fallowmere.replication.leadership import SWAP_TIMEOUT_REASON, Leadership, LeadershipLostError
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
-from fallowmere.replication.reports import ProbeRequest, ReplicaReport, Timings
+from fallowmere.replication.reports import AggregatorDistance, ProbeRequest, ReplicaReport, Timings
 
 # How long each better-ranked replica has to announce its claim.
 RANK_DELAY_SECONDS = 0.4
@@ -31,6 +33,11 @@ PROBE_INTERVAL_SECONDS = 15.0
 # leadership that the replica loses, so that an intermittent fault cannot make the leadership alternate.
 MIN_STABLE_SECONDS = 10.0
 MAX_STABLE_SECONDS = 640.0
+# An aggregator asks each follower for a link every 1.5 s plus a round trip.
+AGGREGATOR_TIMEOUT_SECONDS = 2.5
+# A leader hands over once the aggregators have reached only other replicas for this long. One that is just
+# starting reaches the replicas at different times.
+UNREACHED_LEADER_SECONDS = 2.0
 
 
 class Campaign:
@@ -62,6 +69,26 @@ class Campaign:
         self._create_leadership = create_leadership
         self._replica_count = len(peers.names) + 1
         self._stable_seconds = MIN_STABLE_SECONDS
+        self._remaining_reached_seconds = 0.0
+
+    @property
+    def aggregator_distance(self) -> AggregatorDistance:
+        """How far this replica is from the aggregators."""
+        has_link = self.leadership is not None and self.leadership.has_aggregator
+        is_reached = has_link or self._remaining_reached_seconds > 0
+        return get_aggregator_distance(is_reached, list(self._peers.reports.values()), self._replica_count)
+
+    def observe_aggregator(self) -> None:
+        """Note that an aggregator has just asked this replica for a link."""
+        self._remaining_reached_seconds = AGGREGATOR_TIMEOUT_SECONDS
+        self._signal.notify()
+
+    async def expire_aggregators(self) -> None:
+        """Let each `observe_aggregator` expire. The time is counted in ticks, which a local pause stops."""
+        while True:
+            await self._signal.wait_until(lambda: self._remaining_reached_seconds > 0)
+            await asyncio.sleep(TICK_SECONDS)
+            self._remaining_reached_seconds -= TICK_SECONDS
 
     async def run(self) -> None:
         """Lead whenever a majority has no leader and no better-ranked replica steps in."""
@@ -136,10 +163,14 @@ class Campaign:
             await leadership.resign_between_writes(f"handing over to {self.successor}: {reason}")
 
     async def _wait_for_successor(self) -> tuple[str, str]:
-        accepted, next_probe_time = Timings(), 0.0
+        accepted, next_probe_time, unreached_seconds = Timings(), 0.0, 0.0
         while True:
             await asyncio.sleep(TICK_SECONDS)
             own, peers = self._get_reports()
+            closer_name = find_closer_replica(own, peers)
+            unreached_seconds = unreached_seconds + TICK_SECONDS if closer_name else 0.0
+            if closer_name and unreached_seconds > UNREACHED_LEADER_SECONDS:
+                return closer_name, "no aggregator reaches this replica"
             has_expired = get_loop_time() >= next_probe_time
             if has_expired:
                 accepted = Timings()

@@ -1,12 +1,20 @@
 """Decides which replica tries to lead. Pure, and only about liveness: the epoch fences a wrong choice.
 
 A leader stays for as long as a majority reaches it, whatever etcd's own elections do, unless it hands over
-to a much faster or a more central replica. A replica that alone has lost contact with it cannot depose it.
+to a much faster or a more central replica, or to one that the aggregators reach. A replica that alone has
+lost contact with it cannot depose it.
 """
 
 from collections.abc import Sequence
 
-from fallowmere.replication.reports import Phase, ProbeResult, ReplicaReport, Timings, get_majority
+from fallowmere.replication.reports import (
+    AggregatorDistance,
+    Phase,
+    ProbeResult,
+    ReplicaReport,
+    Timings,
+    get_majority,
+)
 
 # A timing counts as slow above its threshold, and only if it is this multiple of another replica's.
 SLOW_THRESHOLDS = Timings(cpu=0.008, disk=0.05, transfer=0.05, round_trip=0.03)
@@ -36,10 +44,11 @@ def get_claim_rank(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_c
     if own.sees_leader or sum(not report.sees_leader for report in serving) < get_majority(replica_count):
         return None
 
-    def get_order(report: ReplicaReport) -> tuple[bool, int, int, int, bool, str]:
+    def get_order(report: ReplicaReport) -> tuple[bool, int, int, int, int, bool, str]:
         return (
             all(other.successor != report.name for other in (own, *peers)),
-            # Replicas that resign, for example because no aggregator reaches them, take turns.
+            report.aggregator_distance,
+            # Replicas that resign, for example because they cannot fetch the sums, take turns.
             report.resigned_epoch,
             _count_faster(report, serving),
             count_more_central(report, serving),
@@ -48,6 +57,39 @@ def get_claim_rank(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_c
         )
 
     return sorted(serving, key=get_order).index(own)
+
+
+def get_aggregator_distance(
+    is_reached: bool, peers: Sequence[ReplicaReport], replica_count: int
+) -> AggregatorDistance:
+    """Return the distance of a replica that reaches `peers`. If `is_reached`, an aggregator reaches it."""
+    if is_reached and len(peers) + 1 >= get_majority(replica_count):
+        return AggregatorDistance.DIRECT
+    has_direct_peer = any(peer.aggregator_distance is AggregatorDistance.DIRECT for peer in peers)
+    return AggregatorDistance.INDIRECT if has_direct_peer else AggregatorDistance.UNKNOWN
+
+
+def find_closer_replica(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str | None:
+    """Return the serving replica that is closest to the aggregators, if it is closer than `own`."""
+    closer = [
+        item for item in select_serving(own, peers) if item.aggregator_distance < own.aggregator_distance
+    ]
+    closer.sort(key=lambda report: (report.aggregator_distance, report.resigned_epoch, report.name))
+    return closer[0].name if closer else None
+
+
+def choose_raft_leader(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str | None:
+    """Return the replica to which `own` passes the Raft leadership: normally the leading one.
+
+    A member serves only while it reaches the Raft leader, so that must stay within one link of a replica that
+    the aggregators reach.
+    """
+    leader_name = find_leader(
+        [item for item in select_serving(own, peers) if item.aggregator_distance <= own.aggregator_distance]
+    )
+    if leader_name is None and own.aggregator_distance is AggregatorDistance.UNKNOWN:
+        return find_closer_replica(own, peers)
+    return leader_name
 
 
 def list_slower_parts(timings: Timings, other: Timings) -> list[str]:
@@ -99,6 +141,7 @@ def choose_successor(
         if (
             result is None
             or result.request != probe.request
+            or report.aggregator_distance > own.aggregator_distance
             or _is_ineligible(report, result, probe, serving)
         ):
             continue

@@ -73,6 +73,7 @@ class Leadership:
         self.generation = history.position.watermark.generation
         self.is_established = False
         self.loss_reason: str | None = None
+        self.has_aggregator = False
         self._client = client
         self._name = name
         self._history = history
@@ -94,6 +95,10 @@ class Leadership:
         self.is_established = True
         log_event("leadership_started", epoch=self.epoch)
         self._signal.notify()
+
+    def confirm_aggregator(self) -> None:
+        """Note that an aggregator has a link to this leader. The caller resigns if all links fall silent."""
+        self.has_aggregator = True
 
     def resign(self, reason: str) -> None:
         """End this epoch and interrupt its operations. Any replica may claim the next one."""

@@ -102,6 +102,11 @@ class Replica:
                 return leadership
             await self._signal.next_change.wait()
 
+    def observe_aggregator(self) -> None:
+        """Note that an aggregator has just asked for a link. Replicas that get such requests lead first."""
+        if self._assembly is not None:
+            self._assembly.campaign.observe_aggregator()
+
     @property
     def leader_name(self) -> str | None:
         """The reachable replica that leads or is about to, if there is one."""

@@ -1,6 +1,6 @@
 """What replicas tell each other about themselves."""
 
-from enum import StrEnum
+from enum import IntEnum, StrEnum
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -64,6 +64,14 @@ class Phase(StrEnum):
     SERVING = "serving"
     STALLED = "stalled"  # It has had no Raft leader for several election timeouts, or the disk hangs.
     BLOCKED = "blocked"  # It has a commit record whose blobs no reachable replica has.
+
+
+class AggregatorDistance(IntEnum):
+    """How far a replica is from the aggregators, without which a leader commits nothing."""
+
+    DIRECT = 0  # An aggregator reaches it, and it reaches a majority of the replicas.
+    INDIRECT = 1  # It reaches such a replica.
+    UNKNOWN = 2
 
 
 class PeerIncarnation(Struct, frozen=True, array_like=True):
@@ -170,6 +178,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     resigned_epoch: int = 0
     is_leading: bool = False
     sees_leader: bool = False
+    aggregator_distance: AggregatorDistance = AggregatorDistance.UNKNOWN
     is_etcd_leader: bool = False
     is_stable: bool = False
     successor: str | None = None

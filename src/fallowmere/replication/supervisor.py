@@ -9,7 +9,7 @@ from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.replication.blobs import Blobs
-from fallowmere.replication.election import can_lead, find_leader, select_serving
+from fallowmere.replication.election import can_lead, choose_raft_leader
 from fallowmere.replication.errors import (
     EtcdError,
     HistoryConflictError,
@@ -412,12 +412,12 @@ class Supervisor:
             leaderless_seconds += min(get_loop_time() - start_time, STALL_SECONDS * 0.6)
 
     async def _maintain_members(self) -> None:
-        """Remove the members of revoked replicas, and move the Raft leadership to the leading replica."""
+        """Remove the members of revoked replicas, and follow `choose_raft_leader`."""
         removed_names: list[str] = []
         while True:
             await asyncio.sleep(STABLE_POLL_SECONDS)
             revoked_names = list(filter(self._revocations.is_rejected_server, self._peers.names))
-            leader_name = find_leader(select_serving(self._get_report(), list(self._peers.reports.values())))
+            leader_name = choose_raft_leader(self._get_report(), list(self._peers.reports.values()))
             targets = list(filter(self._peers.is_responsive, self._peers.names))
             is_misplaced = self.member_status.is_leader and leader_name in targets
             if revoked_names == removed_names and not is_misplaced:
