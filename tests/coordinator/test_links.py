@@ -45,7 +45,10 @@ def test_leader_resigns_if_it_reaches_only_some_aggregators_and_they_are_full(na
     async def count_resignations():
         script, causes = Script(), []
         leadership = SimpleNamespace(
-            resign=causes.append, write=mock.AsyncMock(), wait_until_lost=asyncio.Event().wait
+            confirm_aggregator=Mock(),
+            resign=causes.append,
+            write=mock.AsyncMock(),
+            wait_until_lost=asyncio.Event().wait,
         )
         runner = EpochRunner(script.leader, leadership, None, None, None)
         links, task = [runner.open_link(name, 1) for name in names], asyncio.create_task(runner.run())

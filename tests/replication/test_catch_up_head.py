@@ -4,7 +4,7 @@ import asyncio
 import shutil
 from contextlib import AsyncExitStack
 
-from fallowmere.replication.history import History
+from fallowmere.replication.sync.history import History
 from tests.support.replica_cluster import WAIT_SECONDS, provision_replicas
 from tests.support.replica_tasks import commit_state, run_replica, run_replicas, wait_for_leader, wait_until
 

@@ -1,6 +1,6 @@
 """Who tries to lead, as a pure function."""
 
-from fallowmere.replication.election import can_lead, choose_successor, find_leader, get_claim_rank
+from fallowmere.replication.election.ranking import can_lead, choose_successor, find_leader, get_claim_rank
 from fallowmere.replication.health import FOLLOWER_TRIAL_TIMEOUT_SECONDS, LEADER_TRIAL_TIMEOUT_SECONDS
 from fallowmere.replication.reports import Health, Phase, ProbeRequest, ProbeResult, ReplicaReport, Timings
 

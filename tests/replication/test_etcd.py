@@ -6,10 +6,10 @@ import sys
 import pytest
 
 from fallowmere.errors import FallowmereError
-from fallowmere.replication import supervisor
 from fallowmere.replication.binary import find_etcd, read_etcd_version
 from fallowmere.replication.errors import EtcdError
 from fallowmere.replication.etcd_client import EtcdClient
+from fallowmere.replication.recovery import supervisor
 from tests.support.replica_cluster import provision_replicas
 from tests.support.replica_tasks import run_replicas, wait_for_leader
 

@@ -6,7 +6,14 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.replication.gate import Join, Seed, Wait, confirm_seed, decide_start, observe_peer
+from fallowmere.replication.peers import observe_peer
+from fallowmere.replication.recovery.start_rules import (
+    Join,
+    Seed,
+    Wait,
+    confirm_seed,
+    decide_start,
+)
 from fallowmere.replication.reports import Lineage, PeerIncarnation, Phase, ReplicaReport, Watermark
 
 NAMES = ("a", "b", "c")

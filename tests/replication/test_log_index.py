@@ -7,9 +7,9 @@ import pytest
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.commit_log import CommitLog
-from fallowmere.replication.entry import EntryCodec, LogEntry
 from fallowmere.replication.errors import CompactedError
-from fallowmere.replication.log_index import LogIndex, LogTail
+from fallowmere.replication.log.entry import EntryCodec, LogEntry
+from fallowmere.replication.log.index import LogIndex, LogTail
 
 RETENTION = RetentionSettings(recent_rounds=2)
 

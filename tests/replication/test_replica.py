@@ -13,13 +13,14 @@ from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import RetentionSettings
-from fallowmere.replication import blobs, disk, history, member
+from fallowmere.replication import disk, member
 from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
 from fallowmere.replication.environment import create_replica
 from fallowmere.replication.errors import EtcdError
 from fallowmere.replication.etcd_client import PAGE_KEY_COUNT, EtcdClient, create_etcd_session
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.mirror import Mirror
+from fallowmere.replication.sync import blobs, history
 from fallowmere.transport.client import create_session, raise_for_refusal
 from fallowmere.transport.identity import Credentials, Role
 from tests.support.bundles import get_member_credentials

@@ -6,10 +6,10 @@ from pathlib import Path
 
 from fallowmere.audit.files import read_verified
 from fallowmere.protocol.records import encode_record
-from fallowmere.replication import snapshots
-from fallowmere.replication.blobs import Blobs
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.replication.state_chain import read_state_chain
+from fallowmere.replication.sync import snapshots
+from fallowmere.replication.sync.blobs import Blobs
 from tests.support.replica_cluster import provision_replicas
 from tests.support.replica_tasks import commit_state, run_replicas, wait_for_leader, wait_until
 

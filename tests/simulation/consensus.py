@@ -21,12 +21,12 @@ from fallowmere.protocol.records import compute_record_digest
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication import leadership as leadership_module
-from fallowmere.replication import snapshots
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.mirror import STAGED_FILE_NAME
 from fallowmere.replication.reports import Phase
+from fallowmere.replication.sync import snapshots
 from fallowmere.replication.writes import EPOCH_KEY, decode_write
 from fallowmere.training.state import RoundResult
 from tests.simulation.consensus_faults import FaultScript

@@ -86,7 +86,7 @@ class FaultScript:
         self._replicas.etcd.watches_held_until = get_loop_time() + seconds
         for _ in range(2 if seconds > 1.2 else 0):
             if name := self._replicas.find_leader():
-                self._replicas.machines[name].replica._assembly.campaign.leadership.resign("a fault")
+                self._replicas.machines[name].replica._components.campaign.leadership.resign("a fault")
             await asyncio.sleep(seconds / 2)
 
     async def _inject_data_loss(self):

@@ -13,7 +13,7 @@ from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.replication.errors import EtcdError, MemberExitedError
 from fallowmere.replication.etcd_client import REQUEST_TIMEOUT_SECONDS
 from fallowmere.replication.member import REQUEST_ROUND_TRIP_COUNT
-from fallowmere.replication.ports import Member, MemberStatus
+from fallowmere.replication.ports import EtcdMember, MemberStatus
 from tests.simulation.virtual_loop import current_process
 
 ELECTION_TIMEOUT_SECONDS = 0.5
@@ -87,7 +87,7 @@ class _Cluster:
         return self.revision
 
     def list_members(self):
-        return [Member(member.id, member.name, member.is_learner, member.name) for member in self.members]
+        return [EtcdMember(member.id, member.name, member.is_learner, member.name) for member in self.members]
 
     def get_member(self, member_id):
         for member in self.members:

@@ -14,7 +14,7 @@ from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
 from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
-from fallowmere.replication.election import find_leader
+from fallowmere.replication.election.ranking import find_leader
 from fallowmere.replication.errors import PeerError, PeerNotFoundError
 from fallowmere.replication.mirror import STAGED_FILE_NAME
 from fallowmere.replication.ports import Environment

@@ -20,7 +20,7 @@ def mutate(target, original, replacement):
 PLANTED_BUGS = {
     "store_skips_older_deltas": (
         {"majority"},
-        mutate("blobs:Blobs.ensure_chain", "known_index < entry.index - 1", "False"),
+        mutate("sync.blobs:Blobs.ensure_chain", "known_index < entry.index - 1", "False"),
     ),
     "store_accepts_torn_delta": (
         {"no_crash", "exact_state", "durability"},
@@ -32,7 +32,7 @@ PLANTED_BUGS = {
     ),
     "mirror_ignores_watch_gap": (
         {"durability"},
-        mutate("follower:Follower._apply_batch", "next_revision != revision + 1", "False"),
+        mutate("sync.follower:Follower._apply_batch", "next_revision != revision + 1", "False"),
     ),
     "mirror_forgets_staged_write": (
         {"durability"},
@@ -48,11 +48,11 @@ PLANTED_BUGS = {
     ),
     "join_without_barrier": (
         {"majority"},
-        mutate("follower:Follower.catch_up", "await self._client.write_changes", "_ = "),
+        mutate("sync.follower:Follower.catch_up", "await self._client.write_changes", "_ = "),
     ),
     "gate_trusts_restarted_replica": (
         {"durability", "single_leader"},
-        mutate("gate:_check_quorum", "+ untrusted_count", ""),
+        mutate("recovery.start_rules:_check_quorum", "+ untrusted_count", ""),
     ),
     "witness_accepts_older_disk": (
         {"durability", "single_leader"},
@@ -60,16 +60,16 @@ PLANTED_BUGS = {
     ),
     "witness_needs_no_confirmation": (
         {"durability", "single_leader"},
-        mutate("gate:_has_current_disk", ">= minority", ">= 0"),
+        mutate("recovery.start_rules:_has_current_disk", ">= minority", ">= 0"),
     ),
     "generation_drops_staged_write": (
         {"durability"},
-        mutate("history:History.export_mirror", "entries.update(staged.changes)", "pass"),
+        mutate("sync.history:History.export_mirror", "entries.update(staged.changes)", "pass"),
     ),
     "generation_from_older_disk": (
         {"durability", "single_leader"},
-        mutate("gate:decide_start", "lambda report: report.position", "lambda report: 0"),
-        mutate("gate:confirm_seed", "report.position > own.position", "False"),
+        mutate("recovery.start_rules:decide_start", "lambda report: report.position", "lambda report: 0"),
+        mutate("recovery.start_rules:confirm_seed", "report.position > own.position", "False"),
     ),
     "election_claim_ignores_epoch": (
         {"single_leader"},

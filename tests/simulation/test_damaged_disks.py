@@ -27,7 +27,7 @@ from tests.simulation.scenario_steps import (
 
 
 def has_round(machine, record):
-    staged, head = machine.storage.staged_write, machine.replica._assembly.history.position.head
+    staged, head = machine.storage.staged_write, machine.replica._components.history.position.head
     return head.body == record or (staged and staged.changes.get(HEAD_KEY) == encode_record(record))
 
 
@@ -41,7 +41,7 @@ async def stop_with_newest_leader(replicas, workload):
         await asyncio.sleep(0.8)
         for machine in followers:
             machine.disk_seconds = leader.disk_seconds
-        record = leader.replica._assembly.history.position.head.body
+        record = leader.replica._components.history.position.head.body
         if not any(has_round(machine, record) for machine in followers):
             await stop_replicas(replicas)
             return leader, record
@@ -123,7 +123,7 @@ def test_hung_disk_of_the_newest_replica_does_not_block_the_majority(phase):
     async def inject_faults(replicas, workload, _):
         seed, _ = await stop_with_newest_leader(replicas, workload)
         await restart_replicas(replicas)
-        await wait_until(lambda: seed.replica._assembly and get_status(seed).report.phase is phase, 0.0005)
+        await wait_until(lambda: seed.replica._components and get_status(seed).report.phase is phase, 0.0005)
         disk_seconds, seed.disk_seconds = seed.disk_seconds, 1e6
         await asyncio.sleep(STALL_SECONDS)
         # `Disk` times its threads on the real clock.

@@ -9,15 +9,15 @@ from tests.simulation.history_faults import AbandonedHistoryScript, WholeStateSc
 from tests.simulation.test_consensus_bugs import SCHEDULE_COUNT, mutate
 
 RANKING_BY_WATERMARK = (
-    mutate("divergence:have_diverged", "older, newer = ", "return False; older, newer = "),
-    mutate("gate:_check_seed_history", "seed.summary.head.round < round_number", "False"),
-    mutate("history:History.is_overridden", "self.is_forced", "True"),
+    mutate("log.divergence:have_diverged", "older, newer = ", "return False; older, newer = "),
+    mutate("recovery.start_rules:_check_seed_history", "seed.summary.head.round < round_number", "False"),
+    mutate("sync.history:History.is_overridden", "self.is_forced", "True"),
 )
 # Each bug, with the schedules, a fault that they must cover, and the property that it must violate.
 PLANTED_BUGS = {
     "staged_state_gets_no_file": (
         (WholeStateScript, "commit", "majority"),
-        mutate("blobs:Blobs.store_staged_blobs", "HEAD_KEY in staged.changes", "False"),
+        mutate("sync.blobs:Blobs.store_staged_blobs", "HEAD_KEY in staged.changes", "False"),
     ),
     "seed_from_other_run": ((AbandonedHistoryScript, "next_run", "durability"), *RANKING_BY_WATERMARK),
     "seed_from_before_restore": (
@@ -27,7 +27,7 @@ PLANTED_BUGS = {
     "seed_from_before_override": ((AbandonedHistoryScript, "override", "durability"), *RANKING_BY_WATERMARK),
     "override_without_archive": (
         (AbandonedHistoryScript, "override", "abandoned_data"),
-        mutate("history:History._write_archive", "not self._is_archived", "False"),
+        mutate("sync.history:History._write_archive", "not self._is_archived", "False"),
     ),
 }
 

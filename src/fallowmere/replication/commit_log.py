@@ -12,8 +12,8 @@ from fallowmere.files import sync_directory
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.protocol.settings import RetentionSettings
-from fallowmere.replication.entry import EntryCodec, LogEntry
-from fallowmere.replication.log_index import LogIndex, LogTail
+from fallowmere.replication.log.entry import EntryCodec, LogEntry
+from fallowmere.replication.log.index import LogIndex, LogTail
 
 COMMIT_FILE_NAME = "commits.jsonl"
 DISCARDED_FILE_NAME = "commits.discarded"

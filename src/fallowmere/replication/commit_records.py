@@ -4,8 +4,8 @@ import msgspec
 
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import decode_record, encode_record
-from fallowmere.replication.entry import EntryCodec, LogEntry
 from fallowmere.replication.errors import DataUnavailableError
+from fallowmere.replication.log.entry import EntryCodec, LogEntry
 
 
 def _decode_entry(encoded: bytes) -> LogEntry:

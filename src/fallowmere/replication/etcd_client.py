@@ -13,7 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from fallowmere.replication.errors import EtcdError, ResponseTooLargeError, WatchGapError
-from fallowmere.replication.ports import Member, MemberStatus
+from fallowmere.replication.ports import EtcdMember, MemberStatus
 from fallowmere.replication.writes import Changes
 from fallowmere.transport.client import CONNECTION_ERRORS
 from fallowmere.transport.identity import Credentials
@@ -178,11 +178,11 @@ class EtcdClient:
         error_type = WatchGapError if _TOO_LARGE_MESSAGE in incomplete_line else EtcdError
         raise error_type(f"the watch at {self._url} ended: {incomplete_line[:300].decode(errors='replace')}")
 
-    async def list_members(self) -> list[Member]:
+    async def list_members(self) -> list[EtcdMember]:
         """Return the voters and learners."""
         return self._name_members(await self._call_method("cluster/member/list", {}, _MemberList))
 
-    async def add_learner(self, name: str) -> list[Member]:
+    async def add_learner(self, name: str) -> list[EtcdMember]:
         """Add a non-voting member with a new id, and return the new member list."""
         body = {"peerURLs": [self._peer_urls[name]], "isLearner": True}
         return self._name_members(await self._call_method("cluster/member/add", body, _MemberList))
@@ -199,11 +199,11 @@ class EtcdClient:
         """Make `member_id` the Raft leader."""
         await self._call_method("maintenance/transfer-leadership", {"targetID": str(member_id)}, object)
 
-    def _name_members(self, listing: _MemberList) -> list[Member]:
+    def _name_members(self, listing: _MemberList) -> list[EtcdMember]:
         # After a move to another address, only the name identifies a replica's former member.
         names = {url: name for name, url in self._peer_urls.items()}
         return [
-            Member(item.id, names.get(item.peer_urls[0], item.name), item.is_learner, item.peer_urls[0])
+            EtcdMember(item.id, names.get(item.peer_urls[0], item.name), item.is_learner, item.peer_urls[0])
             for item in listing.members
         ]
 

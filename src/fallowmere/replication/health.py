@@ -1,4 +1,4 @@
-"""Measures one replica's processor, disk and links. `election.py` compares the results.
+"""Measures one replica's processor, disk and links. `ranking.py` compares the results.
 
 Passive timings cost nothing, but differ between a busy leader and an idle follower. They only raise a
 suspicion. A *probe*, in which every replica does the same work at the same time, confirms it.

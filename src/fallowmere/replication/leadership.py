@@ -18,15 +18,15 @@ from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
-from fallowmere.replication.blobs import Blobs
-from fallowmere.replication.entry import LogEntry
 from fallowmere.replication.errors import DataUnavailableError, EtcdError, StorageError
 from fallowmere.replication.health import HealthMonitor
-from fallowmere.replication.history import History
+from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import EtcdApi
 from fallowmere.replication.replicator import PendingWrite, Replicator
 from fallowmere.replication.reports import Watermark
+from fallowmere.replication.sync.blobs import Blobs
+from fallowmere.replication.sync.history import History
 from fallowmere.replication.writes import (
     DATA_PREFIX,
     EPOCH_KEY,

@@ -27,7 +27,7 @@ from fallowmere.errors import FallowmereError
 from fallowmere.replication.binary import read_etcd_version
 from fallowmere.replication.errors import MemberExitedError, StorageError
 from fallowmere.replication.etcd_client import EtcdClient
-from fallowmere.replication.ports import Member
+from fallowmere.replication.ports import EtcdMember
 from fallowmere.transport.revocation_files import maintain_crl
 
 DATA_DIRECTORY_NAME = "etcd"
@@ -107,7 +107,7 @@ class MemberLauncher:
         """Lengthen the timeouts of all clients and of the next member to fit a round trip of `seconds`."""
         self._round_trip_seconds = seconds
 
-    async def can_resolve(self, member: Member) -> bool:
+    async def can_resolve(self, member: EtcdMember) -> bool:
         """Return whether the host name of `member` has an address."""
         try:
             await asyncio.get_running_loop().getaddrinfo(urlsplit(member.peer_url).hostname, None)
@@ -122,7 +122,7 @@ class MemberLauncher:
         return _format_url(host, self._config.etcd_client_port)
 
     @asynccontextmanager
-    async def run_member(self, generation: int, others: Sequence[Member]) -> AsyncIterator[None]:
+    async def run_member(self, generation: int, others: Sequence[EtcdMember]) -> AsyncIterator[None]:
         """Run a member that joins `others`, or starts a new cluster. Its exit interrupts the context."""
         await self._wait_for_ports()
         flags = {**_FIXED_FLAGS, **self._get_flags(generation, others)}
@@ -169,7 +169,7 @@ class MemberLauncher:
         except OSError as error:
             raise StorageError(f"storage failure in {directory}: {error}") from error
 
-    def _get_flags(self, generation: int, others: Sequence[Member]) -> dict[str, object]:
+    def _get_flags(self, generation: int, others: Sequence[EtcdMember]) -> dict[str, object]:
         members = {f"{member.id:x}": member.peer_url for member in others}
         members[self._config.name] = get_peer_url(self._config)
         # etcd 3.6 added the flag without this prefix, and 3.7 removes the one with it.

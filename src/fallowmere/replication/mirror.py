@@ -14,8 +14,8 @@ from fallowmere.events import log_event
 from fallowmere.files import sync_directory
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.replication.disk import overwrite_file
-from fallowmere.replication.entry import EntryCodec
 from fallowmere.replication.errors import DataUnavailableError
+from fallowmere.replication.log.entry import EntryCodec
 from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.reports import MirrorSummary, RecordId, Watermark
 from fallowmere.replication.writes import (

@@ -13,9 +13,8 @@ from msgspec.structs import replace
 from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.events import log_event
 from fallowmere.replication.errors import PeerError, PeerTimeoutError
-from fallowmere.replication.gate import observe_peer
 from fallowmere.replication.ports import Environment, PeerApi
-from fallowmere.replication.reports import Phase, ReplicaReport, get_majority
+from fallowmere.replication.reports import Lineage, PeerIncarnation, Phase, ReplicaReport, get_majority
 
 # A replica that is silent for this long, plus twice the second slowest recent answer of any replica, counts
 # as failed. The slowest may span an earlier fault. A refused connection counts at once.
@@ -181,3 +180,15 @@ class Peers:
         if self.reports.pop(name, None) is not None:
             log_event("replica_unreachable", peer=name, error=cause)
             self._signal.notify()
+
+
+def observe_peer(lineage: Lineage, report: ReplicaReport) -> Lineage:
+    """Return a replica's `lineage` after it has received a peer's `report`."""
+    incarnation, previous = report.lineage.incarnation, lineage.peers.get(report.name)
+    predecessors = report.lineage.predecessors
+    # The last predecessor had caught up, even if it stopped before this replica could see that.
+    is_continued = previous is not None and previous.incarnation in (
+        (incarnation, *predecessors) if previous.is_current else predecessors[-1:]
+    )
+    observed = PeerIncarnation(incarnation, report.is_trusted or is_continued)
+    return replace(lineage, peers={**lineage.peers, report.name: observed})

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 from fallowmere.hashing import Buffer
-from fallowmere.replication.entry import EntryCodec
-from fallowmere.replication.log_index import LogIndex
+from fallowmere.replication.log.entry import EntryCodec
+from fallowmere.replication.log.index import LogIndex
 from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.reports import Lineage, ReplicaReport, Watermark
 from fallowmere.replication.writes import Changes, StagedWrite
@@ -153,7 +153,7 @@ class PeerApi(Protocol):
         """Discard `chunks`."""
 
 
-class Member(NamedTuple):
+class EtcdMember(NamedTuple):
     """An etcd member, and the name of the replica that runs it."""
 
     id: int
@@ -201,10 +201,10 @@ class EtcdApi(Protocol):
     def watch_all(self, revision: int) -> AsyncGenerator[list[tuple[int, Changes]]]:
         """Yield batches of the transactions after `revision`, in order, each with its revision."""
 
-    async def list_members(self) -> list[Member]:
+    async def list_members(self) -> list[EtcdMember]:
         """Return the voters and learners. A learner refuses this request."""
 
-    async def add_learner(self, name: str) -> list[Member]:
+    async def add_learner(self, name: str) -> list[EtcdMember]:
         """Add a non-voting member with a new id for the replica `name`, and return the new member list."""
 
     async def promote_learner(self, member_id: int) -> None:
@@ -226,10 +226,10 @@ class EtcdLauncher(Protocol):
     def set_round_trip(self, seconds: float) -> None:
         """Lengthen the timeouts of all clients and of the next member to fit a round trip of `seconds`."""
 
-    async def can_resolve(self, member: Member) -> bool:
+    async def can_resolve(self, member: EtcdMember) -> bool:
         """Return whether the host name of `member` has an address."""
 
-    def run_member(self, generation: int, others: Sequence[Member]) -> AbstractAsyncContextManager[None]:
+    def run_member(self, generation: int, others: Sequence[EtcdMember]) -> AbstractAsyncContextManager[None]:
         """Run a member during the context, which gets `MemberExitedError` if the member ends.
 
         It joins the cluster of `others` as the learner that was added for it, or else starts a new cluster.

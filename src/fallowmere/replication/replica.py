@@ -10,12 +10,12 @@ from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.replication.assembly import Assembly
-from fallowmere.replication.election import find_leader
+from fallowmere.replication.components import ReplicaComponents
+from fallowmere.replication.election.ranking import find_leader
 from fallowmere.replication.errors import DataUnavailableError, StorageError, SupersededError
-from fallowmere.replication.gate import check_recovery_quorum
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.ports import Environment
+from fallowmere.replication.recovery.start_rules import check_recovery_quorum
 from fallowmere.replication.reports import ReplicaReport
 from fallowmere.replication.service import PeerService
 
@@ -56,22 +56,22 @@ class Replica:
         self._open_environment = open_environment
         self._force_recovery = force_recovery
         self._signal = Signal()
-        self._assembly: Assembly | None = None
+        self._components: ReplicaComponents | None = None
 
     async def run(self) -> None:
         """Take part in the replication until cancelled. Raise `StorageError` if the disk fails."""
         async with self._open_environment() as environment:
-            assembly = Assembly(environment, self._signal)
-            await assembly.history.load_revocations()
-            await assembly.history.verify_tail()
+            components = ReplicaComponents(environment, self._signal)
+            await components.history.load_revocations()
+            await components.history.verify_tail()
             if self._force_recovery:
-                log_event("recovery_forced", watermark=assembly.get_report().watermark)
-                assembly.supervisor.is_trusted = assembly.history.is_forced = True
-            self._assembly = assembly
+                log_event("recovery_forced", watermark=components.get_report().watermark)
+                components.supervisor.is_trusted = components.history.is_forced = True
+            self._components = components
             try:
-                await assembly.run()
+                await components.run()
             finally:
-                self._assembly = None
+                self._components = None
 
     async def wait_for_catch_up(self) -> None:
         """Return once this replica has caught up, before it acknowledges any write.
@@ -79,112 +79,112 @@ class Replica:
         If a peer reports the mirrored head as committed, also wait until that is `head`.
         """
         await self._signal.wait_until(
-            lambda: self._has_caught_up() and not self._get_assembly().history.is_head_confirmed()
+            lambda: self._has_caught_up() and not self._get_components().history.is_head_confirmed()
         )
 
     async def wait_for_majority(self, timeout_seconds: float) -> bool:
         """Return whether this replica has, in time, every write that was acknowledged before this call."""
-        assembly = self._get_assembly()
-        reports = await assembly.peers.fetch_reports(list(assembly.peers.reports))
+        components = self._get_components()
+        reports = await components.peers.fetch_reports(list(components.peers.reports))
 
         def has_their_writes() -> bool:
-            position = assembly.get_report().position
+            position = components.get_report().position
             covered_count = sum(report.is_trusted and report.position <= position for report in reports)
-            return covered_count >= assembly.peers.required_count
+            return covered_count >= components.peers.required_count
 
         return await self._signal.wait_until(has_their_writes, timeout_seconds)
 
     async def wait_for_leadership(self) -> Leadership:
         """Return this replica's leadership as soon as it has one."""
         while True:
-            leadership = self._assembly.campaign.leadership if self._assembly else None
+            leadership = self._components.campaign.leadership if self._components else None
             if leadership is not None and leadership.is_established and leadership.loss_reason is None:
                 return leadership
             await self._signal.next_change.wait()
 
     def observe_aggregator(self) -> None:
         """Note that an aggregator has just asked for a link. Replicas that get such requests lead first."""
-        if self._assembly is not None:
-            self._assembly.campaign.observe_aggregator()
+        if self._components is not None:
+            self._components.campaign.observe_aggregator()
 
     @property
     def leader_name(self) -> str | None:
         """The reachable replica that leads or is about to, if there is one."""
-        if self._assembly is None:
+        if self._components is None:
             return None
-        return find_leader([self._assembly.get_report(), *self._assembly.peers.reports.values()])
+        return find_leader([self._components.get_report(), *self._components.peers.reports.values()])
 
     @property
     def head(self) -> Any:
         """The body of the latest entry that this replica knows to be committed. Its index never decreases."""
-        entry = self._get_assembly().history.tail.entry if self._has_caught_up() else None
+        entry = self._get_components().history.tail.entry if self._has_caught_up() else None
         return entry.body if entry else None
 
     def is_committed_blob(self, digest: str) -> bool:
         """Return whether `digest` is a blob of a committed round that is still retained."""
-        return self._has_caught_up() and digest in self._get_assembly().history.storage.log.retained_blobs
+        return self._has_caught_up() and digest in self._get_components().history.storage.log.retained_blobs
 
     async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`, after repairing it from a peer if it is missing or corrupt."""
-        with self._open_read() as assembly:
-            return await assembly.blobs.get_blob(digest)
+        with self._open_read() as components:
+            return await components.blobs.get_blob(digest)
 
     async def read_state_chain(self, index: int) -> list[Buffer]:
         """Return a snapshot and the deltas that lead from it to the state of the committed `index`."""
-        with self._open_read() as assembly:
-            return await assembly.snapshots.read_chain(index)
+        with self._open_read() as components:
+            return await components.snapshots.read_chain(index)
 
     async def get_record(self, index: int) -> Any:
         """Return the body of the committed entry at `index`."""
-        with self._open_read() as assembly:
-            return (await assembly.history.read_entry(index)).body
+        with self._open_read() as components:
+            return (await components.history.read_entry(index)).body
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return this replica's copy of the entries under `prefix`. It may lag, or have a pending write."""
-        with self._open_read() as assembly:
-            return await assembly.history.read_prefix(prefix)
+        with self._open_read() as components:
+            return await components.history.read_prefix(prefix)
 
     def get_status(self) -> ReplicaStatus:
         """Return this replica's health."""
-        if self._assembly is None:
+        if self._components is None:
             return ReplicaStatus(report=ReplicaReport(name=self._name), wait_reason="opening the disk")
         return ReplicaStatus(
-            report=self._assembly.get_report(),
+            report=self._components.get_report(),
             leader_name=self.leader_name,
-            reachable_peers=tuple(sorted(self._assembly.peers.reports)),
-            wait_reason=self._assembly.supervisor.wait_reason,
-            missing_blob_count=self._assembly.blobs.missing_count,
+            reachable_peers=tuple(sorted(self._components.peers.reports)),
+            wait_reason=self._components.supervisor.wait_reason,
+            missing_blob_count=self._components.blobs.missing_count,
         )
 
     @contextmanager
     def serve_peer(self, name: str, reads_state: bool) -> Iterator[PeerService]:
         """Yield the handlers for a request of the replica `name`, and turn their failures into refusals."""
-        assembly = self._get_assembly()
+        components = self._get_components()
         if reads_state and not self._has_caught_up():
             # This disk may lack the revocation of `name`. A recovery quorum has a replica that refuses it.
-            own, peers = assembly.get_report(), assembly.peers.reports.values()
+            own, peers = components.get_report(), components.peers.reports.values()
             accepting = [peer for peer in peers if name == peer.name or name in peer.health.round_trips]
-            if check_recovery_quorum(own, accepting, [self._name, *assembly.peers.names]):
+            if check_recovery_quorum(own, accepting, [self._name, *components.peers.names]):
                 raise RefusalError(
                     Reason.UNAVAILABLE, f"replica {self._name} does not know the revocations yet"
                 )
         with _translate_errors():
-            yield assembly.service
+            yield components.service
 
     def _has_caught_up(self) -> bool:
-        return self._assembly is not None and self._assembly.blobs.has_caught_up.is_set()
+        return self._components is not None and self._components.blobs.has_caught_up.is_set()
 
-    def _get_assembly(self) -> Assembly:
-        if self._assembly is None:
+    def _get_components(self) -> ReplicaComponents:
+        if self._components is None:
             raise RefusalError(Reason.UNAVAILABLE, f"replica {self._name} is not running")
-        return self._assembly
+        return self._components
 
     @contextmanager
-    def _open_read(self) -> Iterator[Assembly]:
+    def _open_read(self) -> Iterator[ReplicaComponents]:
         if not self._has_caught_up():
             raise RefusalError(Reason.UNAVAILABLE, f"replica {self._name} has not caught up yet")
         with _translate_errors():
-            yield self._get_assembly()
+            yield self._get_components()
 
 
 @contextmanager

@@ -7,13 +7,13 @@ from typing import Any
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.hashing import Buffer
-from fallowmere.replication.blobs import Blobs
 from fallowmere.replication.errors import PeerError
 from fallowmere.replication.health import HealthMonitor
-from fallowmere.replication.history import History
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
 from fallowmere.replication.ports import Chunks
 from fallowmere.replication.reports import Watermark
+from fallowmere.replication.sync.blobs import Blobs
+from fallowmere.replication.sync.history import History
 from fallowmere.replication.writes import StagedWrite, encode_write, split_chunks
 
 # Large blobs go to the fastest majority first. The other replicas get them from the leader only if that

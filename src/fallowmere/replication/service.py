@@ -5,12 +5,12 @@ from collections.abc import Callable
 from fallowmere.concurrency import Signal
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.replication.blobs import Blobs
 from fallowmere.replication.health import HealthMonitor
-from fallowmere.replication.history import History
 from fallowmere.replication.peers import MIN_FAILURE_TIMEOUT_SECONDS, Peers
 from fallowmere.replication.ports import Chunks
 from fallowmere.replication.reports import Phase, ReplicaReport, Watermark
+from fallowmere.replication.sync.blobs import Blobs
+from fallowmere.replication.sync.history import History
 from fallowmere.replication.writes import decode_write
 
 WATERMARK_WAIT_SECONDS = 1.0

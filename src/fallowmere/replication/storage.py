@@ -10,8 +10,8 @@ from fallowmere.replication.archive import write_archive
 from fallowmere.replication.blob_store import BlobStore
 from fallowmere.replication.commit_log import CommitLog
 from fallowmere.replication.disk import Disk, overwrite_file
-from fallowmere.replication.entry import EntryCodec
-from fallowmere.replication.log_index import LogIndex
+from fallowmere.replication.log.entry import EntryCodec
+from fallowmere.replication.log.index import LogIndex
 from fallowmere.replication.mirror import Mirror
 from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.ports import Storage

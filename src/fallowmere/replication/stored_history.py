@@ -10,7 +10,7 @@ from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
 from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
-from fallowmere.replication.log_index import LogIndex
+from fallowmere.replication.log.index import LogIndex
 
 
 @dataclass(frozen=True)

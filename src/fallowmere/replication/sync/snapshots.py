@@ -6,9 +6,9 @@ from contextlib import suppress
 from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.replication.blobs import CONCURRENT_BLOB_COUNT, Blobs
 from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.ports import Environment
+from fallowmere.replication.sync.blobs import CONCURRENT_BLOB_COUNT, Blobs
 
 MIN_SNAPSHOT_INTERVAL_ROUNDS = 32
 MAX_SNAPSHOT_INTERVAL_ROUNDS = 512

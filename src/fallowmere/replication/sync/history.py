@@ -15,10 +15,10 @@ import msgspec
 
 from fallowmere.concurrency import Signal, open_task_group
 from fallowmere.hashing import Buffer, compute_digest
-from fallowmere.replication.divergence import extend_ancestry, has_new_override, lacks_led_generation
-from fallowmere.replication.entry import LogEntry
 from fallowmere.replication.errors import DataUnavailableError, HistoryConflictError, PeerError
-from fallowmere.replication.log_index import LogTail
+from fallowmere.replication.log.divergence import extend_ancestry, has_new_override, lacks_led_generation
+from fallowmere.replication.log.entry import LogEntry
+from fallowmere.replication.log.index import LogTail
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import Environment, EtcdApi
 from fallowmere.replication.reports import Ancestor, RecordId, Watermark

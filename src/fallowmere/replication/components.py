@@ -1,20 +1,20 @@
 """Connects the parts of the replication core to each other and to an `Environment`."""
 
 from fallowmere.concurrency import Signal, open_task_group
-from fallowmere.replication.blobs import Blobs
-from fallowmere.replication.campaign import Campaign
+from fallowmere.replication.election.campaign import Campaign
 from fallowmere.replication.health import HealthMonitor
-from fallowmere.replication.history import History
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import Environment
+from fallowmere.replication.recovery.supervisor import Supervisor
 from fallowmere.replication.reports import Phase, ReplicaReport
 from fallowmere.replication.service import PeerService
-from fallowmere.replication.snapshots import Snapshots
-from fallowmere.replication.supervisor import Supervisor
+from fallowmere.replication.sync.blobs import Blobs
+from fallowmere.replication.sync.history import History
+from fallowmere.replication.sync.snapshots import Snapshots
 
 
-class Assembly:
+class ReplicaComponents:
     """The parts of a running replica. Each announces its changes on `signal`."""
 
     def __init__(self, environment: Environment, signal: Signal) -> None:

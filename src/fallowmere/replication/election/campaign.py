@@ -1,4 +1,4 @@
-"""Claims, hands over and gives up the leadership, as `election.py` decides."""
+"""Claims, hands over and gives up the leadership, as `ranking.py` decides."""
 
 import asyncio
 import secrets
@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.events import log_event
-from fallowmere.replication.election import (
+from fallowmere.replication.election.ranking import (
     can_lead,
     choose_successor,
     find_closer_replica,

@@ -8,8 +8,7 @@ from contextlib import suppress
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
-from fallowmere.replication.blobs import Blobs
-from fallowmere.replication.election import can_lead, choose_raft_leader
+from fallowmere.replication.election.ranking import can_lead, choose_raft_leader
 from fallowmere.replication.errors import (
     EtcdError,
     HistoryConflictError,
@@ -17,8 +16,14 @@ from fallowmere.replication.errors import (
     SupersededError,
     UnjoinableError,
 )
-from fallowmere.replication.follower import Follower
-from fallowmere.replication.gate import (
+from fallowmere.replication.peers import (
+    RETRY_SECONDS,
+    STABLE_POLL_SECONDS,
+    UNSTABLE_POLL_SECONDS,
+    Peers,
+)
+from fallowmere.replication.ports import Environment, EtcdApi, EtcdMember, MemberStatus
+from fallowmere.replication.recovery.start_rules import (
     Decision,
     Join,
     Seed,
@@ -28,15 +33,10 @@ from fallowmere.replication.gate import (
     decide_start,
     is_overridden,
 )
-from fallowmere.replication.history import History
-from fallowmere.replication.peers import (
-    RETRY_SECONDS,
-    STABLE_POLL_SECONDS,
-    UNSTABLE_POLL_SECONDS,
-    Peers,
-)
-from fallowmere.replication.ports import Environment, EtcdApi, Member, MemberStatus
 from fallowmere.replication.reports import Phase, ReplicaReport
+from fallowmere.replication.sync.blobs import Blobs
+from fallowmere.replication.sync.follower import Follower
+from fallowmere.replication.sync.history import History
 from fallowmere.replication.writes import GENERATION_KEY
 from fallowmere.transport.backoff import Backoff
 
@@ -287,7 +287,7 @@ class Supervisor:
             await _retry_until_started(self._client.list_members)
             await self._serve_generation(generation)
 
-    async def _add_learner(self, cluster: EtcdApi) -> list[Member]:
+    async def _add_learner(self, cluster: EtcdApi) -> list[EtcdMember]:
         while True:
             await self._free_learner_slot(cluster)
             try:
@@ -310,7 +310,7 @@ class Supervisor:
                 return
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _is_removable(self, cluster: EtcdApi, member: Member) -> bool:
+    async def _is_removable(self, cluster: EtcdApi, member: EtcdMember) -> bool:
         """Return whether `member` is out of use, and keeps this replica from joining."""
         if member.name == self._name:
             return True

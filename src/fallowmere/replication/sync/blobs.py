@@ -10,11 +10,11 @@ from functools import partial
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.replication.entry import LogEntry
 from fallowmere.replication.errors import DataUnavailableError, PeerError, PeerNotFoundError
-from fallowmere.replication.history import History
+from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
 from fallowmere.replication.ports import Chunks
+from fallowmere.replication.sync.history import History
 from fallowmere.replication.writes import HEAD_KEY, StagedWrite
 
 MAINTENANCE_INTERVAL_SECONDS = 1.0

@@ -15,16 +15,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fallowmere.plurals import format_count
-from fallowmere.replication.divergence import (
+from fallowmere.replication.election.ranking import count_more_central
+from fallowmere.replication.log.divergence import (
     are_different_runs,
     has_new_override,
     have_diverged,
     lacks_rounds,
     list_foreign_names,
 )
-from fallowmere.replication.election import count_more_central
 from fallowmere.replication.reports import (
-    Lineage,
     PeerIncarnation,
     Phase,
     ReplicaReport,
@@ -171,18 +170,6 @@ def check_recovery_quorum(
     # A quorum must know of this process before it acknowledges anything: that refutes older witnesses.
     informed = [peer for peer in peers if own.is_trusted or _get_peer_incarnation(peer, own) is not None]
     return _check_quorum([own, *informed], names)
-
-
-def observe_peer(lineage: Lineage, report: ReplicaReport) -> Lineage:
-    """Return a replica's `lineage` after it has received a peer's `report`."""
-    incarnation, previous = report.lineage.incarnation, lineage.peers.get(report.name)
-    predecessors = report.lineage.predecessors
-    # The last predecessor had caught up, even if it stopped before this replica could see that.
-    is_continued = previous is not None and previous.incarnation in (
-        (incarnation, *predecessors) if previous.is_current else predecessors[-1:]
-    )
-    observed = PeerIncarnation(incarnation, report.is_trusted or is_continued)
-    return replace(lineage, peers={**lineage.peers, report.name: observed})
 
 
 def _get_peer_incarnation(observer: ReplicaReport, report: ReplicaReport) -> PeerIncarnation | None:

@@ -9,12 +9,12 @@ from collections.abc import Callable, Sequence
 from contextlib import aclosing
 
 from fallowmere.events import log_event
-from fallowmere.replication.blobs import Blobs
 from fallowmere.replication.errors import DataUnavailableError, EtcdError, SupersededError, WatchGapError
-from fallowmere.replication.history import History, Position
 from fallowmere.replication.peers import RETRY_SECONDS
 from fallowmere.replication.ports import EtcdApi
 from fallowmere.replication.reports import Ancestor, Watermark
+from fallowmere.replication.sync.blobs import Blobs
+from fallowmere.replication.sync.history import History, Position
 from fallowmere.replication.writes import (
     ANCESTRY_KEY,
     BARRIER_KEY,

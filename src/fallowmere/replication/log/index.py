@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from fallowmere.protocol.settings import RetentionSettings
-from fallowmere.replication.entry import EntryCodec, LogEntry
 from fallowmere.replication.errors import CompactedError, DataUnavailableError
+from fallowmere.replication.log.entry import EntryCodec, LogEntry
 
 
 class EntrySummary(NamedTuple):

@@ -1,0 +1,1 @@
+"""The entries of the replicated log, their hash chain, and how two histories compare. Pure."""

@@ -1,0 +1,1 @@
+"""Keeps one replica's log, mirror, blobs and snapshots in step with etcd and its peers."""
