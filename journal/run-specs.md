@@ -40,8 +40,11 @@ re-encoding, and a new field with a default would change it.
 | A bank checks the fingerprint in its own bundle | A stale bundle has both the old key and the old fingerprint. |
 | The signed fingerprint binds banks that use the bundle's key, and all if it is declared (chosen) | A wrong key never encrypts an upload. |
 
-Banks with an undeclared key of their own must be unanimous in round 1. One of them with a wrong file stops the others of that round, with
-an error that names both fingerprints; declaring the fingerprint confines that to the one bank.
+Round 1 adopts the expected key if most of its banks sent it, and another key only if all did. Unanimity for every key came first, and was wrong:
+one bank that sent a false fingerprint repeated the round forever. Adopting the expected key from any one bank would let a bank that forgot its
+`category_key_path` bind the others to the operator's key. The merge takes the fingerprint from the committed spec, so round 0's state is
+unchanged and the audit can repeat it. Among banks with an undeclared key of their own, one with another key still stops the others of that
+round, with an error that names both fingerprints; declaring the fingerprint confines that to the one bank.
 
 ## Migration
 

@@ -23,7 +23,7 @@ KEY, OTHER_KEY, SALT = CategoryKey.from_seed(1), CategoryKey.from_seed(2), b"sal
 EMPTY = Vocabulary(np.zeros(0, np.uint32), SALT)
 
 
-def run_census(samples, keys=None, vocabulary=EMPTY):
+def run_census(samples, keys=None, vocabulary=EMPTY, expected_fingerprint=None):
     censuses = [
         create_census(np.array(sample, np.uint32).reshape(len(sample), -1), vocabulary, key)
         for sample, key in zip(samples, keys or [KEY] * len(samples), strict=True)
@@ -34,7 +34,7 @@ def run_census(samples, keys=None, vocabulary=EMPTY):
             np.concatenate([census[name].indices for census in censuses]), return_counts=True
         )
         sums[name] = RowValues(indices, counts[:, None].astype(np.float32))
-    return extend_vocabulary(vocabulary, sums, len(samples))
+    return extend_vocabulary(vocabulary, sums, len(samples), expected_fingerprint)
 
 
 def decrypt_values(vocabulary, key=KEY):
@@ -107,6 +107,20 @@ def test_bank_with_another_key_or_none_is_told_so():
 def test_census_with_two_keys_binds_the_run_to_neither(keys):
     vocabulary = run_census([[1, 2]] * len(keys), keys=keys)
     assert (vocabulary.key_fingerprint, len(vocabulary.values)) == (None, 0)
+
+
+@pytest.mark.parametrize(
+    ("keys", "expected_key"),
+    [
+        ([KEY, KEY, OTHER_KEY], KEY),
+        ([KEY, OTHER_KEY], None),
+        ([KEY, OTHER_KEY, OTHER_KEY], None),
+        ([OTHER_KEY] * 3, OTHER_KEY),
+    ],
+)
+def test_expected_key_needs_a_majority_and_any_other_needs_all_banks(keys, expected_key):
+    vocabulary = run_census([[1, 2]] * len(keys), keys=keys, expected_fingerprint=KEY.fingerprint)
+    assert vocabulary.key_fingerprint == (expected_key and expected_key.fingerprint)
 
 
 def test_stored_tokens_keep_their_meaning():

@@ -6,7 +6,8 @@ from fallowmere.data.layout import list_banks
 from fallowmere.data.schema import load_schema
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE
 from fallowmere.privacy.keys import CategoryKey, encode_category_key
-from fallowmere.protocol.settings import BudgetSettings, RoundSettings
+from fallowmere.protocol.settings import BudgetSettings, RetentionSettings, RoundSettings
+from tests.support.consortium import Consortium
 from tests.support.deployment import Deployment, run_command
 from tests.support.tables import SCHEMA, write_bank
 
@@ -50,6 +51,28 @@ async def test_majority_with_another_key_sends_nothing_and_does_not_choose_the_k
             assert f"has fingerprint {other_key.fingerprint:08x}, but run" in output
             assert not deployment.list_events(bank, "payload_computed")
         assert await run_clients(holder) == {0}
+
+
+async def test_one_bank_with_another_key_repeats_no_round_and_the_audit_recomputes_that(tmp_path):
+    for bank in ("bank-a", "bank-b", "bank-c"):
+        write_bank(tmp_path / "data" / bank)
+    with Consortium(tmp_path, tmp_path / "data") as consortium:
+        outsider, *holders = consortium.banks
+        await consortium.provision(
+            banks=consortium.banks,
+            schema=SCHEMA,
+            rounds=RoundSettings(count=1, quorum=3),
+            retention=RetentionSettings(payloads=True),
+        )
+        for name in (*consortium.servers, *consortium.banks):
+            consortium.copy_bundle(name)
+        (consortium.get_bundle(outsider) / "own.key").write_text("5a" * 32)
+        set_key_path(consortium, outsider, "own.key")
+        consortium.start_members(*consortium.servers, *consortium.banks)
+        assert await consortium.wait_for_exit(outsider, *holders) == [INPUT_ERROR_EXIT_CODE, 0, 0]
+        assert "all banks need the same key" in consortium.read_output(outsider)
+        exit_code, output = await consortium.audit_run()
+        assert (exit_code, "Not checked" in output) == (0, False), output
 
 
 async def test_only_holders_of_the_banks_own_key_train_and_score(tmp_path):

@@ -212,6 +212,8 @@ class _Audit:
         from fallowmere.training.server import ServerTrainer
 
         trainer = ServerTrainer(self._run.training, self._run.schema, round_count=self._run.rounds.count)
+        if spec := find_committed_spec(records):
+            trainer.key_fingerprint = spec.key_fingerprint
         clients_directory = self._layout.get_role_directory(Role.CLIENT)
         Replayer(trainer, self._replicas.values(), clients_directory, leaders, findings).replay_rounds(
             records

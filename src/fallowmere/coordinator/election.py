@@ -86,6 +86,7 @@ class Election:
 
     async def _create_runner(self, leadership: Leadership, identity: RunIdentity) -> EpochRunner:
         policy = self.stored_run.policy
+        self._trainer.key_fingerprint = self.stored_run.committed_key_fingerprint
         committer = Committer(policy, self._trainer, self._replica, leadership, identity)
         revocations = self.node.revocations
         leader = await create_leader(

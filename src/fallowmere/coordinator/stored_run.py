@@ -31,6 +31,7 @@ class StoredRunCheck:
         conflict: Why this coordinator must not lead, once that is known.
         is_confirmed: Whether the stored run is known to be that of `spec`.
         spec: That of the bundle. Once the run is confirmed or begun, it has the committed parent digest.
+        committed_key_fingerprint: The merge uses it and not the bundle's, so that the audit can repeat it.
         policy: That of the bundle, with the default cohort size that the stored run began with.
     """
 
@@ -38,6 +39,7 @@ class StoredRunCheck:
         self.conflict: str | None = None
         self.is_confirmed = False
         self.spec = node.run.get_spec()
+        self.committed_key_fingerprint = self.spec.key_fingerprint
         self.policy = node.run.get_policy()
         self._node = node
         self._replica = replica
@@ -65,7 +67,10 @@ class StoredRunCheck:
         if head.spec_id:
             stored_spec = await self._read_spec(head)
             differences = describe_spec_differences(stored_spec, self.spec)
-            parent_digest = stored_spec.parent_digest
+            parent_digest, self.committed_key_fingerprint = (
+                stored_spec.parent_digest,
+                stored_spec.key_fingerprint,
+            )
         else:
             differences = await describe_imported_differences(self._replica, first_record, head, self.spec)
             parent_digest = read_parent_digest(first_record)

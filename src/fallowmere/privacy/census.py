@@ -73,12 +73,17 @@ def create_empty_census() -> dict[str, RowValues]:
     return {name: _create_indicators(np.zeros(0, np.uint32)) for name in (TOKEN_SEGMENT, FINGERPRINT_SEGMENT)}
 
 
-def extend_vocabulary(vocabulary: Vocabulary, sums: Mapping[str, RowValues], bank_count: int) -> Vocabulary:
+def extend_vocabulary(
+    vocabulary: Vocabulary,
+    sums: Mapping[str, RowValues],
+    bank_count: int,
+    expected_fingerprint: int | None = None,
+) -> Vocabulary:
     """Append the shared tokens in `sums`, the sum of `bank_count` censuses, to the encrypted `vocabulary`.
 
     The most widely held come first, so they never collide with each other in a table that is too small.
-    The first census also fixes the key's fingerprint, if all its banks sent the same one. Otherwise it
-    changes nothing.
+    The first census also fixes the key's fingerprint: `expected_fingerprint` if most banks sent it, or any
+    that all banks sent. Otherwise it changes nothing.
     """
     census, fingerprints = sums[TOKEN_SEGMENT], sums[FINGERPRINT_SEGMENT]
     holder_counts = np.rint(census.values.ravel())
@@ -88,9 +93,15 @@ def extend_vocabulary(vocabulary: Vocabulary, sums: Mapping[str, RowValues], ban
     tokens = np.concatenate([vocabulary.values, tokens[~np.isin(tokens, vocabulary.values)]])
     fingerprint = vocabulary.key_fingerprint
     if fingerprint is None and len(fingerprints.indices):
-        if len(fingerprints.indices) > 1:
+        expected_count = np.rint(
+            fingerprints.values.ravel()[fingerprints.indices == expected_fingerprint]
+        ).sum()
+        if 2 * expected_count > bank_count:
+            fingerprint = expected_fingerprint
+        elif len(fingerprints.indices) == 1:
+            fingerprint = int(fingerprints.indices[0])
+        else:
             return vocabulary
-        fingerprint = int(fingerprints.indices[0])
     return replace(vocabulary, values=tokens[:MAX_VOCABULARY_SIZE], key_fingerprint=fingerprint)
 
 

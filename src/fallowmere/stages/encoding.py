@@ -68,10 +68,11 @@ def complete_scaling(schema: Schema, scaling: Arrays) -> Arrays:
 
 @dataclass(frozen=True)
 class EncodingServer:
-    """Implements `ServerStage`."""
+    """Implements `ServerStage`. `key_fingerprint` is that of the category key which the run expects."""
 
     stage: EncodingState
     schema: Schema
+    key_fingerprint: int | None = None
 
     def create_segments(self, state: RunState) -> tuple[Segment, ...]:
         """Return the segments of the histograms and of the census."""
@@ -88,12 +89,12 @@ class EncodingServer:
         return StageView()
 
     def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
-        """Fit the scaling and extend the vocabulary. If the banks' keys are tied, the round is repeated."""
+        """Fit the scaling and extend the vocabulary. If no key is adopted, the round is repeated."""
         sums, scaling, bank_count = total.decode(), state.scaling, total.payload_count
         tables = {name: rows for name, rows in sums.items() if isinstance(rows, RowValues)}
         if self.stage.is_key_optional and round(float(tables[FINGERPRINT_SEGMENT].values.sum())) < bank_count:
             tables = create_empty_census()
-        vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count)
+        vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count, self.key_fingerprint)
         if vocabulary.key_fingerprint is None and len(fingerprints := tables[FINGERPRINT_SEGMENT].indices):
             return StageResult(replace(self.stage, tied_fingerprints=tuple(fingerprints.tolist())))
         if ALIAS_SEGMENT in tables:

@@ -65,6 +65,7 @@ class ServerTrainer:
     Attributes:
         conversion_budget_bytes: The budget that uploads must fit after a state of format version 1, which
             has none, is converted.
+        key_fingerprint: That of the category key in the run's committed spec.
         round_count: The run's `rounds.count`. Its last rounds are an evaluation.
     """
 
@@ -79,6 +80,7 @@ class ServerTrainer:
         """Train `learner`, or by default the model and the algorithm that `settings` names."""
         self.conversion_budget_bytes = FULL_BUDGET_BYTES
         self.round_count = round_count
+        self.key_fingerprint: int | None = None
         self._settings = settings
         self._schema = schema
         self._job = JobDigests(settings, schema)
@@ -193,7 +195,7 @@ class ServerTrainer:
             case ConversionState():
                 return ConversionServer(algorithm, self._job.current, header.budget_bytes)
             case EncodingState():
-                return EncodingServer(stage, self._schema)
+                return EncodingServer(stage, self._schema, self.key_fingerprint)
             case TrainingState():
                 bits = UploadBits(self._settings.upload_bits, self._settings.small_upload_bits)
                 training = BilevelServer(algorithm, bits)

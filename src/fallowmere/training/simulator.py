@@ -68,6 +68,7 @@ class Simulator:
         self.learner = learner or create_learner(settings, self.schema)
         self.server = ServerTrainer(settings, self.schema, self.learner, round_count=round_count)
         self.category_key = category_key or CategoryKey.from_seed(settings.seed)
+        self.server.key_fingerprint = self.category_key.fingerprint
         self.clients = {
             bank_id: ClientTrainer(
                 settings,
