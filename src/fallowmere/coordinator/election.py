@@ -73,6 +73,7 @@ class Election:
 
     async def wait_for_runner(self, timeout_seconds: float) -> EpochRunner | None:
         """Return the current runner, or `None` if no epoch starts here within `timeout_seconds`."""
+        self._replica.observe_aggregator()
         if self.runner is None:
             await wait_for_event(self._epoch_starts.next_change, timeout_seconds)
         return self.runner
