@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.bilevel.problem import BANK_COUNT, EFFECTS, ENCODER
 from fallowmere.codec.integer_sum import IntegerSum
@@ -116,6 +117,22 @@ def test_warm_start_that_learns_more_replaces_its_parent(directory):
     assert simulator.result.metrics["evaluation_gain_low"] > 0
     assert simulator.result.metrics["evaluation_share"] == 1
     assert simulator.evaluate().mean_average_precision > 1.2 * parent.evaluate().mean_average_precision
+
+
+@pytest.mark.parametrize(("parent_bank_count", "is_replaced"), [(8, False), (4, True)])
+def test_undecided_comparison_favors_the_model_with_more_banks(
+    directory, first_run, parent_bank_count, is_replaced
+):
+    simulator = create_simulator(directory, 6, first_run)
+    while not isinstance(stage := simulator.state.stage, EvaluationState):
+        simulator.run_round(simulator.bank_ids)
+    assert stage.bank_ratio == 1
+    simulator.state.header = replace(
+        simulator.state.header, stage=replace(stage, bank_ratio=8 / parent_bank_count)
+    )
+    metrics = simulator.run_round(simulator.bank_ids)
+    assert metrics["evaluation_gain_low"] < 0 < metrics["evaluation_gain_high"]
+    assert (metrics["evaluation_share"] > 0) == is_replaced
 
 
 def test_few_banks_replace_at_most_their_share_of_the_parent(directory, first_run):

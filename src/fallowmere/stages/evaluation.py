@@ -57,8 +57,9 @@ from fallowmere.stages.states import EvaluationState, EvaluationStep, TrainingSt
 
 MIN_FRAUD_COUNT = 20  # With fewer held-out fraud labels, the reference is delivered.
 INTERVAL_QUANTILE = 1.96
-# A proposal must beat a parent by this many standard errors.
-ACCEPTANCE_QUANTILE = 1.64
+# A proposal must beat a parent by this many standard errors. A run with more banks has more data, so the
+# requirement falls with their ratio. At the second value it is reversed: the parent must beat the proposal.
+ACCEPTANCE_QUANTILE, REVERSING_BANK_RATIO = 1.64, 1.5
 # The average of the checkpoints is rejected if it is clearly this many temperatures worse than the last.
 MAX_AVERAGING_LOSS = 2.0
 _MEDIAN_DISAGREEMENT = "median_disagreement"
@@ -150,9 +151,13 @@ class EvaluationServer:
         losses = paired_losses.summarize_losses(sums, len(shares))
         has_few_frauds = losses.fraud_count < MIN_FRAUD_COUNT
         if self.stage.has_parent:
-            bounds = losses.differences + ACCEPTANCE_QUANTILE * losses.standard_errors
-            index = int(bounds.argmin())
-            is_accepted = bounds[index] < 0 and not has_few_frauds
+            quantile = ACCEPTANCE_QUANTILE * np.interp(
+                self.stage.bank_ratio, (1, REVERSING_BANK_RATIO), (1, -1)
+            )
+            index = int(losses.differences.argmin())
+            is_accepted = (
+                losses.differences + quantile * losses.standard_errors
+            ).min() < 0 and not has_few_frauds
         else:
             index = 0
             bound = losses.differences[0] - INTERVAL_QUANTILE * losses.standard_errors[0]
@@ -188,7 +193,7 @@ class EvaluationServer:
             sums,
             state.arrays[CHANGE] if has_array(state.arrays, CHANGE) else np.zeros_like(model[CORRECTION]),
             get_head_coefficients(self.model.network, model),
-            _compute_present_share(self.algorithm, state.arrays, model),
+            min(_compute_bank_ratio(self.algorithm, state.arrays, model), 1),
         )
         return {CHANGE: change}, {"evaluation_is_corrected": float(change.any())}
 
@@ -196,20 +201,17 @@ class EvaluationServer:
 def start_evaluation(
     training: TrainingState, steps: tuple[EvaluationStep, ...], algorithm: Fallowmere, state: RunState
 ) -> EvaluationState:
-    """Return the state of an evaluation that follows the training round after `state`.
-
-    The proposal's share of the delivered model is at most the share of the parent's banks that this run
-    has. The others cannot report what they would lose.
-    """
+    """Return the state of an evaluation that follows the training round after `state`."""
     if not has_array(state.arrays, DELIVERED):
-        return EvaluationState(steps, training, state.round + 1, has_parent=False, shares=(1.0,))
-    share = _compute_present_share(algorithm, state.arrays, unpack_candidate(state.arrays[DELIVERED]))
-    return EvaluationState(steps, training, state.round + 1, has_parent=True, shares=(share / 2, share))
+        return EvaluationState(steps, training, state.round + 1, has_parent=False)
+    ratio = _compute_bank_ratio(algorithm, state.arrays, unpack_candidate(state.arrays[DELIVERED]))
+    return EvaluationState(steps, training, state.round + 1, has_parent=True, bank_ratio=ratio)
 
 
-def _compute_present_share(algorithm: Fallowmere, arrays: Arrays, model: Arrays) -> float:
-    bank_count = algorithm.get_progress(arrays)[2].bank_count
-    return min(bank_count / max(get_scalar(model, BANK_COUNT), 1), 1) if bank_count else 1.0
+def _compute_bank_ratio(algorithm: Fallowmere, arrays: Arrays, model: Arrays) -> float:
+    """Return the run's number of banks over that of `model`, or 1 if either is unknown."""
+    run_count, model_count = algorithm.get_progress(arrays)[2].bank_count, get_scalar(model, BANK_COUNT)
+    return run_count / model_count if run_count and model_count else 1.0
 
 
 def _get_view_name(index: int) -> str:

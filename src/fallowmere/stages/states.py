@@ -55,7 +55,7 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
         training: The state with which training continues if the run is extended.
         last_round: The last training round.
         has_parent: Whether the reference is a warm start's export or the choice of an earlier evaluation.
-        shares: The proposal's shares in the models that are compared with the reference.
+        bank_ratio: The run's number of banks over the parent's.
         figures: The metrics of the completed steps.
     """
 
@@ -63,8 +63,17 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
     training: TrainingState
     last_round: int
     has_parent: bool
-    shares: tuple[float, ...]
+    bank_ratio: float = 1.0
     figures: dict[str, float] = {}
+
+    @property
+    def shares(self) -> tuple[float, ...]:
+        """The proposal's shares in the models that are compared with the reference.
+
+        Absent banks cannot report what they would lose, so their share of a parent stays.
+        """
+        share = min(self.bank_ratio, 1.0)
+        return (share / 2, share) if self.has_parent else (share,)
 
     @property
     def model_count(self) -> int:
