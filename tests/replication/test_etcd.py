@@ -1,6 +1,9 @@
 """The limits and faults of a real etcd member."""
 
 import asyncio
+import json
+import os
+import socket
 import sys
 
 import pytest
@@ -9,9 +12,10 @@ from fallowmere.errors import FallowmereError
 from fallowmere.replication.binary import find_etcd, read_etcd_version
 from fallowmere.replication.errors import EtcdError
 from fallowmere.replication.etcd_client import EtcdClient
+from fallowmere.replication.member import MemberLauncher
 from fallowmere.replication.recovery import supervisor
 from tests.support.replica_cluster import provision_replicas
-from tests.support.replica_tasks import run_replicas, wait_for_leader
+from tests.support.replica_tasks import load_replica_node, run_replicas, wait_for_leader
 
 # Prints the version of etcd 3.7, refuses what that version has removed, and runs the installed etcd.
 _NEW_ETCD_SCRIPT = """#!{python}
@@ -92,3 +96,63 @@ async def test_member_gets_no_flag_that_etcd_3_7_has_removed(tmp_path, monkeypat
     monkeypatch.setenv("PATH", str(tmp_path))
     async with run_replicas(tmp_path / "run", provision_replicas(tmp_path / "run", 1)) as replicas:
         assert (await wait_for_leader(replicas))[1].epoch == 1
+
+
+def write_failing_etcd(directory, statement):
+    """Return a program that has the version of etcd 3.4.16, and otherwise runs the Python `statement`."""
+    path = directory / "failing-etcd"
+    version_check = 'if "--version" in sys.argv: sys.exit(print("etcd Version: 3.4.16"))'
+    path.write_text(f"#!{sys.executable}\nimport json, os, sys, time\n{version_check}\n{statement}\n")
+    path.chmod(0o700)
+    return path
+
+
+async def read_member_error(directory, statement, body_error=None):
+    """Return the error of a member that runs `statement`, while its caller raises `body_error` or waits."""
+    (config,) = provision_replicas(directory, 1).coordinators
+    node = load_replica_node(directory, config.name)
+    node.state_directory.mkdir(parents=True, exist_ok=True)
+    launcher = MemberLauncher(node, write_failing_etcd(directory, statement), session=None)
+    with pytest.raises(EtcdError) as raised:
+        async with launcher.run_member(1, ()):
+            if body_error:
+                raise body_error
+            await asyncio.Event().wait()
+    return str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "output",
+    [
+        json.dumps(
+            {"level": "fatal", "msg": "limit too low", "stacktrace": 'main.start("x")\n\tmain.go' * 99}
+        ),
+        "panic: limit too low\n\ngoroutine 1 [running]:\n" + "main.start()\n\tmain.go\n" * 99,
+    ],
+    ids=["fatal_entry", "panic"],
+)
+async def test_error_of_a_member_quotes_its_cause_and_no_stack_trace(tmp_path, output):
+    message = await read_member_error(tmp_path, f"sys.exit({output!r})")
+    assert "limit too low" in message and "main.go" not in message
+
+
+async def test_member_inherits_the_environment_except_for_etcd_and_proxy_settings(tmp_path, monkeypatch):
+    names = ("LD_LIBRARY_PATH", "ETCD_NAME", "HTTPS_PROXY", "all_proxy")
+    for name in names:
+        monkeypatch.setenv(name, f"{os.environ.get(name, '')}:/absent")
+    message = await read_member_error(
+        tmp_path, f"sys.exit(str([item for item in {names} if item in os.environ]))"
+    )
+    assert [name for name in names if name in message] == ["LD_LIBRARY_PATH"]
+
+
+@pytest.mark.parametrize("is_resolved", [False, True])
+async def test_failed_member_names_an_own_host_that_does_not_resolve(tmp_path, monkeypatch, is_resolved):
+    async def raise_lookup_error(*_):
+        raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
+
+    if not is_resolved:
+        monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", raise_lookup_error)
+    message = await read_member_error(tmp_path, "time.sleep(60)", EtcdError("connection refused"))
+    assert "connection refused" in message
+    assert ("does not resolve on this machine" in message) != is_resolved

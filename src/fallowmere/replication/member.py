@@ -9,6 +9,7 @@ import errno
 import ipaddress
 import os
 import platform
+import re
 import shutil
 import signal
 import socket
@@ -25,7 +26,7 @@ from fallowmere.concurrency import open_task_group
 from fallowmere.config import CoordinatorConfig, NodeConfig, format_address
 from fallowmere.errors import FallowmereError
 from fallowmere.replication.binary import read_etcd_version
-from fallowmere.replication.errors import MemberExitedError, StorageError
+from fallowmere.replication.errors import EtcdError, MemberExitedError, StorageError
 from fallowmere.replication.etcd_client import EtcdClient
 from fallowmere.replication.ports import EtcdMember
 from fallowmere.transport.revocation_files import maintain_crl
@@ -43,6 +44,12 @@ MAX_REQUEST_BYTES = 16 << 20
 # etcd preallocates two log segments of 64 MB.
 MIN_FREE_BYTES = 150_000_000
 _LOG_TAIL_CHARACTERS = 600
+# The field of a log entry, and the end of a Go panic. Both follow the message that names the cause.
+_STACK_TRACE_PATTERN = re.compile(
+    r'"stacktrace": ?"(?:[^"\\]|\\.)*"|^goroutine \d+ .*', re.MULTILINE | re.DOTALL
+)
+# etcd takes flags from ETCD_* variables, and would send its peers' traffic through a proxy.
+_WITHHELD_VARIABLE_PATTERN = re.compile(r"ETCD_.*|.*_PROXY", re.IGNORECASE)
 
 _FIXED_FLAGS = {
     "heartbeat-interval": 50,
@@ -109,11 +116,7 @@ class MemberLauncher:
 
     async def can_resolve(self, member: EtcdMember) -> bool:
         """Return whether the host name of `member` has an address."""
-        try:
-            await asyncio.get_running_loop().getaddrinfo(urlsplit(member.peer_url).hostname, None)
-        except socket.gaierror:
-            return False
-        return True
+        return await _can_resolve(urlsplit(member.peer_url).hostname)
 
     def _get_local_url(self) -> str:
         """Return the client URL that bypasses the advertised address."""
@@ -134,14 +137,21 @@ class MemberLauncher:
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
-                # ETCD_* and proxy variables of the caller must not reach the member.
-                env={"GOMAXPROCS": "2", **_get_architecture_variables()},
+                env=_create_environment(),
             )
         try:
             async with open_task_group() as tasks:
                 watchdog = tasks.create_task(self._raise_on_exit(process))
                 yield
                 watchdog.cancel()
+        except EtcdError as error:
+            # etcd 3.4.16 looks up its own peer URL before it serves, and logs nothing while that fails.
+            if not await _can_resolve(self._config.host):
+                raise EtcdError(
+                    f"this coordinator's host {self._config.host} does not resolve on this machine, which "
+                    f"etcd may need to start; add it to /etc/hosts. The failure was: {error}"
+                ) from error
+            raise
         finally:
             # `process.kill()` would race with asyncio's child watcher to reap a member that has just exited.
             if process.returncode is None:
@@ -153,7 +163,8 @@ class MemberLauncher:
     async def _raise_on_exit(self, process: asyncio.subprocess.Process) -> None:
         """Raise `MemberExitedError`, with the end of the member's log, when `process` ends."""
         exit_code = await process.wait()
-        log_tail = self._log_path.read_text(errors="replace")[-_LOG_TAIL_CHARACTERS:].strip()
+        messages = _STACK_TRACE_PATTERN.sub("", self._log_path.read_text(errors="replace"))
+        log_tail = messages[-_LOG_TAIL_CHARACTERS:].strip()
         raise MemberExitedError(f"etcd exited with code {exit_code}; {self._log_path} ends: {log_tail!r}")
 
     def _prepare_files(self) -> BinaryIO:
@@ -222,6 +233,20 @@ def _format_url(host: str, port: int) -> str:
     return f"https://{format_address(host, port)}"
 
 
-def _get_architecture_variables() -> dict[str, str]:
-    """Return the opt-in without which etcd 3.4 refuses to start on ARM."""
-    return {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
+async def _can_resolve(host: str | None) -> bool:
+    try:
+        await asyncio.get_running_loop().getaddrinfo(host, None)
+    except socket.gaierror:
+        return False
+    return True
+
+
+def _create_environment() -> dict[str, str]:
+    """Return the variables of a member. The interpreter that starts it may need any of this process's."""
+    variables = {
+        name: value for name, value in os.environ.items() if not _WITHHELD_VARIABLE_PATTERN.fullmatch(name)
+    }
+    if platform.machine() == "aarch64":
+        # etcd 3.4 refuses to start on ARM without this opt-in.
+        variables["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+    return variables | {"GOMAXPROCS": "2"}
