@@ -68,24 +68,24 @@ class _Deployment:
         leadership.resign("no aggregator reports")
 
 
-async def _measure_pause(replica_count, cuts, rng):
+async def _measure_pause(replica_count, cuts, delay_seconds, rng):
     deployment, names = _Deployment(), [f"replica-{index}" for index in range(replica_count)]
     async with run_replica_set(names, rng, deployment.run_coordinator, b"".join) as replicas:
         await wait_until(lambda: len(deployment.write_times) > 12)
         names = sorted(names, key=lambda name: name != replicas.find_leader())
-        for first, second in cuts:
-            if first == AGGREGATORS:
-                deployment.unreached_names.add(names[second])
-                continue
-            for direction in itertools.permutations((names[first], names[second])):
-                replicas.links.block_link(*direction, PERMANENT_SECONDS)
         deployment.write_times = [get_loop_time()]
+        for first, second in cuts:
+            if first != AGGREGATORS:
+                for direction in itertools.permutations((names[first], names[second])):
+                    replicas.links.block_link(*direction, PERMANENT_SECONDS)
+        await asyncio.sleep(delay_seconds)
+        deployment.unreached_names.update(names[second] for first, second in cuts if first == AGGREGATORS)
         await asyncio.sleep(OBSERVATION_SECONDS)
         assert not replicas.failures
         times = [*deployment.write_times, get_loop_time()]
     return max(later - earlier for earlier, later in itertools.pairwise(times))
 
 
-def measure_pause(replica_count, cuts, seed):
-    """Return the longest time without a write in the `OBSERVATION_SECONDS` after the links `cuts` are cut."""
-    return run_virtually(_measure_pause(replica_count, cuts, random.Random(seed)), seed)
+def measure_pause(replica_count, cuts, seed, delay_seconds=0.0):
+    """Return the longest time without a write once `cuts` apply, the aggregators' after `delay_seconds`."""
+    return run_virtually(_measure_pause(replica_count, cuts, delay_seconds, random.Random(seed)), seed)
