@@ -119,7 +119,9 @@ def test_opening_does_not_show_the_norm():
             opening = NormCheck(layout, bytes([seed])).compute_opening(
                 add_proof(layout, values, blinds, stream)
             )
-            sketches.append(center_words(layout.opening_format.unpack_share(opening).words, bits))
+            words = layout.opening_format.unpack_share(opening).words
+            assert words.max() < 2**bits
+            sketches.append(center_words(words, bits))
         energies[attack] = np.square(sketches, dtype=np.float64).mean()
     assert min(energies.values()) / max(energies.values()) > 0.93
 

@@ -40,13 +40,14 @@ def compute_relative_variance(actual, expected):
 @pytest.mark.parametrize("replica_count", [1, 3, 5])
 def test_sum_equals_that_of_the_updates(replica_count):
     uploads = [create_upload(seed) for seed in range(4)]
-    total = add_uploads(create_layout(), uploads, replica_count)
+    estimates = update_estimates({}, add_uploads(create_layout(), uploads).measure_mean_norms())
+    total = add_uploads(create_layout(estimates=estimates), uploads, replica_count)
     sums = total.decode()
     assert total.is_usable and total.layout == SOURCE and sums["empty"].size == 0
-    for name in ("direction", "statistics"):
-        np.testing.assert_allclose(sums[name], sum(upload[name] for upload in uploads), atol=0.01)
+    for name, max_variance in (("direction", 0.025), ("statistics", 1e-6)):
+        assert compute_relative_variance(sums[name], sum(upload[name] for upload in uploads)) < max_variance
     expected = sum(expand_table(upload["table"]) for upload in uploads)
-    np.testing.assert_allclose(expand_table(sums["table"])[:320], expected[:320], atol=0.01)
+    assert compute_relative_variance(expand_table(sums["table"])[:320], expected[:320]) < 0.025
 
 
 def test_rotating_rows_give_each_row_its_whole_weight_over_one_period():
@@ -54,7 +55,7 @@ def test_rotating_rows_give_each_row_its_whole_weight_over_one_period():
     assert create_layout().parts[-1].rows.period == period
     totals = [add_uploads(create_layout(round_number=number), [upload]) for number in range(period)]
     mean = sum(expand_table(total.decode()["table"]) for total in totals) / period
-    np.testing.assert_allclose(mean, expand_table(upload["table"]), atol=0.01)
+    assert compute_relative_variance(mean, expand_table(upload["table"])) < 0.01
 
 
 @pytest.mark.parametrize(("stop", "max_row_count"), [(5, 3), (6, 3), (17, 3), (18, 100)])

@@ -2,13 +2,14 @@
 
 import itertools
 
+import msgspec
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
-from fallowmere.codec.layout import PayloadError
+from fallowmere.codec.layout import PayloadError, Segment, UploadLayout
 from fallowmere.masking.envelopes import (
     EnvelopeError,
     Masker,
@@ -49,8 +50,11 @@ def test_every_majority_and_no_minority_reads_a_payload(replica_count, seed_coun
             share = layout.payload_format.unpack_share(payload)
             for seed in seeds.values():
                 share.add_share(expand_seed(layout, seed).share)
-            deviation = center_words(share.words[: layout.sum_format.word_count], 16).std()
-            assert deviation == (0 if 2 * size > replica_count else pytest.approx(2**16 / 12**0.5, rel=0.03))
+            for _, span, bits in layout.rotated_parts:
+                uniform_deviation = pytest.approx(2**bits / 12**0.5, rel=0.05)
+                assert center_words(share.words[span], bits).std() == (
+                    0 if 2 * size > replica_count else uniform_deviation
+                )
 
 
 @pytest.mark.parametrize("replica_count", [1, 3, 5])
@@ -138,6 +142,13 @@ def test_aggregator_refuses_a_payload_of_another_envelope():
 def test_replica_opens_nothing_under_another_challenge():
     with pytest.raises(ValueError, match="challenge is not that of round 2"):
         KeyHolder(create_context(), b"other", REPLICA_KEYS[0], BANK_KEYS)
+
+
+def test_context_has_one_digest_at_sender_and_receiver():
+    context = replace(
+        create_context(), layout=create_layout(source=UploadLayout((Segment("a", 3, 32, 4),), 0))
+    )
+    assert msgspec.json.decode(msgspec.json.encode(context), type=RoundContext).digest == context.digest
 
 
 def test_context_needs_an_odd_number_of_distinct_keys():

@@ -91,10 +91,14 @@ class NormCheck:
         """Return one party's share of what the check opens. The share of a payload has no `blinds`."""
         layout, group_count = self.layout, len(self.layout.group_bounds)
         sketches = share.words[layout.sum_format.word_count :].reshape(-1, SKETCH_SIZE).copy()
-        for sketch, (indices, signs) in zip(sketches, self._samples, strict=True):
+        for sketch, (indices, signs), (_, _, bits) in zip(
+            sketches, self._samples, layout.rotated_parts, strict=True
+        ):
             terms = share.words.take(indices, mode="wrap")
             terms *= signs
             sketch += terms.reshape(SKETCH_SIZE, -1).sum(axis=1, dtype=np.uint16)
+            # The higher bits hold carries, which depend on the unmasked values.
+            sketch &= 2**bits - 1
         checked, proof = share.elements[: layout.checked_count], share.elements[layout.checked_count :]
         squares, products, noise = proof[:group_count], proof[group_count:-SKETCH_SIZE], proof[-SKETCH_SIZE:]
         blinded = field.scale_elements(checked, self._multiplier)

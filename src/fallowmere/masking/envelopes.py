@@ -59,8 +59,10 @@ class RoundContext(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def digest(self) -> bytes:
-        """The hash of all fields."""
-        return hash_fields("round context", self)
+        """The hash of all fields, as a receiver decodes them: an integer limit becomes a float."""
+        return hash_fields(
+            "round context", msgspec.msgpack.decode(msgspec.msgpack.encode(self), type=RoundContext)
+        )
 
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True):

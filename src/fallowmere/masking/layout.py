@@ -132,14 +132,13 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def payload_format(self) -> ShareFormat:
         """The format of one bank's masked values and proof."""
-        padding_count = SKETCH_SIZE * len(self.rotated_parts)
-        runs = (*self.sum_format.runs, *([(padding_count, MAX_WORD_BITS)] if padding_count else []))
+        runs = (*self.sum_format.runs, *self.opening_format.runs)
         return ShareFormat(runs, self.checked_count + 2 * len(self.group_bounds) + SKETCH_SIZE)
 
     @cached_property
     def opening_format(self) -> ShareFormat:
         """The format of one party's share of a check."""
-        runs = tuple((SKETCH_SIZE, bits) for _, _, bits in self.rotated_parts)
+        runs = ((SKETCH_SIZE * len(self.rotated_parts), MAX_WORD_BITS),) if self.rotated_parts else ()
         count = self.checked_count + len(self.group_bounds) + SKETCH_SIZE + len(self.counter_ranges)
         return ShareFormat(runs, count)
 

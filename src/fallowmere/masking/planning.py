@@ -26,6 +26,7 @@ MAX_EXACT_SIZE = 512
 _WORST_CASE_DEVIATIONS, _EXPECTED_DEVIATIONS = 4.5, 9.0
 # Rare rows have a small share of a table's norm. The whole limit would cost each of their words 2 bits.
 _ROTATING_LIMIT_SHARE = 0.25
+_USUAL_LIMIT_SHARE = 0.25
 _ESTIMATE_DECAY = 0.7
 _MIN_ESTIMATE = 1e-4
 
@@ -43,8 +44,8 @@ class PlanSettings(msgspec.Struct, frozen=True, kw_only=True):
     """
 
     contributor_count: int
-    max_precision_bits: int = 6
-    table_precision_bits: int = 6
+    max_precision_bits: int = 4
+    table_precision_bits: int = 4
     frequent_row_factor: float = 8 / 3
     rotating_row_factor: float = 8
 
@@ -122,14 +123,15 @@ def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimat
     count = settings.contributor_count
     limit_deviation = draft.norm_limit / math.sqrt(BLOCK_SIZE * count_blocks(draft.size))
     deviations = _WORST_CASE_DEVIATIONS * count
-    if estimate is not None:
+    if estimate is None:
+        # The precision must suffice for the smallest likely sum: that of independent banks with usual norms.
+        estimate = _USUAL_LIMIT_SHARE / math.sqrt(count)
+    else:
         deviations = min(deviations, _EXPECTED_DEVIATIONS * estimate * count)
     word_range = max(deviations, MIN_RANGE_DEVIATIONS) * limit_deviation
-    bits = MAX_WORD_BITS
-    if estimate is not None:
-        max_bits = settings.max_precision_bits if draft.rows is None else settings.table_precision_bits
-        # The relative variance of the plain codec is about 3 / 4**bits.
-        error = math.sqrt(3) / 2 ** min(segment.bits, max_bits) * estimate * count * limit_deviation
-        required_unit = error / math.sqrt(ROUNDING_VARIANCE * count)
-        bits = min(max(round(1 + math.log2(word_range / required_unit)), MIN_WORD_BITS), MAX_WORD_BITS)
+    max_bits = settings.max_precision_bits if draft.rows is None else settings.table_precision_bits
+    # The relative variance of the plain codec is about 3 / 4**bits.
+    error = math.sqrt(3) / 2 ** min(segment.bits, max_bits) * estimate * count * limit_deviation
+    required_unit = error / math.sqrt(ROUNDING_VARIANCE * count)
+    bits = min(max(round(1 + math.log2(word_range / required_unit)), MIN_WORD_BITS), MAX_WORD_BITS)
     return msgspec.structs.replace(draft, unit=word_range / 2 ** (bits - 1), bits=bits)
