@@ -15,13 +15,13 @@ from fallowmere.errors import InputError
 from fallowmere.masking import field
 from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.masked_sum import MaskedSum
-from fallowmere.masking.planning import update_estimates
+from fallowmere.masking.planning import PlanSettings, plan_layout, update_estimates
 from fallowmere.masking.rotation import restore_integers, rotate_values
-from fallowmere.masking.rows import RowRange
+from fallowmere.masking.rows import Turn, choose_frequent_rows, update_row_scores
 from fallowmere.masking.shares import Share, ShareFormat
 from fallowmere.masking.verification import Acceptance
 from fallowmere.row_values import RowValues
-from tests.masking.uploads import SOURCE, create_layout, create_upload, expand_table
+from tests.masking.uploads import ROW_SCORES, SOURCE, create_layout, create_upload, expand_table
 
 
 def add_uploads(layout, uploads, replica_count=1, seed=0):
@@ -51,19 +51,34 @@ def test_sum_equals_that_of_the_updates(replica_count):
 
 
 def test_rotating_rows_give_each_row_its_whole_weight_over_one_period():
-    upload, period = create_upload(0), 3
-    assert create_layout().parts[-1].rows.period == period
+    upload, period = create_upload(0), 4
+    assert create_layout().parts[-1].turn.period == period
     totals = [add_uploads(create_layout(round_number=number), [upload]) for number in range(period)]
     mean = sum(expand_table(total.decode()["table"]) for total in totals) / period
     assert compute_relative_variance(mean, expand_table(upload["table"])) < 0.01
 
 
-@pytest.mark.parametrize(("stop", "max_row_count"), [(5, 3), (6, 3), (17, 3), (18, 100)])
-def test_turns_partition_the_rows(stop, max_row_count):
-    period = RowRange.create_rotating(5, stop, max_row_count, 0).period
-    turns = [RowRange.create_rotating(5, stop, max_row_count, 11 + index) for index in range(period)]
-    assert sorted(itertools.chain(*(turn.list_indices() for turn in turns))) == list(range(5, stop))
-    assert max(turn.row_count for turn in turns) <= max_row_count
+@pytest.mark.parametrize(("row_count", "max_turn_size"), [(2, 3), (6, 3), (17, 3), (18, 100)])
+def test_frequent_rows_and_turns_partition_the_rows(row_count, max_turn_size):
+    frequent = choose_frequent_rows(np.random.default_rng(0).random(row_count, np.float32), 4)
+    period = Turn.create_for_round(0, row_count, max_turn_size).period
+    turns = [
+        Turn.create_for_round(11 + index, row_count, max_turn_size).list_indices(frequent)
+        for index in range(period)
+    ]
+    assert sorted(itertools.chain(frequent, *turns)) == list(range(row_count))
+    assert max(map(len, turns)) <= max_turn_size
+
+
+def test_row_with_large_values_is_sent_in_every_round_after_its_turn():
+    upload = create_upload(0) | {"table": RowValues(np.array([2001]), np.full((1, 2), 5, np.float32))}
+    scores, values = ROW_SCORES, []
+    for number in range(4):
+        layout = plan_layout(SOURCE, number, PlanSettings(contributor_count=4), {}, {"table": scores})
+        rows = add_uploads(layout, [upload]).decode()["table"]
+        scores = update_row_scores(scores, rows)
+        values.append(expand_table(rows)[2001, 0])
+    assert values == pytest.approx([0, 20, 5, 5], abs=0.3)
 
 
 @pytest.mark.parametrize(("bank_count", "expected_bits"), [(10, 8), (60, 9), (240, 10)])
@@ -96,6 +111,23 @@ def test_sum_is_accurate_or_unusable(growth):
     else:
         estimates = update_estimates({"direction": 0.04}, total.measure_mean_norms())
         assert add_uploads(create_layout(60, estimates), [upload] * 60).is_usable
+
+
+def test_turn_of_rotating_rows_fits_after_a_much_smaller_one():
+    layout, rng = create_layout(60, {"table (rotating)": 0.005}), np.random.default_rng(0)
+    tables = (RowValues(np.arange(320, 3000), rng.standard_normal((2680, 2), np.float32)) for _ in range(60))
+    total = add_uploads(layout, [create_upload(0) | {"table": table} for table in tables])
+    assert total.is_usable and total.measure_mean_norms()["table (rotating)"] > 0.1
+
+
+def test_uncompressed_statistic_is_precise_and_fits_whatever_the_estimate():
+    source = UploadLayout((Segment("hessian", 3000, 32, 100.0),), 7)
+    upload = {"hessian": create_upload(0)["direction"]}
+    total = add_uploads(create_layout(60, {"hessian": 0.001}, source=source), [upload] * 60)
+    assert (
+        total.is_usable
+        and compute_relative_variance(total.decode()["hessian"], 60 * upload["hessian"]) < 1e-6
+    )
 
 
 def test_equal_updates_above_the_limit_are_clipped_counted_and_fit():

@@ -11,16 +11,21 @@ SOURCE = UploadLayout(
     (
         Segment("direction", 3000, 4, 100.0),
         Segment("statistics", 5, 32, 4.0),
-        Segment("table", TABLE_ROW_COUNT * TABLE_WIDTH, 16, 100.0, row_capacity=120, table_width=TABLE_WIDTH),
+        Segment("table", TABLE_ROW_COUNT * TABLE_WIDTH, 16, 100.0, row_capacity=240, table_width=TABLE_WIDTH),
         Segment("empty", 0, 32, 1.0),
     ),
     rotation_seed=7,
 )
+ROW_SCORES = np.zeros(TABLE_ROW_COUNT, np.float32)
 
 
 def create_layout(contributor_count=4, estimates=None, round_number=2, source=SOURCE):
     return plan_layout(
-        source, round_number, PlanSettings(contributor_count=contributor_count), estimates or {}, {}
+        source,
+        round_number,
+        PlanSettings(contributor_count=contributor_count),
+        estimates or {},
+        {"table": ROW_SCORES},
     )
 
 

@@ -15,6 +15,7 @@ from fallowmere.masking.counters import find_counter
 from fallowmere.masking.field import center_elements, reduce_integers
 from fallowmere.masking.layout import MaskedLayout, Part
 from fallowmere.masking.rotation import restore_integers, rotate_values
+from fallowmere.masking.rows import select_rows
 from fallowmere.masking.shares import Share, center_words
 from fallowmere.masking.streams import KeyStream
 from fallowmere.row_values import RowValues
@@ -43,10 +44,12 @@ def encode_integers(layout: MaskedLayout, upload: Upload, stream: KeyStream) -> 
             raise PayloadError("non_finite", f"segment {segment.name!r} contains NaN or infinity")
         share.elements[span.start + find_counter(segment, norm)] = 1
     for part, span, _ in layout.rotated_parts:
-        rotated = rotate_values(_scale_part(part, values[part.segment_index]), _get_seed(layout, part))
+        rotated = rotate_values(
+            _scale_part(layout, part, values[part.segment_index]), _get_seed(layout, part)
+        )
         share.words[span] = _round_stochastically(rotated, stream).astype(np.uint16)
     for part, span in layout.exact_parts:
-        integers = _round_stochastically(_scale_part(part, values[part.segment_index]), stream)
+        integers = _round_stochastically(_scale_part(layout, part, values[part.segment_index]), stream)
         share.elements[span] = reduce_integers(integers.astype(np.int64))
     return share
 
@@ -64,7 +67,9 @@ def decode_integers(layout: MaskedLayout, total: Share, payload_count: int) -> d
     for index, segment in enumerate(layout.source.segments):
         parts = [part for part in layout.parts if part.segment_index == index]
         if segment.table_width is not None:
-            sums[segment.name] = _join_rows(segment, {part: vectors[part] for part in parts}, payload_count)
+            sums[segment.name] = _join_rows(
+                layout, segment, {part: vectors[part] for part in parts}, payload_count
+            )
         else:
             vector = vectors[parts[0]] * parts[0].unit if parts else np.zeros(segment.size)
             sums[segment.name] = vector.astype(np.float32)
@@ -91,11 +96,10 @@ def _compute_norm(values: Floats) -> float:
     return math.sqrt(exact_values @ exact_values)
 
 
-def _scale_part(part: Part, entry: Floats | RowValues) -> Floats:
+def _scale_part(layout: MaskedLayout, part: Part, entry: Floats | RowValues) -> Floats:
     """Return the values of `part` in its unit, within its norm limit, and padded with zeros."""
     if isinstance(entry, RowValues):
-        assert part.rows is not None
-        entry = part.rows.select_rows(entry).ravel()
+        entry = select_rows(entry, layout.list_rows(part)).ravel()
     factor = part.norm_limit / max(_compute_norm(entry), part.norm_limit) / part.unit
     scaled = np.zeros(part.integer_count, np.float32)
     np.multiply(entry, factor, out=scaled[: part.size], dtype=np.float64)
@@ -112,15 +116,15 @@ def _get_seed(layout: MaskedLayout, part: Part) -> int:
 
 
 def _join_rows(
-    segment: Segment, vectors: Mapping[Part, NDArray[np.float64]], payload_count: int
+    layout: MaskedLayout, segment: Segment, vectors: Mapping[Part, NDArray[np.float64]], payload_count: int
 ) -> RowValues:
     """Return the nonzero rows of a table. One that is sent in every n-th round counts n times."""
     indices, matrices = [np.zeros(0, np.intp)], [np.zeros((0, segment.row_width))]
     for part, vector in vectors.items():
-        assert part.rows is not None
         threshold = 0 if part.bits is None else _ROW_THRESHOLD * math.sqrt(ROUNDING_VARIANCE * payload_count)
         matrix = vector.reshape(-1, segment.row_width)
         is_kept = (np.abs(matrix) > threshold).any(axis=1)
-        indices.append(part.rows.list_indices()[is_kept])
-        matrices.append(matrix[is_kept] * (part.unit * part.rows.period))
-    return RowValues(np.concatenate(indices), np.concatenate(matrices).astype(np.float32))
+        indices.append(layout.list_rows(part)[is_kept])
+        matrices.append(matrix[is_kept] * (part.unit * (part.turn.period if part.turn else 1)))
+    order = np.argsort(all_indices := np.concatenate(indices))
+    return RowValues(all_indices[order], np.concatenate(matrices)[order].astype(np.float32))

@@ -19,9 +19,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.codec.layout import BLOCK_SIZE, UploadLayout, count_blocks
+from fallowmere.codec.row_indices import Indices
 from fallowmere.masking.counters import list_counter_buckets
 from fallowmere.masking.field import MAX_LENGTH
-from fallowmere.masking.rows import RowRange
+from fallowmere.masking.rows import INDEX_TYPE, Turn
 from fallowmere.masking.shares import MAX_WORD_BITS, MIN_WORD_BITS, ShareFormat
 
 SKETCH_SIZE = 64
@@ -39,7 +40,7 @@ class Part(msgspec.Struct, frozen=True, array_like=True):
         norm_limit: A bank scales a longer vector down to this norm.
         unit: The value of the integer 1.
         bits: The size of a word if the part is rotated, and otherwise None.
-        rows: The rows that it has, if the segment is a table.
+        turn: Its rows, if it is a table's rotating part.
     """
 
     name: str
@@ -48,7 +49,7 @@ class Part(msgspec.Struct, frozen=True, array_like=True):
     norm_limit: float
     unit: float
     bits: int | None
-    rows: RowRange | None = None
+    turn: Turn | None = None
 
     def __post_init__(self) -> None:
         has_valid_bits = self.bits is None or MIN_WORD_BITS <= self.bits <= MAX_WORD_BITS
@@ -70,10 +71,15 @@ class Part(msgspec.Struct, frozen=True, array_like=True):
 
 
 class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
-    """The parts of the uploads for `source`. While a segment is calibrating, there are only the counters."""
+    """The parts of the uploads for `source`. While a segment is calibrating, there are only the counters.
+
+    Attributes:
+        frequent_rows: For each segment, the table rows that are sent in every round, as `INDEX_TYPE`.
+    """
 
     source: UploadLayout
     parts: tuple[Part, ...]
+    frequent_rows: tuple[bytes, ...] = ()
 
     def __post_init__(self) -> None:
         if self.checked_count > MAX_LENGTH:
@@ -86,6 +92,12 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
     def is_calibrating(self) -> bool:
         """Whether the round only measures norms."""
         return any(segment.is_calibrating for segment in self.source.segments)
+
+    def list_rows(self, part: Part) -> Indices:
+        """Return the ascending rows of `part`, which belongs to a table."""
+        encoded = self.frequent_rows[part.segment_index]
+        frequent_indices = np.frombuffer(encoded, INDEX_TYPE).astype(np.intp)
+        return frequent_indices if part.turn is None else part.turn.list_indices(frequent_indices)
 
     @cached_property
     def rotated_parts(self) -> list[tuple[Part, slice, int]]:

@@ -6,16 +6,18 @@ its round is skipped.
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
 import msgspec
 
-from fallowmere.codec.layout import BLOCK_SIZE, Segment, UploadLayout, count_blocks
+from fallowmere.codec.kernels import Floats
+from fallowmere.codec.layout import BLOCK_SIZE, UNCOMPRESSED_BITS, Segment, UploadLayout, count_blocks
+from fallowmere.codec.row_indices import Indices
 from fallowmere.errors import InputError
 from fallowmere.masking.checks import MAX_JOINT_NORM, MIN_RANGE_DEVIATIONS
 from fallowmere.masking.fixed_point import ROUNDING_VARIANCE
 from fallowmere.masking.layout import MaskedLayout, Part
-from fallowmere.masking.rows import RowRange
+from fallowmere.masking.rows import INDEX_TYPE, Turn, choose_frequent_rows
 from fallowmere.masking.shares import MAX_WORD_BITS, MIN_WORD_BITS
 
 NormEstimates = Mapping[str, float]
@@ -38,16 +40,17 @@ class PlanSettings(msgspec.Struct, frozen=True, kw_only=True):
         contributor_count: The expected number of payloads in a sum.
         max_precision_bits: A sum has the relative error that the plain codec gives one upload at a segment's
             bits, or at these if they are fewer.
-        table_precision_bits: The same for tables.
+        table_precision_bits: The same for tables. A few rows have most of a table's norm, so the others need
+            more bits.
         frequent_row_factor, rotating_row_factor: A table's rows in every round and in rotation, as multiples
             of its `row_capacity`.
     """
 
     contributor_count: int
     max_precision_bits: int = 4
-    table_precision_bits: int = 4
-    frequent_row_factor: float = 8 / 3
-    rotating_row_factor: float = 8
+    table_precision_bits: int = 9
+    frequent_row_factor: float = 4 / 3
+    rotating_row_factor: float = 4
 
 
 def plan_layout(
@@ -55,19 +58,25 @@ def plan_layout(
     round_number: int,
     settings: PlanSettings,
     estimates: NormEstimates,
-    used_row_counts: Mapping[str, int],
+    row_scores: Mapping[str, Floats],
 ) -> MaskedLayout:
-    """Return the masked form of `source`. `used_row_counts` has the tables whose last rows are never used."""
+    """Return the masked form of `source`. `row_scores` has the `update_row_scores` of each table."""
     for segment in source.segments:
         if segment.histogram_shape is not None:
             raise InputError(f"segment {segment.name!r} holds histograms, whose mass limit cannot be masked")
     if any(segment.is_calibrating for segment in source.segments):
         return MaskedLayout(source, ())
-    drafts = [
-        draft
-        for index, segment in enumerate(source.segments)
-        for draft in _split_segment(index, segment, round_number, settings, used_row_counts)
-    ]
+    drafts, frequent_rows = [], [b""] * len(source.segments)
+    for index, segment in enumerate(source.segments):
+        if segment.table_width is not None:
+            scores = row_scores[segment.name][: segment.row_count]
+            frequent, table_drafts = _split_table(index, segment, round_number, settings, scores)
+            frequent_rows[index] = frequent.astype(INDEX_TYPE).tobytes()
+            drafts += table_drafts
+        elif segment.size:
+            drafts.append(
+                Part(segment.name, index, segment.size, segment.norm_limit, segment.norm_limit, None)
+            )
     # Rounding adds up to the root of a part's size to its norm. The counters are one more group.
     group_count = 1 + sum(draft.size <= MAX_EXACT_SIZE for draft in drafts)
     exact_limit = MAX_JOINT_NORM / math.sqrt(group_count) - math.sqrt(MAX_EXACT_SIZE) - 1
@@ -77,7 +86,7 @@ def plan_layout(
         else _choose_words(draft, source.segments[draft.segment_index], settings, estimates.get(draft.name))
         for draft in drafts
     )
-    return MaskedLayout(source, tuple(parts))
+    return MaskedLayout(source, tuple(parts), tuple(frequent_rows))
 
 
 def update_estimates(estimates: NormEstimates, mean_norms: Mapping[str, float | None]) -> dict[str, float]:
@@ -91,31 +100,26 @@ def update_estimates(estimates: NormEstimates, mean_norms: Mapping[str, float | 
     return updated
 
 
-def _split_segment(
-    index: int,
-    segment: Segment,
-    round_number: int,
-    settings: PlanSettings,
-    used_row_counts: Mapping[str, int],
-) -> Iterator[Part]:
-    """Yield the nonempty parts of `segment`, without their unit and bits."""
-    limit = segment.norm_limit
-    if segment.table_width is None or segment.row_capacity is None:
-        if segment.size:
-            yield Part(segment.name, index, segment.size, limit, limit, None)
-        return
-    row_count = min(used_row_counts.get(segment.name, segment.row_count), segment.row_count)
-    frequent_count = min(math.ceil(settings.frequent_row_factor * segment.row_capacity), row_count)
-    rotating_count = math.ceil(settings.rotating_row_factor * segment.row_capacity)
-    rotating = RowRange.create_rotating(frequent_count, row_count, rotating_count, round_number)
+def _split_table(
+    index: int, segment: Segment, round_number: int, settings: PlanSettings, scores: Floats
+) -> tuple[Indices, list[Part]]:
+    """Return the frequent rows of the table `segment`, and its nonempty parts without their unit and bits."""
+    assert segment.row_capacity is not None
+    frequent = choose_frequent_rows(scores, math.ceil(settings.frequent_row_factor * segment.row_capacity))
+    turn = Turn.create_for_round(
+        round_number, len(scores), math.ceil(settings.rotating_row_factor * segment.row_capacity)
+    )
     # One turn has 1 / period of the energy of all turns.
-    rotating_limit = _ROTATING_LIMIT_SHARE * limit / math.sqrt(rotating.period)
-    for kind, rows, part_limit in (
-        ("frequent", RowRange(0, frequent_count), limit),
-        ("rotating", rotating, rotating_limit),
-    ):
-        if size := rows.row_count * segment.table_width:
-            yield Part(f"{segment.name} ({kind})", index, size, part_limit, part_limit, None, rows)
+    rotating_limit = _ROTATING_LIMIT_SHARE * segment.norm_limit / math.sqrt(turn.period)
+    kinds = (
+        ("frequent", len(frequent), segment.norm_limit, None),
+        ("rotating", len(turn.list_indices(frequent)), rotating_limit, turn),
+    )
+    return frequent, [
+        Part(f"{segment.name} ({kind})", index, row_count * segment.row_width, limit, limit, None, part_turn)
+        for kind, row_count, limit, part_turn in kinds
+        if row_count
+    ]
 
 
 def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimate: float | None) -> Part:
@@ -123,13 +127,20 @@ def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimat
     count = settings.contributor_count
     limit_deviation = draft.norm_limit / math.sqrt(BLOCK_SIZE * count_blocks(draft.size))
     deviations = _WORST_CASE_DEVIATIONS * count
+    if segment.bits == UNCOMPRESSED_BITS:
+        # A statistic, such as a Hessian, is summed once or twice. It must fit, and needs all the precision.
+        word_range = max(deviations, MIN_RANGE_DEVIATIONS) * limit_deviation
+        return msgspec.structs.replace(draft, unit=word_range / 2 ** (MAX_WORD_BITS - 1), bits=MAX_WORD_BITS)
     if estimate is None:
         # The precision must suffice for the smallest likely sum: that of independent banks with usual norms.
         estimate = _USUAL_LIMIT_SHARE / math.sqrt(count)
     else:
-        deviations = min(deviations, _EXPECTED_DEVIATIONS * estimate * count)
+        # Turns of rotating rows differ tenfold in norm, so their words hold independent banks at the limit.
+        is_rotating = draft.turn is not None
+        expected_norm = max(estimate, 1 / math.sqrt(count)) if is_rotating else estimate
+        deviations = min(deviations, _EXPECTED_DEVIATIONS * expected_norm * count)
     word_range = max(deviations, MIN_RANGE_DEVIATIONS) * limit_deviation
-    max_bits = settings.max_precision_bits if draft.rows is None else settings.table_precision_bits
+    max_bits = settings.max_precision_bits if segment.table_width is None else settings.table_precision_bits
     # The relative variance of the plain codec is about 3 / 4**bits.
     error = math.sqrt(3) / 2 ** min(segment.bits, max_bits) * estimate * count * limit_deviation
     required_unit = error / math.sqrt(ROUNDING_VARIANCE * count)

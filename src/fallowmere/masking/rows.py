@@ -1,7 +1,7 @@
 """The table rows that every bank sends in a round. A bank's own indices would reveal its categories.
 
-A vocabulary lists the most widely held values first. A table's first rows are therefore sent in every round,
-and the others in rotation, which also leaves a rare value in few of the sums (journal/masking.md).
+The rows with the largest values in earlier sums are sent in every round, and the others in rotation, which
+also leaves a rare value in few of the sums (journal/masking.md).
 """
 
 import math
@@ -11,35 +11,52 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fallowmere.codec.kernels import Floats
+from fallowmere.codec.row_indices import Indices
+from fallowmere.codec.sparse import compute_row_norms
 from fallowmere.row_values import RowValues
 
+INDEX_TYPE = "<u4"
 
-class RowRange(msgspec.Struct, frozen=True, array_like=True):
-    """The rows `range(start, stop, period)` of a table."""
+
+class Turn(msgspec.Struct, frozen=True, array_like=True):
+    """The rows `range(start, stop, period)` of a table, without its frequent ones."""
 
     start: int
     stop: int
-    period: int = 1
-
-    @property
-    def row_count(self) -> int:
-        """The number of rows."""
-        return len(range(self.start, self.stop, self.period))
+    period: int
 
     @classmethod
-    def create_rotating(cls, start: int, stop: int, max_row_count: int, round_number: int) -> Self:
-        """Return the turn of `round_number` among the rows from `start` to `stop`."""
-        period = max(math.ceil((stop - start) / max_row_count), 1)
-        return cls(start + round_number % period, stop, period)
+    def create_for_round(cls, round_number: int, row_count: int, max_turn_size: int) -> Self:
+        """Return the turn of `round_number` among the first `row_count` rows."""
+        period = max(math.ceil(row_count / max_turn_size), 1)
+        return cls(round_number % period, row_count, period)
 
-    def list_indices(self) -> NDArray[np.intp]:
+    def list_indices(self, frequent_indices: Indices) -> Indices:
         """Return the ascending rows."""
-        return np.arange(self.start, self.stop, self.period)
+        indices = np.arange(self.start, self.stop, self.period)
+        return indices[~np.isin(indices, frequent_indices)]
 
-    def select_rows(self, rows: RowValues) -> NDArray[np.float32]:
-        """Return these rows of a sparse table as a matrix, with zeros for absent rows."""
-        positions, remainders = np.divmod(rows.indices - self.start, self.period)
-        is_selected = (remainders == 0) & (positions >= 0) & (rows.indices < self.stop)
-        matrix = np.zeros((self.row_count, rows.width), np.float32)
-        matrix[positions[is_selected]] = rows.values[is_selected]
-        return matrix
+
+def choose_frequent_rows(scores: Floats, count: int) -> Indices:
+    """Return the ascending indices of the `count` highest `scores`.
+
+    Earlier rows win ties, because a vocabulary lists the most widely held values first.
+    """
+    return np.sort(np.argsort(-scores, kind="stable")[:count])
+
+
+def update_row_scores(scores: Floats, total: RowValues) -> Floats:
+    """Return `scores`, which begin as a zero for each row in use, plus the norm of each row in `total`."""
+    updated = scores.copy()
+    updated[total.indices] += compute_row_norms(total.values).astype(np.float32)
+    return updated
+
+
+def select_rows(rows: RowValues, indices: Indices) -> NDArray[np.float32]:
+    """Return the ascending, nonempty `indices` of a sparse table as a matrix, with zeros for absent rows."""
+    positions = np.searchsorted(indices, rows.indices).clip(max=len(indices) - 1)
+    is_selected = indices[positions] == rows.indices
+    matrix = np.zeros((len(indices), rows.width), np.float32)
+    matrix[positions[is_selected]] = rows.values[is_selected]
+    return matrix
