@@ -161,8 +161,9 @@ def add_hello_route(app: web.Application, role: Role, name: str, job: str) -> No
 
 
 def _bind_socket(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
+        # A name with addresses of both families gets IPv4, the lower number.
+        family = min(address[0] for address in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
         listening_socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
     except OSError as error:
         raise FallowmereError(f"cannot listen on host {host}, port {port}: {error}") from error
