@@ -61,6 +61,12 @@ def test_only_a_server_with_a_privileged_port_has_a_capability(tmp_path):
         assert service["AmbientCapabilities"] == service["CapabilityBoundingSet"] == expected
 
 
+@pytest.mark.parametrize("name", ["coordinator-0", "aggregator-0", "bank-a"])
+def test_sighup_is_restarted(tmp_path, name):
+    provision(create_run(), tmp_path)
+    assert "SIGHUP" in read_service(tmp_path, name)["RestartForceExitStatus"].split()
+
+
 def test_port_in_use_is_restarted(tmp_path):
     with socket.create_server((HOST, 0)) as other_server:
         aggregator = AggregatorConfig(name="leaf", host=HOST, port=other_server.getsockname()[1])

@@ -24,6 +24,8 @@ CacheDirectory=fallowmere
 Environment=HOME=%C/fallowmere
 Restart=on-failure
 RestartSec=5
+# `on-failure` counts this signal as a clean exit.
+RestartForceExitStatus=SIGHUP
 # Invalid configuration or data, which a restart does not correct.
 RestartPreventExitStatus={input_error_exit_code}
 KillMode=mixed
