@@ -21,6 +21,15 @@ is dropped without one.
 majority, and all wait with that cause until the operator moves one away. One of 600 schedules did this, because the script took
 a restored round for a new one. It now waits for that leader.
 
+A later analysis of that schedule found no safe rule. Three disks had the forced generation, and two of them its first claim. The third
+counts as compatible with both histories, so each has only two opponents. Two rules were considered, and neither was built:
+
+- *A majority that stores an override decides.* Before the claim is visible, a quorum may continue the other history, and commit rounds. If two
+  disks then roll back to the override, the rule would archive those acknowledged rounds without an operator.
+- *A stored override counts as a led generation.* An override that reached only one disk would then block a start that succeeds today.
+
+The first rule needs a second change: no seed from a disk without the override while a majority may have it.
+
 **Cost.** One more etcd key and larger reports; no format version changes. Mirrors of 9d71605 have no ancestry, and are
 compared by their rounds alone. An archive keeps its blobs until the operator deletes it.
 
