@@ -60,6 +60,11 @@ under late dense layers gave 0.431. A significant difference on old rows is ther
 which makes the weights follow the mean difference. I chose that value from these curves, seeds 0 and 1 included, so IEEE-CIS is no
 independent test of it. The plain mean of all checkpoints gave 0.459 there, but is the second row of the table above.
 
+**That did not fix IEEE-CIS.** With the third revision of the method and this temperature, seeds 0, 1 and 100 deliver 0.431, 0.436 and 0.463;
+the best checkpoints that I scored on the first two had 0.458 and 0.440. bf1bf5d delivered 0.432 and 0.439. A likely cause is that a card's frauds
+come in bursts of similar rows, of which some are held out. `tests/stages/test_known_issues.py` has such bursts: the run ends 24% below its fifth
+round, against 3% without them.
+
 ## The parent
 
 The proposal must beat the parent by 1.64 standard errors, whole or half. I first took the larger of the standard errors within and between
@@ -68,6 +73,13 @@ a parent of two steps. The target is these banks' rows, so only the variance wit
 
 Four banks cannot see what the other eighteen lose, so the proposal's share is at most their share of the parent's banks. Blends lose less than in
 proportion: a quarter of a model that was 12-13% worse cost 0.3-1.0%.
+
+Conversely, a parent that four of eight banks had trained was often kept against a run with all eight, whose AP was 14% higher: the gain was
+positive but within the margin. The margin therefore falls with the ratio of the banks.
+
+On growing tables (25, 50, 75 and 100% of the rows of 8 banks, seeds 100 to 102), three warm starts raised AP from 0.091, 0.137 and 0.165 to
+0.108, 0.172 and 0.181. Cold starts on all rows gave 0.118, 0.191 and 0.192. The margin is not the cause: without it they ended at 0.108,
+0.170 and 0.180, and also without the doubled prior on fitted rows at 0.109, 0.182 and 0.179.
 
 Three things made "the parent" differ from the model that had been delivered:
 
@@ -88,7 +100,12 @@ and the change is multiplied by `1 - exp(-gain)`, so that it grows from 0. That 
 
 ## Cost
 
-COST
+On `real-typical-100-30` with the `full` model, the four rounds took 0.59, 0.24, 0.13 and 0.12 s of CPU for each bank, against 0.17 s for a
+training round. Their views had 2.2, 0.8, 0.4 and 0.03 MB, and their uploads 88 bytes, 40 bytes and twice 16 kB. A checkpoint adds 0.3 to 0.4 MB
+to one delta, because its tables are rounded and sparse. AP went from 0.2164 for the last model to 0.2194; the checkpoint at 70% had 0.2190.
+
+An evaluation round is several times as long as a training round, and happens once. The cutoff would have dropped the largest banks, so without
+spare banks such a round waits for all.
 
 ## Not done
 
