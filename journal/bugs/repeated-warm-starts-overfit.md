@@ -33,3 +33,47 @@ below the cold start. Partly new rows can count as fitted: six fitted banks amon
 than 12 banks were not measured.
 
 **Test.** `tests/serving/test_repeated_warm_starts.py`. Without the fix, the bound on `effects` fails; the AP check alone can pass.
+
+## The remaining drift
+
+Chains of four warm starts from encrypted exports, on eight banks, still lost 0.7% to 10% (six consortia, seeds 102 to 112). The loss grew with every run.
+
+| Change, by itself unless stated | After three warm starts: `disputed-109`, `irregular-110`, `typical-112` |
+| --- | --- |
+| None | -2.3%, -8.6%, -4.4% |
+| Frozen source weights, and the offsets' prior of a cold start | -2.1%, not run, -3.4% |
+| Frozen source weights, and a doubled prior on the tables | -2.9%, -6.5%, -3.5% |
+| The same without the doubled dense prior | -17.8%, -11.3%, -2.0% |
+| The same, and the first step halves the dense matrices | -6.6%, -5.9%, -73%; `irregular` had -74% after two |
+
+So the cause is the dense layers, although the source weights' norm tripled and the effects' doubled. Their prior alone does not regularize enough.
+A cold start also depends on stopping early, and every warm start trains on. Fitted rows hold nothing more to gain. The evaluation stage now keeps
+the parent, and five such chains ended exactly where they began.
+
+## A warm start with more banks ended below a cold start
+
+The parent had four of eight banks. The columns are `typical-112`, `typical-102`, `disputed-109`, `irregular-110` and `clean-111`. Except for the
+first two lines and the last, every positive gain was accepted.
+
+| Start | AP |
+| --- | --- |
+| Cold | 0.229, 0.191, 0.172, 0.199, 0.166 |
+| Warm, under the first acceptance rule | 0.187, 0.152, 0.161, 0.196, 0.138 |
+| Warm | 0.214, 0.178, 0.161, 0.196, 0.154 |
+| Without the doubled prior, as in the next four lines | 0.214, 0.178, 0.159, 0.205, 0.157 |
+| New tables | 0.209, 0.180, 0.159, 0.206, 0.156 |
+| New source weights, offsets and noise model | 0.213, 0.178, 0.164, 0.204, 0.156 |
+| Half of the parent's encoder and head, plus 0.7 of the random ones | 0.217, 0.186, 0.164, 0.206, 0.157 |
+| The random encoder and head | 0.232, 0.193, 0.171, 0.209, 0.161 |
+| **The same as a restart in the first step** | 0.233, 0.193, 0.171, 0.208, 0.161 |
+
+The first step restarts if its cohort has 1.25 times the parent's banks. That costs one round. Only a factor of 2 was measured.
+
+**Tried and not adopted: restart whenever the rows were fitted** (commit 3c1dc19). With new source weights too, tables that grew in four
+steps reached 0.184 instead of 0.172, against 0.191 cold (one seed). But on unchanged tables, one of five chains accepted a new model with 4.6% less AP, and
+3.4% less if the tables restarted too. The held-out noisy labels cannot rank two equally trained models by AP. A run would have to know that its tables changed.
+
+**Open.** Growing tables, as above. Also, `row_overlap` is less reliable for a parent that is an average of checkpoints, which is too small on any
+rows. The slope ratio was 1.1 to 2.3 on fitted banks and -0.2 to 1.6 on new ones, so 0.5 is now subtracted. The new banks of
+`test_first_step_distinguishes_fitted_from_new_rows` still count as fitted, and that case is expected to fail. On new banks, an overlap of 1 instead of 0
+cost 0% to 8% of AP.

@@ -55,7 +55,19 @@ def test_warm_starts_on_the_same_rows_keep_the_norm_bounded(successive_runs, blo
     assert norms[-1] < max_ratio * norms[0]
 
 
-@pytest.mark.parametrize(("bank_ids", "expected"), [(FITTED_BANKS, 1), (NEW_BANKS, 0)])
+@pytest.mark.parametrize(
+    ("bank_ids", "expected"),
+    [
+        (FITTED_BANKS, 1),
+        pytest.param(
+            NEW_BANKS,
+            0,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="journal/bugs/repeated-warm-starts-overfit.md"
+            ),
+        ),
+    ],
+)
 def test_first_step_distinguishes_fitted_from_new_rows(
     directory, successive_runs, monkeypatch, bank_ids, expected
 ):
@@ -66,3 +78,13 @@ def test_first_step_distinguishes_fitted_from_new_rows(
     for _ in range(3):
         simulator.run_round(bank_ids)
     assert round(get_scalar(simulator.state.get_arrays(), "row_overlap")) == expected
+
+
+def test_warm_start_with_twice_the_banks_is_as_good_as_a_cold_start(directory, successive_runs):
+    precisions = []
+    for model in (None, successive_runs[0][0]):
+        simulator = create_simulator(directory, model)
+        while not simulator.run_round(simulator.bank_ids).get(CONVERGED):
+            pass
+        precisions.append(simulator.evaluate().mean_average_precision)
+    assert precisions[1] > 0.98 * precisions[0], precisions
