@@ -8,7 +8,7 @@ from fallowmere.bilevel.default.tables import create_table_upload
 from fallowmere.codec.layout import Segment
 from fallowmere.codec.sparse import sample_rows
 
-TABLE, MAX_NORM = Table(4, 192, 1000, 600.0, 15.0), 20.0
+TABLE, MAX_NORM = Table(4, 192, 1000, 600.0, 15.0, max_curvature=1e6), 20.0
 
 
 def create_upload(row_count, scale):

@@ -43,13 +43,15 @@ def compute_initial_decay(warm_rounds: int, round_count: int) -> float:
 def create_table_upload(
     table: Table, indices: NDArray[np.intp], gradients: Matrix, curvatures: Vector, max_norm: float = math.inf
 ) -> RowValues:
-    """Return each row's gradient and curvature. Frequent rows are scaled down, and all rows to `max_norm`.
+    """Return each row's gradient and curvature. With a `max_curvature`, they are also scaled to `max_norm`.
 
     An embedding's curvature grows with the weights that read it, which would weaken its fixed prior without
     limit. A common factor keeps the prior's share, and changes no row's Newton target.
     """
     scales = 1 / np.maximum(curvatures / table.max_curvature, 1)
     values = np.column_stack([gradients, curvatures]) * scales[:, None]
+    if table.max_curvature == math.inf:
+        return RowValues(indices, values)
     norm = _estimate_sampled_norm(np.linalg.norm(values, axis=1), table.upload_rows)
     return RowValues(indices, values * np.float32(max_norm / norm) if norm > max_norm else values)
 
