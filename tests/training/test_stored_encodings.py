@@ -263,3 +263,17 @@ def test_values_beyond_the_capacity_for_aliases_keep_their_rows(tmp_path, monkey
     model = train_banks(tmp_path, *tables, round_count=1, warm_start=path).get_model()
     expected, scores = (score_rows(tmp_path, item, None, merchant=merchants) for item in (exported, model))
     np.testing.assert_allclose(scores, expected, rtol=1e-4)
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_warm_start_keeps_a_value_whose_banks_miss_round_one(tmp_path, is_encrypted):
+    tables = [create_rows(merchant=["shop", "rare" if index else "other"]) for index in range(3)]
+    first = train_banks(tmp_path / "first", *tables)
+    exported = read_model_blob(first.server.export_model(first.state)) if is_encrypted else first.get_model()
+    path = str(export_model(exported, None, tmp_path / "export")[0])
+    simulator = train_banks(tmp_path, *tables, round_count=0, warm_start=path)
+    simulator.run_round(simulator.bank_ids[:2])
+    expected, scores = (
+        score_rows(tmp_path, item.get_model(), None, merchant=["shop", "rare"]) for item in (first, simulator)
+    )
+    np.testing.assert_allclose(scores, expected, rtol=1e-4)

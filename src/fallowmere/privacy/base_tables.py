@@ -87,6 +87,13 @@ def find_exported_hashes(
     return np.isin(category_hashes, vocabulary.values) | np.isin(category_hashes, base.get(_HASHES, []))
 
 
+def list_parent_hashes(vocabulary: Vocabulary, token_capacity: int) -> Words:
+    """Return the most widely held values of the plain export that `vocabulary` is about to replace."""
+    if len(vocabulary.values) or _HASHES not in vocabulary.base:
+        return vocabulary.values[:0]
+    return vocabulary.base[_HASHES][: token_capacity // 2]
+
+
 def has_hashed_base(vocabulary: Vocabulary) -> bool:
     """Return whether `vocabulary` has the base tables of an export in which every hash has a row."""
     return bool(vocabulary.base) and _HASHES not in vocabulary.base

@@ -25,6 +25,7 @@ MIN_HOLDER_COUNT = 3
 SMALL_CENSUS_SIZE = 7
 
 TOKEN_SEGMENT, FINGERPRINT_SEGMENT = "category_census", "key_census"
+PARENT_SEGMENT = "parent_census"
 # A bound on a token's size in a payload: its index and a 16-bit value.
 _TOKEN_BYTES = 6
 
@@ -34,12 +35,22 @@ def choose_token_capacity(budget_bytes: int) -> int:
     return min(max(budget_bytes // 3 // _TOKEN_BYTES, 1), MAX_TOKENS_PER_BANK)
 
 
-def declare_census(token_capacity: int) -> dict[str, SparseRows]:
-    """Return the segments that `create_census` fills."""
-    capacities = {TOKEN_SEGMENT: token_capacity, FINGERPRINT_SEGMENT: 1}
+def declare_census(token_capacity: int, parent_count: int = 0) -> dict[str, SparseRows]:
+    """Return the segments that `create_census` and, with a `parent_count`, `create_parent_census` fill."""
+    capacities = {TOKEN_SEGMENT: token_capacity, FINGERPRINT_SEGMENT: 1, PARENT_SEGMENT: parent_count}
     return {
-        name: SparseRows(2**32, 1, count, norm_limit=1.01 * count**0.5) for name, count in capacities.items()
+        name: SparseRows(2**32, 1, count, norm_limit=1.01 * count**0.5)
+        for name, count in capacities.items()
+        if count
     }
+
+
+def create_parent_census(parent_hashes: Words, vocabulary: Vocabulary, key: CategoryKey | None) -> RowValues:
+    """Return the tokens of a plain export's vocabulary, which no server can compute.
+
+    Every bank lists them, so a value keeps its row although the banks that have it miss this round.
+    """
+    return _create_indicators(np.unique(encrypt_hashes(parent_hashes, vocabulary, key)))
 
 
 def create_census(
@@ -85,12 +96,13 @@ def extend_vocabulary(
     The first census also fixes the key's fingerprint: `expected_fingerprint` if most banks sent it, or any
     that all banks sent. Otherwise it changes nothing.
     """
-    census, fingerprints = sums[TOKEN_SEGMENT], sums[FINGERPRINT_SEGMENT]
-    holder_counts = np.rint(census.values.ravel())
-    is_shared = holder_counts >= (2 if bank_count < SMALL_CENSUS_SIZE else MIN_HOLDER_COUNT)
-    tokens = census.indices[is_shared].astype(np.uint32)
-    tokens = tokens[np.lexsort((tokens, -holder_counts[is_shared]))]
-    tokens = np.concatenate([vocabulary.values, tokens[~np.isin(tokens, vocabulary.values)]])
+    tokens, fingerprints = vocabulary.values, sums[FINGERPRINT_SEGMENT]
+    for census in (sums[name] for name in (TOKEN_SEGMENT, PARENT_SEGMENT) if name in sums):
+        holder_counts = np.rint(census.values.ravel())
+        is_shared = holder_counts >= (2 if bank_count < SMALL_CENSUS_SIZE else MIN_HOLDER_COUNT)
+        shared = census.indices[is_shared].astype(np.uint32)
+        shared = shared[np.lexsort((shared, -holder_counts[is_shared]))]
+        tokens = np.concatenate([tokens, shared[~np.isin(shared, tokens)]])
     fingerprint = vocabulary.key_fingerprint
     if fingerprint is None and len(fingerprints.indices):
         expected_count = np.rint(

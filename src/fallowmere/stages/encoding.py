@@ -26,12 +26,15 @@ from fallowmere.data.scaling import (
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
+from fallowmere.privacy.base_tables import list_parent_hashes
 from fallowmere.privacy.census import (
     CENSUS_ROW_COUNT,
     FINGERPRINT_SEGMENT,
+    PARENT_SEGMENT,
     choose_token_capacity,
     create_census,
     create_empty_census,
+    create_parent_census,
     declare_census,
     extend_vocabulary,
 )
@@ -76,7 +79,8 @@ class EncodingServer:
 
     def create_segments(self, state: RunState) -> tuple[Segment, ...]:
         """Return the segments of the histograms and of the census."""
-        declarations = declare_census(self.stage.token_capacity)
+        parent_hashes = list_parent_hashes(_get_vocabulary(state.scaling), self.stage.token_capacity)
+        declarations = declare_census(self.stage.token_capacity, len(parent_hashes))
         if _has_earlier_spellings(self.stage, state.scaling):
             declarations |= declare_aliases(self.stage.token_capacity)
         census = (
@@ -133,7 +137,11 @@ class EncodingBank:
                 "that, run `fallowmere provision`, copy category.key to each bank, and start a new run."
             )
         else:
-            upload |= create_census(category_hashes, _get_vocabulary(scaling), key, self.stage.token_capacity)
+            vocabulary, capacity = _get_vocabulary(scaling), self.stage.token_capacity
+            upload |= create_census(category_hashes, vocabulary, key, capacity)
+            upload[PARENT_SEGMENT] = create_parent_census(
+                list_parent_hashes(vocabulary, capacity), vocabulary, key
+            )
         if self.stage.needs_histograms:
             spelling = (
                 Scaling.from_arrays(scaling).spelling if _has_numeric_part(scaling) else Spelling.CURRENT
