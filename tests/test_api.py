@@ -14,7 +14,7 @@ def test_paths_and_numpy_scalars_are_converted():
             warm_start=Path("model"), seed=np.int64(3), options={"momentum": np.float32(0.5)}
         ),
         rounds=api.RoundSettings(count=np.int32(4)),
-        budget=api.BudgetSettings(window_seconds=np.float64(2)),
+        budget=api.BudgetSettings(window_seconds=np.longdouble(2)),
     )
     values = (
         settings.training.warm_start,
@@ -52,6 +52,8 @@ def test_data_is_generated_with_a_text_path_and_numpy_counts(tmp_path):
         (lambda: api.simulate("data", "run", api.TrainingSettings()), "settings"),
         (lambda: api.simulate("data", "run", faults="schedule.json"), "faults"),
         (lambda: api.generate_data("data", api.GeneratorSettings(), 0), "worker_count"),
+        (lambda: api.audit_run(b"run"), "run_directory"),
+        (lambda: api.TrainingSettings(warm_start="\udcff"), "warm_start"),
         (lambda: api.audit_run("absent"), "not a run directory"),
         (lambda: api.load_schedule("absent.json"), "cannot read"),
     ],

@@ -113,4 +113,6 @@ def simulate(
 
 
 def _convert_path(value: object, name: str) -> Path:
-    return Path(convert_argument(value, str, name))
+    if not isinstance(value, str | os.PathLike):
+        raise InputError(f"invalid {name}: expected a path, got {type(value).__name__}")
+    return Path(value)

@@ -16,10 +16,10 @@ T = TypeVar("T")
 def convert_argument(value: object, expected_type: type[T], name: str) -> T:
     """Return the argument `name` as an `expected_type`. Paths and NumPy scalars are converted."""
     try:
-        builtins = msgspec.to_builtins(value, enc_hook=_convert_scalar)
+        builtins = msgspec.to_builtins(value, builtin_types=(bytes,), enc_hook=_convert_scalar)
         check_value(builtins, inspect.type_info(expected_type), name)
         return msgspec.convert(builtins, expected_type)
-    except (TypeError, msgspec.ValidationError) as error:
+    except (TypeError, UnicodeError, msgspec.ValidationError) as error:
         raise SettingError(f"invalid {name}: {str(error).replace('`$', '`' + name)}") from error
 
 
@@ -52,6 +52,7 @@ def _convert_scalar(value: Any) -> object:
     if isinstance(value, os.PathLike):
         return os.fspath(value)
     # Importing NumPy here would slow down every command's start.
+    # The item of a long double is itself.
     if getattr(value, "ndim", None) == 0:
-        return value.item()
+        return float(value) if type(item := value.item()) is type(value) else item
     raise TypeError(f"a value of type {type(value).__name__} is not supported")
