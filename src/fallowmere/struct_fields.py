@@ -17,6 +17,7 @@ def convert_argument(value: object, expected_type: type[T], name: str) -> T:
     """Return the argument `name` as an `expected_type`. Paths and NumPy scalars are converted."""
     try:
         builtins = msgspec.to_builtins(value, builtin_types=(bytes,), enc_hook=_convert_scalar)
+        msgspec.json.encode(builtins)  # Text with a lone surrogate could not be stored.
         check_value(builtins, inspect.type_info(expected_type), name)
         return msgspec.convert(builtins, expected_type)
     except (TypeError, UnicodeError, msgspec.ValidationError) as error:
