@@ -31,6 +31,9 @@ head. "Low half" is predicted over actual frauds among the rows below the median
 The floor cannot change AP, because it is monotonic. On equal models, the rate's prior deviation alone gave rate errors of 0.322 (0.7), 0.277 (0.4),
 0.266 (0.25) and 0.299 (no update). The prior is now a mixture of 0.3 and 1.2, so that many trusted frauds still overrule it.
 
+On six consortia that I had not tuned on (seeds 0 to 2: `wide`, `misconfigured`, `drifting` and three `typical`, one with a global head), mean AP went
+from 0.108 to 0.107, and no consortium changed by more than 0.002. The rate error fell in all six, from 0.57 to 0.51 on average.
+
 **Rejected without a run.** A prior of nearly no false labels would make the network learn the floor, also where the errors are real. Refitting the
 private head to soft labels cannot reach the effects, and does not exist with a global head.
 

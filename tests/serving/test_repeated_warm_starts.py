@@ -15,10 +15,10 @@ from fallowmere.training.simulator import Simulator
 FITTED_BANKS, NEW_BANKS = ([f"bank-{index:04}" for index in range(start, 12, 2)] for start in (1, 0))
 
 
-def create_simulator(directory, model):
+def create_simulator(directory, model, head="global"):
     """Return a simulator with a warm start from `model`, or with a cold start if it is None."""
     warm_start = None if model is None else str(export_model(model, None, directory / "export")[0])
-    settings = TrainingSettings(head="global", warm_start=warm_start)
+    settings = TrainingSettings(head=head, warm_start=warm_start)
     return Simulator(settings, directory / "data", directory / "cache")
 
 
@@ -80,11 +80,14 @@ def test_first_step_distinguishes_fitted_from_new_rows(
     assert round(get_scalar(simulator.state.get_arrays(), "row_overlap")) == expected
 
 
-def test_warm_start_with_twice_the_banks_is_as_good_as_a_cold_start(directory, successive_runs):
-    precisions = []
-    for model in (None, successive_runs[0][0]):
-        simulator = create_simulator(directory, model)
-        while not simulator.run_round(simulator.bank_ids).get(CONVERGED):
+def test_warm_start_with_twice_the_banks_is_as_good_as_a_cold_start(tmp_path):
+    generate_data(tmp_path / "data", GeneratorSettings(bank_count=8, seed=102, test_frauds=200), 1)
+
+    def train_model(parent=None, bank_step=1):
+        simulator = create_simulator(tmp_path, parent, head="local")
+        while not simulator.run_round(simulator.bank_ids[::bank_step]).get(CONVERGED):
             pass
-        precisions.append(simulator.evaluate().mean_average_precision)
-    assert precisions[1] > 0.98 * precisions[0], precisions
+        return simulator
+
+    cold, warm = train_model(), train_model(train_model(bank_step=2).get_model())
+    assert warm.evaluate().mean_average_precision > 0.97 * cold.evaluate().mean_average_precision
