@@ -85,6 +85,7 @@ def test_false_positive_logits_are_penalized_only_for_a_preferred_source(tmp_pat
 def test_horizon_shrinks_when_most_fraud_labels_lose_their_weight(tmp_path):
     directory = write_consortium(tmp_path / "data", 0, [-6] * 3, (15_000, 3000, 1), 2, compute_shared_rates)
     simulator = run_simulator(directory, 1)
+    simulator.server.round_count = 100  # The 25 rounds then all train, also past the horizon.
     horizons = [simulator.run_round(simulator.bank_ids)["horizon"] for _ in range(25)]
     assert horizons[-1] < 0.99 * horizons[0]
 
