@@ -1,6 +1,6 @@
 # Secure aggregation: masking between two parties
 
-Not built. This entry has the design, and why it replaces an earlier proposal.
+Not built, and replaced by masking.md. This entry has the earlier design, and why that replaced a first proposal.
 
 ## Why it is still needed
 

@@ -11,7 +11,8 @@ fills its norm up to the limit, so every honest sketch has one distribution. Its
 | --- | --- |
 | Honest | 1 - 1e-9 for each part |
 | Random words | below 1e-7 for each part |
-| Dense, at 1.57 / 2 / 2.5 times the limit | about 0.5 / 0.007 / 3e-6 |
+| Dense, at 1.57 / 2 / 2.5 times the limit | up to about 0.6 / 0.02 / 0.001 |
+| The fewest words for 2 / 3 times the limit | up to about 0.13 / below 0.002 |
 | A few huge words, chosen to cancel | about 1e-5 |
 
 Exact parts: slack raises each group's squared norm to exactly its bound B. The masks define a uniform vector

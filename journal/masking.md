@@ -1,0 +1,248 @@
+# Masking: secure aggregation with the coordinators as key holders
+
+`src/fallowmere/masking/` is pure code. **No process uses it yet**, so an aggregator still reads every upload. The last section lists what
+putting it on the cluster needs. This entry replaces the design in secure-aggregation.md.
+
+## Problem
+
+An aggregator estimates a bank's fraud count within a median factor of 1.25 to 1.8 (docs/security.md). The earlier design masked each bank's own
+rows, whose indices reveal its categories, and let the leader hold the only key, so nothing kept it from unmasking two overlapping sums.
+
+## Design
+
+1. A bank rounds its update to integers, subtracts one AES-CTR mask for each seed, and signs an *envelope* with the seeds under HPKE.
+2. There is one seed for each complement of a largest minority: 1, 3 or 10 for 1, 3 or 5 replicas. Every majority has all, and no minority does.
+3. As an upload arrives, its aggregator and a majority of the replicas each send the leader an *opening*, a linear function of their share. The openings add up to a norm check.
+4. The leader replicates a *seal*: the accepted envelopes and their masked total. Once that write is acknowledged, the replicas release the sum of the masks.
+
+| key holders | verdict |
+| --- | --- |
+| The other banks, with pairwise masks | Three exchanges with each bank, which must stay online (secure-aggregation.md) |
+| The leader alone | It can unmask any subset. |
+| Four separate servers, any three | Stops when a region with two of them is lost, and needs its own protection against old disks |
+| The coordinators | Chosen. The log already has one acknowledged value for a round, and they are up whenever a round can commit. |
+
+| party | learns |
+| --- | --- |
+| All aggregators | Who uploads when, and the challenge |
+| A minority of the coordinators, even with all aggregators | One sum a round, its cohort list, a coarse histogram of the cohort's norms, and each upload's opening |
+| A majority of the coordinators (with one replica, that one) and an aggregator | Every upload |
+| The leader and all other banks of a sum | The remaining bank |
+
+Servers are trusted to follow the protocol. A leader that claims a false acknowledgement to two different followers gets two sums.
+
+## Bytes
+
+A bank has about 36.7 MB an hour for all stages. A prototype with 16-bit words for the largest possible sum took 174 kB in an ordinary round and 298 kB in one with
+second moments. The plain codec takes 40 and 85 kB.
+
+**Words hold the expected sum, not the largest.** The banks' directions are mostly independent, so their sum is 4% of 60 limits. A word covers 9 deviations of the
+sum that earlier rounds predict, and its unit gives the sum the relative error that the plain codec gives one upload. That makes 8, 9 and 10 bits for 10, 60 and 240
+banks. A sum that has grown threefold is recognized by its norm, and its round is skipped. The first update round has no estimate, and holds any sum in 13 bits.
+Before it, one round of 7 kB measures the norms with one-hot counters.
+
+**Tables are rotated too,** and have a public schedule: the 2,048 effects rows with the largest earlier sums in every round, and up to 6,144 others in turn.
+
+Each option by itself, for the `full` model, 60 banks and 35 steps. Sizes are for an ordinary round and one with moments. AP is relative to the plain codec, on the tuning
+data `typical-100-60` and `typical-101-60`, and on `real-typical-100-60`. Each figure is one run, and the runs under Results scatter by about 1%.
+
+| option | kB | AP, small banks | AP, real size | overflows |
+| --- | --- | --- | --- | --- |
+| Worst-case range, 16 bits; the first 4,096 rows and 12,288 in turn | 313 with moments | not run | | |
+| Expected range; 6 bits of precision for moments and tables | 130 / 216 | not run | | |
+| 4 bits for all, and a quarter of the limit for rotating rows (A) | 112 / 183 | -0.2%, +0.1% | -1.7% | 9 at real size |
+| A with 2 bits | 100 / 164 | -0.5%, -0.2% | | |
+| A with half the rows | 90 / 161 | -0.3%, +0.6% | | |
+| A with a wider range for rotating rows (B) | mean 158 | | -1.7% | 4 |
+| B with half the rows | mean 128 | | -1.0% | 2 |
+| B with rows ranked by earlier sums | mean 157 | | -3.3% | 0 |
+| The same with half the rows (C) | mean 127 | | -2.1% | 0 |
+| C with the plain codec's tables, to locate the loss | | | -0.1% | 0 |
+| **C with 9 bits for tables (chosen)** | **105 / 176** | | **+0.8%** | 0 |
+
+Two guesses were wrong, and small banks hid both.
+
+- *The vocabulary's order finds the heavy rows.* At real size every bank holds thousands of values, so their order is arbitrary. Heavy rows fell into the turns, whose norms then differed tenfold and overflowed.
+- *An error of 1% of a table's energy is small.* A few rows have nearly all of it. At 4 bits the noise exceeded most rows, and a fifth of the decoded curvatures were negative.
+
+Not tried: subtracting the identity from the second moments, which are 71 kB; and weighting a turn by less than its period. Rows below two deviations of the rounding noise are dropped; that gain was not measured by itself.
+
+## Results
+
+`python -m benchmarks.privacy.masking typical-0-60 typical-1-60 typical-2-60 --rounds 35`, on 25a3c0f: the default algorithm with its evaluation, the `full` model and three
+replicas. Every upload after round 1 passed the real checks, and none was rejected.
+
+| data | AP, plain / masked | busiest bank, MB | overflows |
+| --- | --- | --- | --- |
+| `typical-0-60` | 0.2234 / 0.2234 | 2.40 / 5.19 | 0 |
+| `typical-1-60` | 0.1215 / 0.1196 | 2.40 / 5.20 | 0 |
+| `typical-2-60` | 0.2186 / 0.2197 | 2.40 / 5.43 | 1 |
+| `typical-0-10` | 0.1820 / 0.1787 | 1.99 / 3.59 | 0 |
+| `typical-1-10` | 0.0761 / 0.0771 | 2.03 / 3.68 | 0 |
+| `typical-2-10` | 0.1776 / 0.1740 | 2.65 / 5.10 | 0 |
+
+The runs of 10 banks have `--replicas 5` and no `--rounds`, and send 88 / 151 kB. The mean change of AP is -0.4% with 60 banks and -0.9% with 10. Both meet the goal of 1%,
+but single runs lose up to 2%, and three seeds cannot tell those means from 0 or from 1%. I did not find which part overflowed once.
+By extrapolation, a bank that is in 150 rounds sends 19 MB.
+
+CPU ms on one core of a busy AMD EPYC, as the median and the worst of the rounds' means:
+
+| step | 60 banks, 3 replicas | goal |
+| --- | --- | --- |
+| Bank | 5.5, 8.9 | 10 |
+| Aggregator, for each upload | 0.9, 2.0 | 1.5 |
+| Follower's opening, for each upload | 0.8, 1.6 | |
+| Leader's opening and verdict, for each upload | 0.9 + 0.6, 1.8 + 1.0 | |
+| Each server, at the start of a round | 1.7, 7.2 | |
+| Release at a follower / at the leader | 4.5, 9.3 / 8.9, 18.2 | |
+| Unmasking | 1.2, 2.6 | |
+
+With five replicas and 10 banks, a bank takes 5.3, 10.4 and a follower 1.2, 2.6. The aggregator misses its goal in the worst rounds. An opening has 6 to 9 kB, and a seal 138 to 263 kB. Packing each sketch in its own word size cost 0.2 ms at every
+party and 0.5 ms in the verdict, for under 1 kB, and was dropped.
+
+## The checks
+
+**No cryptographer has reviewed this construction.** A bank that gets the challenge from a server defeats it.
+
+**Parts of over 512 values** are rotated. The servers open 64 sums of secretly chosen words with secret signs. The bank adds normal padding
+that fills its norm up to the limit, so an honest sketch's energy is about chi-square with 64 degrees of freedom, whatever the norm. The threshold
+is 157, which that distribution exceeds with probability 1e-9. A dense payload at f times the limit passes with probability P(chi-square < 157 / f^2)
+if the words are wide. That was my first statement for all words, and wrong: it gives 3e-6 at f = 2.5, where 1 of 2,000 passed, because narrow sketches wrap around.
+
+- A sketch of all words would wrap around in 9 bits. A bucket therefore adds only as many words as fit, at least 8. Sampling is sound because the
+  modulus bounds each word: a large norm needs many large words.
+- With wide words, two huge ones have a large norm, and cancel if they share a bucket: 1 in 64. So each word is in up to four buckets, which gives about 16^-4.
+- The opening reveals 64 projections. At the usual quarter of the limit, 15/16 of their variance is padding. A bank at the limit has almost none.
+
+**Shorter parts** steer stopping, and 64 projections would reveal them. They get an exact check of a sum of squares in the field of 2^48 - 59
+(`checks.py` has the equations), which a false norm passes with probability at most 2^-29. A ring of 2^64 has no such bound. A norm that is right
+only modulo the prime is at least 2^24, four times the noise of 64 further projections, which is 256 times the honest norm. The blinding vector
+is the sum of the seeds' streams, so it costs no bytes.
+
+`python -m benchmarks.privacy.masking_checks --trials 2000`, for 4,096 words and 64 short values, accepted this many:
+
+| payload | narrowest words, 10 bits | usual words, 9 bits | first round, 13 bits |
+| --- | --- | --- | --- |
+| honest, at the limit | 2000 | 2000 | 2000 |
+| honest, a tenth of the limit | 2000 | 2000 | 2000 |
+| dense, 1.25 times | 1996 | 1998 | 1995 |
+| dense, 1.57 times | 1103 | 1214 | 1006 |
+| dense, 2 times | 23 | 40 | 9 |
+| dense, 2.5 times | 0 | 1 | 0 |
+| dense, 4 times | 0 | 0 | 0 |
+| spikes, 2 times | 265 | 197 | 0 |
+| spikes, 3 times | 0 | 0 | 0 |
+| spikes, 5 times | 0 | 0 | 0 |
+| random words | 0 | 0 | 0 |
+| short, 1 unit above | 0 | 0 | 0 |
+| short, wrapped square | 0 | 0 | 0 |
+| counted twice | 0 | 0 | 0 |
+| negative count | 0 | 0 | 0 |
+
+So a hostile bank can have about 1.3 times the limit safely, and twice the limit in one round of eight. The figures of 1e-9, 1e-5 and 2^-29 are derived, not measured.
+Several hostile banks together can also overflow a sum, and so skip a round; the next round's words hold any sum.
+
+Finding a sender by bisecting the cohort was rejected: it releases overlapping sums.
+
+## One sum for each round
+
+`sealing.Sealer` is the leader's side, and `release.ReleaseRule` a replica's.
+
+| event | result |
+| --- | --- |
+| Dropout, top-up, abort, lost aggregator | Nothing is released before the seal. |
+| New leader | It writes a stored seal again, and then asks for the masks. A seal that only a minority had may be replaced, because nobody has released it. |
+| Old disk | The replica releases nothing until it has caught up. |
+| Restore or override | The round whose challenge is in the restored state is skipped. Later rounds get new challenges, for which old envelopes are void. |
+| A bank's ciphertext is invalid only for a replica that was not asked before the seal | Another holder answers. Otherwise the round is skipped, and the reason names the bank. |
+| A bank requires more banks than the round has | `select_sealable` leaves it out. |
+
+A flag "restored" in memory would be lost in a crash before the skipped round commits. The rule therefore compares a stored `history_id`.
+
+`tests/masking/schedules.py` runs both state machines on a model of the log, with lost, repeated and reordered messages, racing leaders, old disks and
+restores: 30 schedules of 400 steps for each of 1, 3 and 5 replicas. It catches four planted second releases: a new leader that ignores the stored
+seal, a leader that seals again, a restored round that is not skipped, and a replica that releases a seal which is only stored. It is not the real
+replication code.
+
+## What sums reveal
+
+`python -m benchmarks.privacy.sum_regression typical-0-240` regresses 150 sums of the effects table on their cohort lists, and estimates each bank's
+fraud labels. The figures are error factors on one data set of 240 banks, and lower bounds on the leak.
+
+| observer sees | median | p90 |
+| --- | --- | --- |
+| Nothing | 2.78 | 11.8 |
+| Single uploads | 1.30 | 2.0 |
+| Sums of all rows | 1.58 | 2.9 |
+| Sums of rotating rows | 1.85 | 4.1 |
+| Sums of all rows, fixed groups of 12 | 2.92 | 12.1 |
+| Sums of rotating rows, fixed groups of 12 | 2.92 | 12.1 |
+| **The same with 30% dropout** | **1.86** | **4.6** |
+
+Groups do the work, and independent dropout undoes it: the lists then separate the banks again. That misses the goal of 90% of the factor without
+uploads. Sealing only complete groups would close it, but at 30% dropout 1% of the groups of 12 are complete. Not measured: the groups' effect on AP, 3 and 10
+banks, tree histograms, and several runs with one parent.
+
+## Not built
+
+- **Round 1's histograms.** `plan_layout` refuses them. Their limit is on mass, not on the Euclidean norm, their moments need about 24 bits, and the two fine
+  histograms have 524,288 mostly empty buckets. Likely route: list segments and sources in the keyed census, and send the moments as two rotated parts, the second with the first's rounding error.
+- **Tree histograms** fit as 32-bit segments, at a relative error of about 1e-3 of the limit. Leaves whose scales differ a thousandfold need a segment each, or a public scale.
+- **Repeated statistics.** The evaluation's two loss rounds, and its two correction rounds, sum nearly the same values of a bank. They need one cohort, or whole groups.
+- **Secret batches.** `ClientTrainer` derives its batches from the public seed. A masked run needs a secret of the bank in them.
+
+## Putting it on the cluster
+
+### Keys and settings
+
+| where | what |
+| --- | --- |
+| Coordinator's bundle | An X25519 key, which can be generated on its host. Optionally the banks' pinned Ed25519 keys. |
+| `run.toml` | Each coordinator's public masking key. Their order, by name, gives the replica indices. A bank fills `RoundContext.replica_keys` from its own copy, never from a message. |
+| Bank's bundle | An Ed25519 key. Unless it is pinned, its public key travels with a signature by the certificate's key. |
+| `ApprovalPolicy` | `min_bank_count`, for `Masker` |
+
+### Stored fields
+
+| where | field |
+| --- | --- |
+| State | `NormEstimates`; each table's row scores; the deployment's `Groups` |
+| `CommitRecord`, view header and signed statement | The next round's `MaskedLayout` and `challenge_digest`. The layout has up to 10 kB of row indices. |
+| etcd, `masking/RUN/secret` | `RoundSecret`, in the write that commits the previous round. `generate_seed` draws the challenge. |
+| etcd, `masking/RUN/seal`, and a blob | The digest of the `Seal`, and the seal. The commit deletes both, so that a stolen key opens no old envelope. |
+| `reports.Ancestor` | `is_restored`, from `coordinator/revocations.py`, which already recognizes a copied state directory. `history_id` is the id of the latest restored or forced ancestor, and must outlast the limit of 32 ancestors. |
+| Ledger | Rejected banks, so that a new leader gives them no second verdict under the same challenge |
+| `Contribution` | The envelope's `payload_digest` |
+| With `retention.payloads` | The masked payloads and `MergeTotal.mask_sums` |
+| Bank's pending upload | The whole `MaskedUpload` |
+| Event `masks_released` | `ReleaseRecord`, logged before the `Release` is sent |
+
+### Messages
+
+| message | from, to | content |
+| --- | --- | --- |
+| `Offer` | bank, aggregator | Adds the `Envelope`. |
+| `Directive` | leader, aggregator | Adds the challenge, and the rejected banks, whose payloads the aggregator subtracts. |
+| `Report` | aggregator, leader | Adds each new contribution's `Envelope` and `Opening`. |
+| New, a stream | leader, followers | Envelopes as they arrive, with the epoch. The answers are `Opening`s or a `Rejection`. |
+| New | leader, every replica | `ReleaseRequest`. The answer is `Release` or `ReleaseRefusal`. |
+| `Refused` | aggregator, bank | A new reason with `Rejection.reason` |
+
+A bank has no added round trip. The leader has up to three: the last upload's openings, the seal's write and the release. At 30 ms each, that leaves
+60 ms of a goal of 150 ms for computation. The release could ride on the notice of the acknowledgement.
+
+### Call sites
+
+| where | change |
+| --- | --- |
+| `training/server.py`, where the layout is made | `plan_layout`. `SparseRows` must declare its rows in use, and which table's scores it shares; `benchmarks.privacy.masking` hard-codes both. |
+| `training/client.py` | `Masker.mask_upload` for `encode_payload`. An abstention stays a `Decline`. |
+| `aggregator/uploads.py` | `PayloadOpener.open_payload` for `parse_payload` |
+| `aggregator/`, `transport/sums.py`, `coordinator/sums.py` | `MaskedSum` for `IntegerSum`, behind one `Protocol` |
+| `protocol/round_machine.py` | Only `Verifier.accepted`, after `select_sealable`, counts towards the quorum. Propose the seal in `begin_merge`, when all sums have arrived: from there a round is never unsealed, and `revoke` already waits. |
+| `coordinator/epoch.py` | One `Verifier` and one `Sealer` for each round; `Started` at a takeover, before any grant |
+| `coordinator/process.py` | One `ReleaseRule` for each run, fed from the mirror and the staged write |
+| `stages/bilevel.py` | Skip unless `total.is_usable`; then `update_estimates` and `update_row_scores`. `rounds.count` must allow for the calibration round. |
+| `protocol/cohorts.py` | `GroupSelector` for `Selector`, with `add_bank` replaced by `assign_groups` |
+| `audit/replay.py` | `replay_sum` and `find_second_releases` |
+| Byte budget | `MaskedLayout.payload_size` and about 0.6 kB of envelope, or 1.7 kB with five replicas |
