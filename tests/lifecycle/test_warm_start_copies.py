@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 from safetensors.numpy import load_file, save_file
 
+from fallowmere.files import write_atomically
 from fallowmere.runs.spec import find_committed_spec
 from fallowmere.training.descriptions import compute_warm_start_digest
 from fallowmere.training.tensor_files import encode_tensor_file, read_tensor_file
@@ -33,7 +34,10 @@ async def test_overwritten_warm_start_deposes_only_a_coordinator_that_joins_afte
     coordinator = consortium.servers[0]
     verified_path = consortium.get_state_directory(coordinator) / "warm-start.verified"
     await consortium.wait_until(verified_path.exists)
-    await consortium.export_warm_start()
+    # A run of two rounds may deliver its parent bit for bit, so its export alone need not differ.
+    path = Path(await consortium.export_warm_start())
+    tensors, metadata = read_tensor_file(path)
+    write_atomically(path, encode_tensor_file(tensors | {"unused": np.array([1])}, metadata))
     await consortium.stop_members(*consortium.servers)
     await consortium.finish_run(consortium.banks[0])
 
