@@ -108,6 +108,8 @@ class Relay:
                 context = create_context(self._bundles_directory / server, is_server=True, is_etcd=is_etcd)
                 front = TlsStream(reader, writer, context)
                 client = await front.complete_handshake()
+                # `provision revoke` uses a temporary certificate, which has no bundle.
+                client = client.removesuffix(" (revoke)")
                 context = create_context(self._bundles_directory / client, is_etcd=is_etcd)
                 await self._copy_streams(
                     client, front, server, TlsStream(server_reader, server_writer, context)
