@@ -77,11 +77,12 @@ replicas. Every upload after round 1 passed the real checks, and none was reject
 | `typical-0-60` | 0.2234 / 0.2234 | 2.40 / 5.19 | 0 |
 | `typical-1-60` | 0.1215 / 0.1196 | 2.40 / 5.20 | 0 |
 | `typical-2-60` | 0.2186 / 0.2197 | 2.40 / 5.43 | 1 |
+| `real-typical-0-60` | 0.2980 / 0.2970 | 2.40 / 5.26 | 0 |
 | `typical-0-10` | 0.1820 / 0.1787 | 1.99 / 3.59 | 0 |
 | `typical-1-10` | 0.0761 / 0.0771 | 2.03 / 3.68 | 0 |
 | `typical-2-10` | 0.1776 / 0.1740 | 2.65 / 5.10 | 0 |
 
-The runs of 10 banks have `--replicas 5` and no `--rounds`, and send 88 / 151 kB. The mean change of AP is -0.4% with 60 banks and -0.9% with 10. Both meet the goal of 1%,
+The runs of 10 banks have `--replicas 5` and no `--rounds`, and send 88 / 151 kB. The mean change of AP is -0.4% with 60 small banks and -0.9% with 10; one run at real size lost 0.3%. The means meet the goal of 1%,
 but single runs lose up to 2%, and three seeds cannot tell those means from 0 or from 1%. I did not find which part overflowed once.
 By extrapolation, a bank that is in 150 rounds sends 19 MB.
 
