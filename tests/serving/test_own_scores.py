@@ -63,6 +63,7 @@ def test_declared_or_named_id_decides_between_two_candidates(read_scores):
         ({"id": IDS}, {"id": IDS + 7}, "column 'id': no score for 1 row, such as '9000000000'"),
         ({"id": POSITIONS // 2}, {"id": POSITIONS // 2}, "more than once"),
         ({"beleg": IDS}, {"beleg": IDS + 7}, "column 'beleg': no score for 1 row"),
+        ({"Txn Ref": IDS}, {"reference": IDS}, "'reference' of .* 'Txn Ref' of .* another order"),
         ({"index": POSITIONS}, {"index": POSITIONS}, "'index' in another order"),
         ({"amount": SCORES}, {"amount": SCORES}, "'amount' in another order"),
         ({"fraud": POSITIONS % 9 == 0}, {"fraud": POSITIONS % 9 == 0}, "'fraud' in another order"),
@@ -80,8 +81,9 @@ def test_scores_that_cannot_be_paired_are_refused(read_scores, row_columns, scor
         ({"id": POSITIONS // 2}, {"id": POSITIONS // 2}),
         ({"amount": SCORES + 0.001}, {"amount": SCORES}),
         ({"written_at": IDS}, {"written_at": IDS + 1}),
+        ({"Txn Ref": IDS}, {"reference": IDS}),
     ],
-    ids=["no shared column", "repeated ids", "rounded feature", "unrelated column"],
+    ids=["no shared column", "repeated ids", "rounded feature", "unrelated column", "renamed id"],
 )
 def test_scores_in_row_order_need_no_id(read_scores, row_columns, score_columns):
     np.testing.assert_array_equal(read_scores(row_columns, score_columns, order=POSITIONS), SCORES)

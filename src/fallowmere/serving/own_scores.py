@@ -63,7 +63,7 @@ class _Pairing:
             if self._identifies_rows(name):
                 joins[name] = self.join_rows(name)
         if not joins:
-            return self._check_order(names)
+            return self._check_order(names, score_name)
         first, *others = joins.values()
         if not all(np.array_equal(first, other) for other in others):
             raise InputError(
@@ -111,8 +111,8 @@ class _Pairing:
             return np.flatnonzero(self.rows.mask)
         return np.arange(self.row_count) if self.score_count == self.row_count else None
 
-    def _check_order(self, shared_names: list[str]) -> Indices:
-        """Pair by position, unless one of `shared_names` has the same values in another order."""
+    def _check_order(self, shared_names: list[str], score_name: str) -> Indices:
+        """Pair by position, unless the two tables have a column with the same values in another order."""
         rows, positions = self.rows, self._list_positions()
         if positions is None:
             expected_count = f"{self.row_count} (one for each row of {rows.path})"
@@ -125,27 +125,57 @@ class _Pairing:
         for name in shared_names:
             with suppress(ColumnError, DuplicateColumnError):
                 expected, actual = self._read_column(name, is_masked=self.score_count == self.row_count)
-                if not actual.equals(expected) and actual.sort().equals(expected.sort()):
+                if _is_reordered(actual, expected):
                     raise InputError(
                         f"{self.scores.path} has the values of the column {name!r} in another order than "
                         f"{rows.path}; keep the order of the rows, or name an id with --key"
                     )
+        self._check_renamed_ids(shared_names, score_name)
         return positions
 
-    def _list_shared_names(self, score_name: str) -> list[str]:
+    def _check_renamed_ids(self, shared_names: list[str], score_name: str) -> None:
+        """Raise if a column of the scores has the distinct values of a row column, in another order."""
+        rows, schema = self.rows, self.rows.schema
+        excluded = set(map(normalize_column_name, (*schema.numeric, *shared_names, score_name)))
+        score_names, row_names = (
+            [name for name in names if normalize_column_name(name) not in excluded]
+            for names in (self._list_score_names(score_name), list_column_names(rows.table, schema))
+        )
+        for name in score_names:
+            with suppress(ColumnError, DuplicateColumnError):
+                actual = _convert_column(read_batches(self.scores, [name]), name, schema)
+                for row_name in row_names if len(actual.unique()) == len(actual) else ():
+                    with suppress(ColumnError, DuplicateColumnError):
+                        expected = self._read_row_column(row_name, self.score_count == self.row_count)
+                        if _is_reordered(actual, expected):
+                            raise InputError(
+                                f"the column {name!r} of {self.scores.path} has the values of the column "
+                                f"{row_name!r} of {rows.path} in another order; give both the same name"
+                            )
+
+    def _list_score_names(self, score_name: str) -> list[str]:
         files = (TableFile(self.scores, path, [score_name]) for path, *_ in self.scores.files)
-        names = {normalize_column_name(name) for file in files for name in file.available_names}
+        return sorted({name for file in files for name in file.available_names})
+
+    def _list_shared_names(self, score_name: str) -> list[str]:
+        names = set(map(normalize_column_name, self._list_score_names(score_name)))
         names.discard(normalize_column_name(score_name))
         row_names = list_column_names(self.rows.table, self.rows.schema)
         return [name for name in row_names if normalize_column_name(name) in names]
 
     def _read_column(self, name: str, is_masked: bool = True) -> tuple[pa.Array, pa.Array]:
         """Return the column `name` of the rows and of the scores, in a form that no file format changes."""
+        expected = self._read_row_column(name, is_masked)
+        return expected, _convert_column(read_batches(self.scores, [name]), name, self.rows.schema)
+
+    def _read_row_column(self, name: str, is_masked: bool) -> pa.Array:
         rows, schema = self.rows, self.rows.schema
         batches = rows.read_batches([name]) if is_masked else read_batches(rows.table, [name], schema=schema)
-        return _convert_column(batches, name, schema), _convert_column(
-            read_batches(self.scores, [name]), name, schema
-        )
+        return _convert_column(batches, name, schema)
+
+
+def _is_reordered(first: pa.Array, second: pa.Array) -> bool:
+    return bool(not first.equals(second) and first.sort().equals(second.sort()))
 
 
 def _is_same_name(first: str, second: str) -> bool:
