@@ -17,6 +17,9 @@ too, because "unknown" must not look like a fork.
 
 **Evidence.** Equal histories in 250 consensus schedules and 580 of the whole protocol
 ([method](scheduler-and-round-machine.md)). The stored deployments of the previous release open and continue.
+After this and the [change of the election](bugs/leader-ignores-aggregator-reach.md), 10,000 schedules of `benchmarks.consensus_simulation`
+had no violation: 9,400 `mixed` (seeds 40,500 to 43,499 and 50,000 to 56,399), and 150 of each other script (from seed 40,000). They have
+no aggregators, so they do not exercise the distances.
 
 **Still open.**
 
