@@ -66,3 +66,13 @@ def test_first_step_distinguishes_fitted_from_new_rows(
     for _ in range(3):
         simulator.run_round(bank_ids)
     assert round(get_scalar(simulator.state.get_arrays(), "row_overlap")) == expected
+
+
+def test_warm_start_with_twice_the_banks_is_as_good_as_a_cold_start(directory, successive_runs):
+    precisions = []
+    for model in (None, successive_runs[0][0]):
+        simulator = create_simulator(directory, model)
+        while not simulator.run_round(simulator.bank_ids).get(CONVERGED):
+            pass
+        precisions.append(simulator.evaluate().mean_average_precision)
+    assert precisions[1] > 0.98 * precisions[0], precisions

@@ -47,6 +47,7 @@ HEAD_PRIOR = "head_prior"
 # Optional among the initial parameters: where a global head starts. At 0 it gives the encoder no gradient.
 INITIAL_HEAD = "initial_head"
 NEWTON_HEAD = "newton_head"  # The same for the default algorithm, in either head mode.
+INITIAL_ENCODER = "initial_encoder"  # The random ENCODER, which a warm start does not replace.
 # Present among the initial parameters if they come from an earlier run. Its value has no meaning.
 WARM_START = "warm_start"
 # Optional in a view or a model: the factor on a warm start's frozen tables (`privacy.base_tables`), else 1.

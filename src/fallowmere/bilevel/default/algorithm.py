@@ -30,7 +30,9 @@ from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
     HISTORY,
     INITIAL_HEAD_PRECISION,
+    PARENT_BANK_COUNT,
     PRIOR_DIRECTION,
+    RESTART_POINT,
     REVISION,
     ROW_OVERLAP,
     VALIDATION,
@@ -46,11 +48,13 @@ from fallowmere.bilevel.default.version_one import extract_version_one_model
 from fallowmere.bilevel.default.weighting import WeightingState
 from fallowmere.bilevel.problem import (
     AUXILIARY,
+    BANK_COUNT,
     BASE_TABLE_SCALE,
     EMBEDDING,
     ENCODER,
     HEAD,
     HEAD_PRECISION,
+    INITIAL_ENCODER,
     NEWTON_HEAD,
     OFFSET_MEANS,
     OFFSETS,
@@ -113,6 +117,10 @@ class Fallowmere:
         arrays |= select_blocks(parameters, parameters.keys() & {ENCODER_BOUNDS})
         if warm_rounds:
             arrays |= {BASE_TABLE_SCALE: create_scalar(1), ROW_OVERLAP: create_scalar(0)}
+        if get_scalar(parameters, BANK_COUNT, 0.0):
+            initial_blocks = {ENCODER: parameters[INITIAL_ENCODER], HEAD: parameters[NEWTON_HEAD]}
+            arrays[RESTART_POINT] = layout.join_blocks(parameters | initial_blocks)
+            arrays[PARENT_BANK_COUNT] = parameters[BANK_COUNT]
         for name, values in self._settings.select_tables(parameters).items():
             arrays[name] = values
             arrays[f"{HISTORY}/{name}"] = tables.initialize_history(
@@ -198,6 +206,13 @@ class Fallowmere:
         )
         if ROW_OVERLAP in state and result.round == 0:
             current = replace(current, row_overlap=server.estimate_row_overlap(result, current))
+        restart: Arrays = {}
+        if RESTART_POINT in state and state[RESTART_POINT].size:
+            restart[RESTART_POINT] = np.zeros(0, np.float32)
+            parent_count = get_scalar(state, PARENT_BANK_COUNT)
+            if initial := server.restart_dense_matrices(result, current, state[RESTART_POINT], parent_count):
+                horizon = server.compute_horizon(self._settings, initial)
+                return {**pack_state(initial), **restart}, {CONVERGED: 0.0, "horizon": horizon}
         monitor_state, metrics = monitor.update_monitor(result.monitor, sums)
         for transform in server.TRANSFORMS:
             result = transform(result, current)
@@ -216,7 +231,7 @@ class Fallowmere:
             decay = tables.compute_initial_decay(result.warm_rounds, result.round)
             arrays[BASE_TABLE_SCALE] = create_scalar(decay**current.row_overlap)
             arrays[ROW_OVERLAP] = create_scalar(current.row_overlap)
-        return {**arrays, **table_changes}, metrics
+        return {**arrays, **restart, **table_changes}, metrics
 
     def get_model(self, state: Arrays) -> Arrays:
         """Return the tables, the moving average of the dense matrices, and the private parameters' prior."""

@@ -23,7 +23,13 @@ from fallowmere.bilevel.default.bounds import EncoderBounds
 from fallowmere.bilevel.default.census import report_count
 from fallowmere.bilevel.default.curvature import Basis, create_segments, is_refresh_round, measure_moments
 from fallowmere.bilevel.default.monitor import report_scores
-from fallowmere.bilevel.default.objective import Directions, Objective, ObjectiveSource, RoundContext
+from fallowmere.bilevel.default.objective import (
+    SECOND_REVISION,
+    Directions,
+    Objective,
+    ObjectiveSource,
+    RoundContext,
+)
 from fallowmere.bilevel.default.outliers import DISAGREEMENT, report_disagreement
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
@@ -34,7 +40,7 @@ from fallowmere.bilevel.default.state import (
     View,
 )
 from fallowmere.bilevel.default.stopping import report_loss
-from fallowmere.bilevel.default.tables import create_table_upload
+from fallowmere.bilevel.default.tables import NORM_LIMIT_SHARE, create_table_upload
 from fallowmere.bilevel.optimizers import clip_in_place
 from fallowmere.bilevel.problem import Arrays
 
@@ -99,7 +105,7 @@ def run_local_steps(
     direction = np.mean(whitened, axis=0) + options.direction_momentum * correction
     upload |= {
         **create_segments(layout, weight * direction),
-        **_summarize_tables(settings, objective, steps, weight),
+        **_summarize_tables(settings, objective, steps, weight, revision),
         **report_count(objective.total_example_count, objective.secret_seed, private.round < 0),
         WEIGHTING_DIRECTION: weight * np.mean([step.weighting for step in steps], axis=0),
         PRIOR_DIRECTION: weight * objective.prior_direction,
@@ -114,15 +120,21 @@ def run_local_steps(
 
 
 def _summarize_tables(
-    settings: Settings, objective: Objective, steps: list[Directions], weight: float
+    settings: Settings, objective: Objective, steps: list[Directions], weight: float, revision: int
 ) -> Segments:
     """Return each table's upload. A row's curvature is the empirical Fisher information of the batches."""
-    uploads = {}
+    uploads, max_norm = {}, math.inf
+    if revision > SECOND_REVISION:
+        max_norm = NORM_LIMIT_SHARE * math.sqrt(settings.max_example_count)
     for name, indices in objective.table_rows.items():
         gradients = np.stack([step.tables[name] for step in steps])
         scale = np.float32(math.sqrt(objective.example_count) / len(steps) ** 2)
         curvatures = scale * np.einsum("kwr,kwr->r", gradients, gradients)
         uploads[name] = create_table_upload(
-            settings.structure.tables[name], indices, weight * gradients.mean(axis=0).T, weight * curvatures
+            settings.structure.tables[name],
+            indices,
+            weight * gradients.mean(axis=0).T,
+            weight * curvatures,
+            max_norm,
         )
     return uploads

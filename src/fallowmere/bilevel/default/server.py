@@ -35,7 +35,7 @@ from fallowmere.bilevel.default.state import (
     PrivatePrior,
     ServerState,
 )
-from fallowmere.bilevel.default.stopping import update_stopping
+from fallowmere.bilevel.default.stopping import StoppingState, update_stopping
 from fallowmere.bilevel.default.tables import update_table
 from fallowmere.bilevel.default.weighting import update_weighting
 from fallowmere.bilevel.optimizers import clip_in_place, update_average
@@ -47,6 +47,7 @@ CORRECTION_PRECISION = 50.0  # A prior precision over the root of a typical bank
 INITIAL_OFFSET_BANKS = 4.0  # In each round, the initial offsets count as much as this many banks.
 FREE_OFFSET_COUNT = 2  # The leading offsets, which do not describe a source, are exempt.
 WORSE_ROUND_COUNT = 20
+RESTART_BANK_RATIO, RESTART_ROW_OVERLAP = 1.25, 0.5
 HORIZON_SCALE, HORIZON_POWER = 2.4, 0.34
 FINAL_STEP_SHARE = 0.1
 AVERAGE_POWER = 8  # An iterate's weight in the moving average grows with about this power of its round.
@@ -141,6 +142,22 @@ def estimate_row_overlap(state: ServerState, current: Round) -> float:
     loss_slope = float(direction @ weights) / compute_mean_weight(current.settings, state)
     penalty = current.settings.options.prior_scale * INITIAL_PRECISION / state.census.example_count
     return min(max(-loss_slope / (penalty * float(weights @ weights) + 1e-30), 0), 1)
+
+
+def restart_dense_matrices(
+    state: ServerState, current: Round, point: Vector, parent_bank_count: float
+) -> ServerState | None:
+    """Return the initial `state` at the cold start's `point`, or None if the export's is the better start.
+
+    A network keeps the noise that it has fitted, so training it on ends below a cold start. That is worth it
+    only for what it has learned from rows that this run lacks, and only if this run has no more banks.
+    """
+    state = count_examples(state, current)
+    ratio = state.census.bank_count / parent_bank_count
+    has_fitted_rows = current.row_overlap > RESTART_ROW_OVERLAP and ratio > 1 / RESTART_BANK_RATIO
+    if ratio < RESTART_BANK_RATIO and not has_fitted_rows:
+        return None
+    return replace(state, point=point, average=point, stopping=StoppingState(point))
 
 
 def adapt_private_prior(state: ServerState, current: Round) -> ServerState:

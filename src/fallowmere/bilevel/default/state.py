@@ -19,6 +19,8 @@ INITIAL_HEAD_PRECISION = 200.0
 HISTORY = "history"  # The group of the state that has the history of each table.
 WEIGHTING_PRIOR_SCALE = "weighting_prior_scale"  # Constant in a state. Those of 9d71605 lack it: 1.
 ROW_OVERLAP = "row_overlap"  # Set by a warm start's first step. Cold starts and earlier releases lack it: 0.
+# Until a warm start's first step: the point of a cold start, and the number of banks of the export.
+RESTART_POINT, PARENT_BANK_COUNT = "restart_point", "parent_bank_count"
 REVISION = "revision"  # Constant in a run's states, views and models. Those up to e486f15 lack it: 1.
 
 

@@ -41,11 +41,27 @@ def compute_initial_decay(warm_rounds: int, round_count: int) -> float:
 
 
 def create_table_upload(
-    table: Table, indices: NDArray[np.intp], gradients: Matrix, curvatures: Vector
+    table: Table, indices: NDArray[np.intp], gradients: Matrix, curvatures: Vector, max_norm: float = math.inf
 ) -> RowValues:
-    """Return each row's gradient and curvature. Frequent rows are scaled down, which bounds the norm."""
+    """Return each row's gradient and curvature. Frequent rows are scaled down, and all rows to `max_norm`.
+
+    An embedding's curvature grows with the weights that read it, which would weaken its fixed prior without
+    limit. A common factor keeps the prior's share, and changes no row's Newton target.
+    """
     scales = 1 / np.maximum(curvatures / table.max_curvature, 1)
-    return RowValues(indices, np.column_stack([gradients, curvatures]) * scales[:, None])
+    values = np.column_stack([gradients, curvatures]) * scales[:, None]
+    norm = _estimate_sampled_norm(np.linalg.norm(values, axis=1), table.upload_rows)
+    return RowValues(indices, values * np.float32(max_norm / norm) if norm > max_norm else values)
+
+
+def _estimate_sampled_norm(row_norms: Vector, capacity: int) -> float:
+    """Return the expected norm after priority sampling, which raises the smaller rows to a common norm."""
+    if len(row_norms) <= capacity:
+        return float(np.linalg.norm(row_norms))
+    ascending = np.sort(row_norms)
+    # That norm is the mean of what remains after the largest rows, over the remaining capacity.
+    threshold = (ascending.cumsum()[-capacity:] / np.arange(1, capacity + 1)).min()
+    return math.sqrt(row_norms @ np.maximum(row_norms, threshold))
 
 
 def update_table(

@@ -12,6 +12,7 @@ from fallowmere.bilevel.default.state import INITIAL_HEAD_PRECISION
 from fallowmere.bilevel.default.structure import Structure, Table
 from fallowmere.bilevel.problem import (
     AUXILIARY,
+    BANK_COUNT,
     CORRECTION,
     EFFECTS,
     EMBEDDING,
@@ -20,6 +21,7 @@ from fallowmere.bilevel.problem import (
     HEAD,
     HEAD_PRECISION,
     HEAD_PRIOR,
+    INITIAL_ENCODER,
     INITIAL_HEAD,
     NEWTON_HEAD,
     NOISE,
@@ -137,8 +139,11 @@ class FraudModel:
     def initialize(self, rng: np.random.Generator) -> Arrays:
         """Return random dense layers and zeros elsewhere, so that an unseen category has no effect."""
         parameters = {name: np.zeros(size, np.float32) for name, size in self.block_sizes.items()}
+        encoder = self.network.initialize_encoder(rng)
         return parameters | {
-            ENCODER: self.network.initialize_encoder(rng),
+            ENCODER: encoder,
+            INITIAL_ENCODER: encoder.copy(),
+            BANK_COUNT: create_scalar(0),
             **self._create_optional_blocks(),
             HEAD_PRECISION: create_scalar(INITIAL_HEAD_PRECISION),
             HEAD_PRIOR: self._create_head(PRIOR_NORM, -PRIOR_NORM),
