@@ -25,7 +25,7 @@ With 20 to 40 rounds, p99 is close to the worst round.
 
 Other pages have the [codec's speed and download sizes](../docs/codec.md), the
 [client's arithmetic](../docs/algorithm.md#client-arithmetic), a [bank with 80M rows](../docs/data.md#sampling-and-the-cache),
-[replication](../docs/recovery.md#measurements) and [failover](../docs/faults.md#failover).
+[replication](../docs/replication.md#measurements) and [failover](../docs/faults.md#failover).
 
 ## Main job
 

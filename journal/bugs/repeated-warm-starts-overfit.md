@@ -69,7 +69,7 @@ first two lines and the last, every positive gain was accepted.
 
 The first step restarts if its cohort has 1.25 times the parent's banks. That costs one round. Only a factor of 2 was measured.
 
-**Tried and not adopted: restart whenever the rows were fitted** (commit 3c1dc19). With new source weights too, tables that grew in four
+**Tried and not adopted: restart whenever the rows were fitted** (commit be659d5). With new source weights too, tables that grew in four
 steps reached 0.184 instead of 0.172, against 0.191 cold (one seed). But on unchanged tables, one of five chains accepted a new model with 4.6% less AP, and
 3.4% less if the tables restarted too. The held-out noisy labels cannot rank two equally trained models by AP. A run would have to know that its tables changed.
 
