@@ -63,7 +63,9 @@ def check_staleness(record: Record) -> Iterator[str]:
     """At most once: no payload is merged past the staleness limit, counted from its first assignment."""
     assignments = _index_assignments(record)
     for commit, bank, uploads in _list_merged_uploads(record):
-        events = [*uploads, *filter(None, (assignments.get(_get_grant_key(upload)) for upload in uploads))]
+        grants = filter(None, (assignments.get(_get_grant_key(upload)) for upload in uploads))
+        # A replay after the commit uses a grant of a later round, whose attempts count from 0 again.
+        events = [*uploads, *(grant for grant in grants if grant["round"] < commit["round"])]
         attempt = min((event["attempt"] for event in events), default=0)
         if not 0 <= commit["attempt"] - attempt <= ROUNDS["staleness_limit"]:
             yield f"attempt {commit['attempt']} of round {commit['round']} merged attempt {attempt} of {bank}"
