@@ -76,9 +76,11 @@ def update_table(
     decays = ((last_rounds + WINDOW_OFFSET) / window_end) ** WINDOW_POWER
     prior_scale = table.step * max(1, round_passes * window_end / WINDOW_POWER) + 1e-9
     curvatures = decays * curvatures + np.abs(total.values[:, -1])
-    precision = np.float32(table.precision) / (
-        1 + table.tail_weight * table.precision * np.square(rows).sum(axis=1)
-    )
+    # A Python float rounds as in earlier releases, whose rounds the audit recomputes bit for bit.
+    precision: float | Vector = table.precision
+    if table.tail_weight:
+        squared_norms = np.square(rows).sum(axis=1)
+        precision = np.float32(table.precision) / (1 + table.tail_weight * table.precision * squared_norms)
     inverses = 1 / (curvatures + prior_scale * precision + MIN_CURVATURE)
     shares = prior_scale * (1 - decays) * inverses
     steps = (table.step * inverses)[:, None] * total.values[:, :-1] + (precision * shares)[:, None] * rows
