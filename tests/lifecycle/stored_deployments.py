@@ -23,6 +23,7 @@ import tomli_w
 from fallowmere.privacy.keys import CategoryKey, encode_category_key
 from fallowmere.provisioning.category_keys import discard_category_key
 from fallowmere.replication.commit_log import read_commits
+from fallowmere.replication.witness import get_witness_path
 from fallowmere.toml_files import read_toml
 from tests.support.consortium import Consortium
 from tests.support.deployment import run_command
@@ -91,6 +92,8 @@ class StoredDeployment(Consortium):
             (bundles / name / "run.toml").write_text(tomli_w.dumps(table))
             if path.with_name("state").exists():
                 shutil.copytree(path.with_name("state"), self.get_state_directory(name))
+                # A witness is named after its path, which an earlier pytest run may have used.
+                get_witness_path(self.get_state_directory(name)).unlink(missing_ok=True)
         if self.commit == "8a9433c":
             discard_category_key(self.output_directory / "authority", bundles)
         self._replace_category_keys()
