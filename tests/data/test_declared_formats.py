@@ -119,6 +119,25 @@ def test_declared_encoding_is_read(tmp_path, monkeypatch, encoding, file_name):
     assert read_values(tmp_path, content, "shop", file_name, encoding=encoding) == ["café"] * 100
 
 
+@pytest.mark.parametrize("encoding", ["cp1252", "latin-1", "cp850", "gbk"])
+@pytest.mark.parametrize("file_name", ["table.csv", "table.csv.gz"])
+def test_utf_8_under_another_declared_encoding_is_refused(tmp_path, monkeypatch, encoding, file_name):
+    monkeypatch.setattr(csv_files, "BLOCK_BYTES", 101)
+    content = ("amount;shop\n" + "1;bar\n" * 100 + "1;café\n" * 100).encode()
+    content = gzip.compress(content) if file_name.endswith(".gz") else content
+    with pytest.raises(InputError, match=f"is UTF-8 text, but table-format.json declares '{encoding}'"):
+        read_values(tmp_path, content, "shop", file_name, encoding=encoding)
+
+
+@pytest.mark.parametrize(
+    ("encoding", "shops"),
+    [("cp1252", ["bar"]), ("cp1252", ["ß«", "café"]), ("utf-16-le", ["банк"]), ("UTF8", ["café"])],
+)
+def test_declared_encoding_that_the_whole_file_allows_is_read(tmp_path, encoding, shops):
+    content = ("amount;shop\n" + "".join(f"1;{shop}\n" for shop in shops)).encode(encoding)
+    assert read_values(tmp_path, content, "shop", encoding=encoding) == list(map(str.casefold, shops))
+
+
 @pytest.mark.parametrize(
     ("declaration", "cause"),
     [

@@ -8,10 +8,8 @@ import re
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
 from functools import cached_property, partial
 from pathlib import Path
-from typing import IO
 
 import numpy as np
 import pyarrow as pa
@@ -22,6 +20,7 @@ from numpy.typing import NDArray
 from fallowmere.data.csv_quoting import split_escaped_rows, split_rows
 from fallowmere.data.format_declaration import TableFormat, format_advice
 from fallowmere.data.schema import normalize_column_name
+from fallowmere.data.text_streams import check_declared_encoding, open_text
 from fallowmere.data.totals import (
     TOTALS_MESSAGE,
     find_group_labels,
@@ -29,14 +28,12 @@ from fallowmere.data.totals import (
     find_subtotal_row,
     has_group_word,
 )
-from fallowmere.data.xz_streams import XzReader
 from fallowmere.errors import InputError
 
 CSV_ERRORS = (csv.Error, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error)
 BLOCK_BYTES = 1 << 20
 _SEPARATORS = ",;\t|"
 _SAMPLE_BYTES, _SAMPLE_LINE_COUNT = 1 << 18, 200
-_ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _read_cells = partial(csv.reader, skipinitialspace=True)
 _QUOTING_ADVICE = 'enclose a value that has a quote in quotes, and double that quote: "TV 55"""'
 _BACKSLASH_PAIR = r'^[^"]*\\\\[^"]*$'
@@ -60,12 +57,12 @@ class CsvFile:
     ) -> None:
         """Ambiguous backslashes are an error only in the columns `checked_names`."""
         self.encoding, self._escape_character = declared.encoding, declared.escape_character
-        with _open_text(path, self.encoding) as stream:
+        with open_text(path, self.encoding) as stream:
             sample = stream.read(_SAMPLE_BYTES)
         raw_lines = sample.splitlines(keepends=True)
         whole_lines = raw_lines[:-1] if len(sample) == _SAMPLE_BYTES else raw_lines
         lines = [line.decode("utf-8-sig") for line in whole_lines[:_SAMPLE_LINE_COUNT]]
-        self._path, self._has_group_label = path, False
+        self._path, self._has_group_label, self._is_encoding_checked = path, False, False
         self._checked_names = set(map(normalize_column_name, checked_names))
         self._has_escaped_quote = False
         self.last_cells: list[str] = []
@@ -142,11 +139,14 @@ class CsvFile:
 
     def _read_rows(self) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         next_row, remainder, is_last = self._header_index + 2, b"", False
-        with _open_text(self._path, self.encoding) as stream:
+        with open_text(self._path, self.encoding) as stream:
             stream.read(self._header_size)
             while not is_last:
                 block = stream.read(BLOCK_BYTES)
                 is_last = len(block) < BLOCK_BYTES
+                if self.encoding and not (self._is_encoding_checked or block.isascii()):
+                    check_declared_encoding(self._path, self.encoding)
+                    self._is_encoding_checked = True
                 text, remainder, is_escaped = self._split_rows(remainder + block + b"\n" * is_last)
                 self._has_escaped_quote |= is_escaped
                 if text:
@@ -213,37 +213,6 @@ class CsvFile:
                         f"{self._path}, row {row_numbers[row_index]}: the quote that opens cell {index + 1} "
                         f"encloses the following rows; {_QUOTING_ADVICE}"
                     )
-
-
-@contextmanager
-def _open_text(path: Path, encoding: str | None) -> Iterator[IO[bytes] | io.BufferedIOBase]:
-    """Yield the decompressed content of `path`, converted from `encoding` to UTF-8."""
-    with _open_stream(path) as stream:
-        yield pa.transcoding_input_stream(pa.input_stream(stream), encoding, "utf-8") if encoding else stream
-
-
-@contextmanager
-def _open_stream(path: Path) -> Iterator[IO[bytes] | io.BufferedIOBase]:
-    """Yield the decompressed content of `path`."""
-    suffix = path.suffix.lower()
-    if suffix == ".xz":
-        with path.open("rb") as file, io.BufferedReader(XzReader(file)) as content:
-            yield content
-        return
-    if suffix != ".zip":
-        with pa.input_stream(path.absolute(), _ARROW_CODECS.get(suffix)) as stream:
-            yield stream
-        return
-    with zipfile.ZipFile(path) as archive:
-        names = [name for name in archive.namelist() if not re.match(r"__MACOSX/|.*/$", name)]
-        if len(names) != 1:
-            raise InputError(f"{path} holds {len(names)} files, expected one CSV file")
-        try:
-            member = archive.open(names[0])
-        except RuntimeError as error:  # The archive is encrypted, or its compression method is unknown.
-            raise InputError(f"cannot read {path}: {error}") from error
-        with member:
-            yield member
 
 
 def _find_header(
