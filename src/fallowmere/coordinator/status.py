@@ -9,6 +9,7 @@ from prometheus_client.core import GaugeMetricFamily
 from fallowmere.protocol.status import LeaderStatus
 from fallowmere.replication.replica import ReplicaStatus
 from fallowmere.replication.reports import Phase
+from fallowmere.runs.requests import ServiceStatus
 from fallowmere.transport.telemetry import create_gauge
 
 
@@ -17,12 +18,14 @@ class CoordinatorStatus(Struct, frozen=True):
 
     Attributes:
         run_conflict: Why the stored run is not the configured one, if it is not.
+        service: If it leads, the runs, the schedules, and each model with the versions in the catalog.
     """
 
     replica: ReplicaStatus
     leader: LeaderStatus | None
     training_metrics: dict[str, float]
     run_conflict: str | None = None
+    service: ServiceStatus | None = None
 
 
 def list_coordinator_metrics(status: CoordinatorStatus) -> Iterator[Metric]:

@@ -1,5 +1,6 @@
 """What a run is: the same object at the operator, in the commit log and on the wire."""
 
+import secrets
 from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal, get_args
 
@@ -10,7 +11,7 @@ from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.settings import RoundSettings
+from fallowmere.protocol.settings import BudgetSettings, Policy, RoundSettings, resolve_policy
 from fallowmere.stages.states import ConversionState, StageState
 from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.training.origin import ModelOrigin
@@ -51,6 +52,8 @@ class RunSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         key_fingerprint: That of the banks' category key, if it is known.
         is_key_declared: The operator has set `key_fingerprint`. Otherwise it is that of the key in the
             bundles, and does not bind the banks that have chosen a key of their own.
+        parent_model: The digest of the committed model blob that a submitted run begins from.
+        baseline_model: That of the version which was current when it began, unless that is the parent.
     """
 
     format_version: Literal[1] = 1
@@ -63,6 +66,19 @@ class RunSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     parent_digest: Digest | None = None
     key_fingerprint: KeyFingerprint | None = None
     is_key_declared: bool = False
+    parent_model: Digest | None = None
+    baseline_model: Digest | None = None
+
+
+def resolve_run_policy(spec: RunSpec, budget: BudgetSettings, bank_count: int) -> Policy:
+    """Return the policy of `spec` in a deployment with `budget` and `bank_count`, or raise `InputError`."""
+    job = compute_job_digest(spec.training, spec.schema)
+    return resolve_policy(spec.rounds, budget, job=job, bank_count=bank_count)
+
+
+def draw_run_id() -> str:
+    """Return a random id for a run or a schedule that is about to be submitted."""
+    return secrets.token_hex(RUN_ID_LENGTH // 2)
 
 
 def compute_run_id(name: str, training: TrainingSettings, schema: Schema) -> str:
@@ -78,6 +94,11 @@ def compute_run_id(name: str, training: TrainingSettings, schema: Schema) -> str
 def encode_spec(spec: RunSpec) -> str:
     """Return the canonical JSON text of `spec`."""
     return msgspec.json.encode(spec, order="deterministic").decode()
+
+
+def compute_spec_digest(text: str) -> str:
+    """Return the digest by which the catalog names the spec with the JSON `text`."""
+    return compute_digest(text.encode())
 
 
 def decode_spec(text: str | bytes) -> RunSpec:

@@ -16,6 +16,11 @@ class RunStatus(StrEnum):
     FAILED = "failed"
     CANCELLED = "cancelled"
 
+    @property
+    def has_ended(self) -> bool:
+        """Whether no further round will be committed."""
+        return self in (RunStatus.FINISHED, RunStatus.FAILED, RunStatus.CANCELLED)
+
 
 class RunEvent(StrEnum):
     """What the scheduler (`START`, `FINISH`, `FAIL`) or the operator (the others) does to a run."""

@@ -1,0 +1,85 @@
+"""What the leader tells every bank about the runs and the model versions of the deployment."""
+
+from msgspec import Struct
+
+from fallowmere.runs.spec import Digest, RunId, RunName
+from fallowmere.runs.status import RunStatus
+
+
+class CatalogRun(Struct, frozen=True, kw_only=True):
+    """A run whose round 0 is committed.
+
+    Attributes:
+        spec_digest: That of the spec's text, which is served as a blob.
+        stream: `CommitRecord.run_id`, which distinguishes two executions of a provisioned run.
+        last_round: The latest committed round, if the run is not running.
+        model_digest: That of the final model's blob, if the run is finished.
+        failure: Why the run has failed, if it has.
+    """
+
+    id: RunId
+    name: RunName
+    status: RunStatus
+    spec_digest: Digest
+    stream: str
+    last_round: int | None = None
+    model_digest: Digest | None = None
+    failure: str | None = None
+
+
+class CatalogVersion(Struct, frozen=True, kw_only=True):
+    """A model version. Its `run` may have left `Catalog.runs`; its spec and its model are still served.
+
+    Attributes:
+        round: The round of `run` that committed the blob `model_digest`.
+        parent: The number of the version that `run` began from.
+        time: The Unix time of that commit, for display only.
+        release: The version of the program that committed it.
+    """
+
+    number: int
+    run: RunId
+    stream: str
+    round: int
+    spec_digest: Digest
+    model_digest: Digest
+    parent: int | None = None
+    time: float = 0.0
+    release: str = ""
+
+
+class CatalogModel(Struct, frozen=True, kw_only=True):
+    """The latest of the `versions` of the model `name`, and those that are or were recently `current`."""
+
+    name: RunName
+    current: int
+    versions: tuple[CatalogVersion, ...]
+
+    @property
+    def current_version(self) -> CatalogVersion:
+        """The version with which the banks score."""
+        return next(version for version in self.versions if version.number == self.current)
+
+
+class Catalog(Struct, frozen=True, kw_only=True):
+    """The provisioned run, the unfinished and the recently ended runs, oldest first, and the models.
+
+    Attributes:
+        revision: Grows with each change, and is at least that change's Unix time in milliseconds. The first
+            change after the replicas were restored or emptied therefore supersedes what the banks hold.
+    """
+
+    revision: int = 0
+    runs: tuple[CatalogRun, ...] = ()
+    models: tuple[CatalogModel, ...] = ()
+
+    def find_run(self, run: str) -> CatalogRun | None:
+        """Return the entry whose id is `run`, if it is listed."""
+        return next((entry for entry in self.runs if entry.id == run), None)
+
+    def list_blobs(self) -> frozenset[str]:
+        """Return the digests of the spec texts and the models that a bank may download."""
+        entries = (*self.runs, *(version for model in self.models for version in model.versions))
+        return frozenset(
+            digest for entry in entries for digest in (entry.spec_digest, entry.model_digest) if digest
+        )

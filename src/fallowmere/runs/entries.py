@@ -1,0 +1,80 @@
+"""The stored form of a run and of a schedule, which is also what an operator is shown."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from fallowmere.runs.spec import Digest, RunId, RunName
+from fallowmere.runs.status import RunStatus
+
+MIN_PERIOD_SECONDS = 1.0
+MAX_PERIOD_SECONDS = 366 * 86_400.0
+
+PeriodSeconds = Annotated[float, Meta(ge=MIN_PERIOD_SECONDS, le=MAX_PERIOD_SECONDS)]
+# The version that is current when the run starts, the number of a version, or None for a cold start.
+ParentChoice = Literal["current"] | Annotated[int, Meta(ge=1)] | None
+
+
+class RunEntry(Struct, frozen=True, kw_only=True):
+    """A run. Its times are Unix times on a leader's clock, for display only.
+
+    Attributes:
+        sequence: Its index in the order of submission. The provisioned run has 0.
+        spec_digest: That of the spec's text. It changes when the run starts and its parent is resolved.
+        parent: As submitted.
+        parent_run: The run whose latest committed model it was submitted to continue from.
+        schedule: The schedule that has submitted it, for the period with the index `period`.
+        stream: `CommitRecord.run_id`, once round 0 is committed.
+        parent_version: The version that it began from.
+        baseline_version: The version that was current when it began.
+        last_round: The latest committed round when the status last changed.
+        model_digest: That of the final model's blob, if it is finished.
+        version: The number of the version that it has produced.
+        failure: Why it has failed, if it has.
+    """
+
+    format_version: Literal[1] = 1
+    id: RunId
+    name: RunName
+    status: RunStatus = RunStatus.QUEUED
+    sequence: int
+    spec_digest: Digest
+    parent: ParentChoice = None
+    parent_run: RunId | None = None
+    schedule: RunId | None = None
+    period: int | None = None
+    stream: str | None = None
+    parent_version: int | None = None
+    baseline_version: int | None = None
+    last_round: int | None = None
+    model_digest: Digest | None = None
+    version: int | None = None
+    failure: str | None = None
+    submit_time: float
+    start_time: float | None = None
+    end_time: float | None = None
+
+
+class ScheduleEntry(Struct, frozen=True, kw_only=True):
+    """Submits the spec `spec_digest` once in each period. Period 0 begins at `submit_time`.
+
+    Attributes:
+        status: Running, paused or cancelled.
+        next_period: The index of the next run. It only grows, whatever the clock does.
+        next_time: The Unix time from which that run is due.
+        skipped_count: The periods without a run, because no server was up or the previous run was unfinished.
+        last_run: The latest run that it has submitted.
+    """
+
+    format_version: Literal[1] = 1
+    id: RunId
+    name: RunName
+    status: RunStatus = RunStatus.RUNNING
+    spec_digest: Digest
+    parent: ParentChoice = None
+    every_seconds: PeriodSeconds
+    submit_time: float
+    next_period: int = 0
+    next_time: float
+    skipped_count: int = 0
+    last_run: RunId | None = None

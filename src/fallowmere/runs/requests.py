@@ -1,0 +1,93 @@
+"""What an operator asks the leader, and its answers.
+
+Each request is the JSON body of a POST to `OPERATOR_PATH`, and is answered with a `ServiceStatus`. A
+coordinator that does not lead refuses with `Reason.NOT_LEADER`. Every request may be repeated.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from fallowmere.runs.entries import ParentChoice, PeriodSeconds, RunEntry, ScheduleEntry
+from fallowmere.runs.spec import MAX_SPEC_BYTES, RunId, RunName, RunSpec
+from fallowmere.runs.versions import ModelSeries
+
+OPERATOR_PATH = "/v1/operator"
+MAX_REQUEST_BYTES = MAX_SPEC_BYTES + 1024
+
+
+class _Request(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    pass
+
+
+class SubmitRun(_Request, frozen=True, kw_only=True):
+    """Queue a run, or create a schedule with `every_seconds`. `spec.id`, drawn at random, becomes its id.
+
+    The leader fills in the spec's parent and baseline. `training.warm_start` must not be set.
+
+    Attributes:
+        parent_run: In place of `parent`, a run from whose latest committed round to continue.
+    """
+
+    spec: RunSpec
+    parent: ParentChoice = None
+    parent_run: RunId | None = None
+    every_seconds: PeriodSeconds | None = None
+
+
+class ControlRun(_Request, frozen=True):
+    """Pause, resume or cancel the run or the schedule `id`."""
+
+    id: RunId
+    action: Literal["pause", "resume", "cancel"]
+
+
+class ListRuns(_Request, frozen=True):
+    """List all runs, schedules and models."""
+
+
+class ShowRun(_Request, frozen=True):
+    """Show the run or the schedule `id`, with its spec."""
+
+    id: RunId
+
+
+class PromoteVersion(_Request, frozen=True):
+    """Make the version `number` of the model `name` current."""
+
+    name: RunName
+    number: int
+
+
+class RollBackVersion(_Request, frozen=True):
+    """Undo the promotion of `number`, the current version of `name`. Naming it makes a retry harmless."""
+
+    name: RunName
+    number: int
+
+
+OperatorRequest = SubmitRun | ControlRun | ListRuns | ShowRun | PromoteVersion | RollBackVersion
+
+
+class RunProgress(Struct, frozen=True, kw_only=True):
+    """The latest committed `round` of a run, and its `metrics`."""
+
+    round: int
+    metrics: dict[str, float]
+
+
+class ServiceStatus(Struct, frozen=True, kw_only=True):
+    """The runs, schedules and models that a request concerns, oldest first, after it has taken effect.
+
+    A request about a schedule also gets that schedule's runs, and one about a run the model of its name.
+
+    Attributes:
+        progress: By run id, for the running runs.
+        spec: Only in the answer to `ShowRun`.
+    """
+
+    runs: tuple[RunEntry, ...] = ()
+    schedules: tuple[ScheduleEntry, ...] = ()
+    models: tuple[ModelSeries, ...] = ()
+    progress: dict[str, RunProgress] = {}
+    spec: RunSpec | None = None
