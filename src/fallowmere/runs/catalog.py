@@ -1,5 +1,6 @@
 """What the leader tells every bank about the runs and the model versions of the deployment."""
 
+import msgspec
 from msgspec import Struct
 
 from fallowmere.runs.spec import Digest, RunId, RunName
@@ -79,7 +80,18 @@ class Catalog(Struct, frozen=True, kw_only=True):
 
     def list_blobs(self) -> frozenset[str]:
         """Return the digests of the spec texts and the models that a bank may download."""
-        entries = (*self.runs, *(version for model in self.models for version in model.versions))
+        versions = (version for model in self.models for version in model.versions)
+        entries: list[CatalogRun | CatalogVersion] = [*self.runs, *versions]
         return frozenset(
             digest for entry in entries for digest in (entry.spec_digest, entry.model_digest) if digest
         )
+
+
+def encode_catalog(catalog: Catalog) -> bytes:
+    """Return the bytes of `catalog` that a coordinator signs."""
+    return msgspec.msgpack.encode(catalog)
+
+
+def decode_catalog(encoded: bytes) -> Catalog:
+    """Invert `encode_catalog`."""
+    return msgspec.msgpack.decode(encoded, type=Catalog)
