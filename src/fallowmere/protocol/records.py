@@ -1,5 +1,7 @@
 """Commit records: the hash chain that defines the committed history."""
 
+from collections.abc import Iterable
+
 import msgspec
 from msgspec import Struct
 
@@ -8,7 +10,7 @@ from fallowmere.codec.view_parts import ViewPart
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 
-COMMIT_FORMAT_VERSION = 4
+COMMIT_FORMAT_VERSION = 5
 MAX_PERMANENT_SNAPSHOT_BYTES = 4 << 20
 
 
@@ -34,6 +36,32 @@ class RunIdentity(Struct, frozen=True):
     spec: str = ""
 
 
+class AnnouncedKey(Struct, frozen=True, array_like=True):
+    """A node's raw public masking key, with its DER `certificate` and a `signature` by that certificate.
+
+    All but `name` are empty for a coordinator that has never announced a key.
+    """
+
+    name: str
+    public_key: bytes = b""
+    certificate: bytes = b""
+    signature: bytes = b""
+
+
+class RoundMasking(Struct, frozen=True, array_like=True):
+    """The public parameters of a masked round. `masking.keys.create_context` decodes them.
+
+    Attributes:
+        layout: The `MaskedLayout`, as MessagePack.
+        challenge_digest: The commitment to the secret of the checks, which only servers get.
+        holders: The key of each coordinator, ordered by name.
+    """
+
+    layout: bytes
+    challenge_digest: bytes
+    holders: tuple[AnnouncedKey, ...]
+
+
 class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One committed round. Round 0 is the initial state and has no parent and no contributions.
 
@@ -43,13 +71,15 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     Attributes:
         job: The digest of the training settings and the schema.
         run_id: Drawn at random for round 0, and the same in all rounds, so it distinguishes two executions
-            of one spec. Empty in a run that began before version 3.
+            of one spec. It names the run's stream in the log. Empty in a run that began before version 3.
+        index: Its position in the log of all runs. `Leadership.commit_round` sets it; read `log_index`.
+        log_parent: The digest of the record before it in that log; read `log_parent_digest`.
         spec_id: The id of the run's `RunSpec`. Empty before version 4.
         spec: The JSON text of that spec, in the first record that has `spec_id`.
         settings: In round 0 of version 3, the training settings and the schema by key.
         attempt: How many attempts at this round were aborted.
         epoch: The epoch of the leader that committed it.
-        parent: The digest of the previous round's record.
+        parent: The digest of the record of this run's previous round.
         state: The digest of the blob with all sequences, momenta and server optimizer state if
             `is_snapshot`, and otherwise with their changes since the previous round.
         state_size: The bytes of that blob; 0 in version 1.
@@ -58,6 +88,9 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         view_parts: The blobs that complete `view` for a client that lacks the previous view.
         model: The digest of the exact model, stored when this round ends the run.
         layout: The format of the next round's uploads.
+        masking: How the next round's uploads are masked, or None if they are plain.
+        seal: If this round was masked and sealed, the hexadecimal digest of its seal.
+        mask_sums: With `retention.payloads`, the digest of the blob with the released mask sums.
         quorum: The quorum that was in force.
         contributions: What was merged, ordered by bank.
         replicas: In version 1, the replicas that had fsynced the blobs. A later record is stored
@@ -69,6 +102,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     format_version: int = msgspec.field(default_factory=lambda: COMMIT_FORMAT_VERSION)
     job: str
     run_id: str = ""
+    index: int | None = None
+    log_parent: str | None = None
     spec_id: str = ""
     spec: str = ""
     settings: dict[str, str] = {}
@@ -84,11 +119,24 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     view_parts: tuple[ViewPart, ...] = ()
     model: str | None
     layout: UploadLayout
+    masking: RoundMasking | None = None
+    seal: str | None = None
+    mask_sums: str | None = None
     quorum: int
     contributions: tuple[Contribution, ...]
     replicas: tuple[str, ...] = ()
     metrics: dict[str, float]
     time: float
+
+    @property
+    def log_index(self) -> int:
+        """Its position in the log. Before version 5, a log had one run."""
+        return self.round if self.index is None else self.index
+
+    @property
+    def log_parent_digest(self) -> str | None:
+        """The digest of the record before it in the log, of any run."""
+        return self.parent if self.index is None else self.log_parent
 
     @property
     def client_blobs(self) -> tuple[str, ...]:
@@ -98,7 +146,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def blobs(self) -> tuple[str, ...]:
         """The digests of all blobs of this round."""
-        return (self.state, *self.client_blobs)
+        return (self.state, *self.client_blobs, *filter(None, [self.mask_sums]))
 
     @property
     def is_state_permanent(self) -> bool:
@@ -115,6 +163,14 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return not self.is_skipped and any(
             entry.bank == bank and entry.digest == digest for entry in self.contributions
         )
+
+
+def group_records(records: Iterable[CommitRecord]) -> dict[str, list[CommitRecord]]:
+    """Return the `records` of a log by `run_id`, in the order in which the runs began."""
+    streams: dict[str, list[CommitRecord]] = {}
+    for record in records:
+        streams.setdefault(record.run_id, []).append(record)
+    return streams
 
 
 def encode_record(record: CommitRecord) -> bytes:

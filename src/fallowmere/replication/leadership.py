@@ -11,7 +11,7 @@ import itertools
 import secrets
 from collections.abc import Coroutine, Mapping, Sequence
 from contextlib import suppress
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.errors import FallowmereError
@@ -20,7 +20,6 @@ from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
 from fallowmere.replication.errors import DataUnavailableError, EtcdError, StorageError
 from fallowmere.replication.health import HealthMonitor
-from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import EtcdApi
 from fallowmere.replication.replicator import PendingWrite, Replicator
@@ -54,6 +53,13 @@ _Result = TypeVar("_Result")
 
 class LeadershipLostError(FallowmereError):
     """This epoch is over. The interrupted write may or may not take effect; the next leader can tell."""
+
+
+class Commit(NamedTuple):
+    """The stored body of a committed entry, which has its position, and the replicas that have fsynced it."""
+
+    record: Any
+    replicas: list[str]
 
 
 class Leadership:
@@ -120,10 +126,16 @@ class Leadership:
         """Return when this epoch is over."""
         await self._signal.wait_until(lambda: self.loss_reason is not None)
 
-    async def read_head(self) -> Any:
-        """Return the body of the latest committed entry, or None if the log is empty."""
+    def list_streams(self) -> list[str]:
+        """Return the streams that have a committed entry, oldest first."""
         self._check_leading()
-        return entry.body if (entry := self._history.tail.entry) else None
+        return self._history.storage.log.list_streams()
+
+    async def read_head(self, stream: str) -> Any:
+        """Return the body of the latest committed entry of `stream`, or None if it has none."""
+        entry = await self._run_operation(self._history.read_stream_head(stream))
+        self._check_leading()
+        return entry.body if entry else None
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return the entries whose keys start with `prefix`, ordered by key."""
@@ -139,14 +151,13 @@ class Leadership:
         blobs: Mapping[str, Buffer],
         puts: Mapping[str, bytes],
         deletes: Sequence[str],
-    ) -> list[str]:
-        """Append the entry with `body`, in one write with `puts` and `deletes`; return who has fsynced it.
+    ) -> Commit:
+        """Append the entry with `body` at the next index, in one write with `puts` and `deletes`.
 
-        `blobs` are its new blobs by digest. They must not change, because transfers outlast this call.
+        Concurrent calls commit in call order. `blobs` are the entry's new blobs by digest. They must not
+        change, because transfers outlast this call.
         """
-        codec = self._history.storage.codec
-        head = codec.decode_entry(codec.encode_body(body))
-        return await self._run_operation(self._commit_head(head, blobs, _prefix_keys(puts, deletes)))
+        return await self._run_operation(self._commit_head(body, blobs, _prefix_keys(puts, deletes)))
 
     def _check_leading(self) -> None:
         # A replica that catches up extends its log before its mirror moves on.
@@ -207,14 +218,16 @@ class Leadership:
         if self._history.position.head is not None:
             await self._history.log_head(self._history.position.head)
 
-    async def _commit_head(self, head: LogEntry, blobs: Mapping[str, Buffer], changes: Changes) -> list[str]:
+    async def _commit_head(self, body: object, blobs: Mapping[str, Buffer], changes: Changes) -> Commit:
         async with self._commit_lock:
             self._check_leading()
-            tail = self._history.tail
-            if (head.index, head.parent, head.epoch) != (tail.index + 1, tail.digest, self.epoch):
+            log, codec = self._history.storage.log, self._history.storage.codec
+            head = codec.decode_entry(codec.encode_body(body, log.tail.index + 1, log.tail.digest))
+            if head.epoch != self.epoch or not log.is_successor(head):
                 raise ValueError(
-                    f"the entry has index {head.index}, parent {head.parent} and epoch {head.epoch}; "
-                    f"expected {tail.index + 1}, {tail.digest} and {self.epoch}"
+                    f"the entry has round {head.round}, parent {head.stream_parent} and epoch {head.epoch}; "
+                    f"expected {log.get_head_round(head.stream) + 1}, {log.get_head_digest(head.stream)} "
+                    f"and {self.epoch}"
                 )
             views = {digest: memoryview(content).cast("B") for digest, content in blobs.items()}
             small = {digest: view for digest, view in views.items() if len(view) <= MAX_STAGED_BLOB_BYTES}
@@ -222,18 +235,20 @@ class Leadership:
             with self._monitor.transfers.measure():
                 if large := {digest: view for digest, view in views.items() if digest not in small}:
                     await self._replicator.store_blobs(large, head.index)
-                write = await self._propose_write({**changes, HEAD_KEY: head.encoded}, small, head.index)
+                write = await self._propose_write({**changes, HEAD_KEY: head.encoded}, small, head.round)
                 await self._wait_for_followers(*write)
             replicas = await self._wait_for_majority(*write)
-            log_event("round_stored", round=head.index, replicas=replicas)
+            log_event(
+                "round_stored", round=head.round, run_id=head.stream, index=head.index, replicas=replicas
+            )
             await self._history.log_head(head)
-            return replicas
+            return Commit(head.body, replicas)
 
     async def _write_changes(self, changes: Changes) -> None:
         await self._wait_for_majority(*await self._propose_write(changes, {}, None))
 
     async def _propose_write(
-        self, changes: Changes, blobs: dict[str, memoryview], index: int | None
+        self, changes: Changes, blobs: dict[str, memoryview], round_number: int | None
     ) -> tuple[int, PendingWrite]:
         """Send a write to the replicas and to etcd. Return it and its revision once etcd has accepted it."""
         size = sum(len(key) + len(value or b"") + _OPERATION_OVERHEAD_BYTES for key, value in changes.items())
@@ -246,10 +261,10 @@ class Leadership:
             revision = max(self._revision, mirrored.revision * (mirrored.generation == self.generation))
             write = StagedWrite(Watermark(self.generation, revision), self._token, changes, blobs)
             pending = self._pending = self._replicator.stage_write(write)
-            if index is not None:
+            if round_number is not None:
                 # If etcd gets a record whose blobs never leave this machine, a new generation must start.
                 await self._replicator.wait_until_sent(pending)
-                await evaluate_failpoint(RoundPhase.COMMIT, index)
+                await evaluate_failpoint(RoundPhase.COMMIT, round_number)
             await self._swap_token(TOKEN_KEY, self._token, changes)
             return self._revision, pending
 

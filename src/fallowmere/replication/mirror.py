@@ -31,8 +31,9 @@ from fallowmere.replication.writes import (
 
 MIRROR_FILE_NAME = "mirror.sqlite"
 STAGED_FILE_NAME = "staged.bin"
-# Version 1 differs only in having no staged write, which a reader of that version would lose.
-MIRROR_FORMAT_VERSION = 2
+# The versions have the same tables. A reader of version 1 would lose the staged write, and one of version 2
+# would take the log entries of a second run for damaged lines.
+MIRROR_FORMAT_VERSION = 3
 
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;

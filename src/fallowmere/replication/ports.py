@@ -115,11 +115,11 @@ class Storage(Protocol):
     async def write_archive(self) -> None:
         """Durably keep a copy of the mirror, the staged write, the log and the blobs."""
 
-    async def write_snapshot(self, index: int, content: Buffer) -> None:
-        """Replace the local snapshot by `content`, the whole state at the committed `index`."""
+    async def write_snapshot(self, index: int, content: Buffer, kept_streams: Set[str]) -> None:
+        """Store `content`, the whole state at `index`. Delete all other snapshots but of `kept_streams`."""
 
-    async def read_snapshot(self, rounds: range) -> tuple[int, bytes] | None:
-        """Return the round and content of an intact local snapshot of one of `rounds`."""
+    async def read_snapshot(self, indexes: Sequence[int]) -> tuple[int, bytes] | None:
+        """Return the index and content of an intact local snapshot of one of `indexes`."""
 
     async def write_probe(self, size: int) -> None:
         """Write and fsync `size` bytes that nothing reads."""

@@ -129,13 +129,35 @@ class Replica:
         with self._open_read() as components:
             return await components.blobs.get_blob(digest)
 
-    async def read_state_chain(self, index: int) -> list[Buffer]:
-        """Return a snapshot and the deltas that lead from it to the state of the committed `index`."""
+    def list_streams(self) -> list[str]:
+        """Return the streams that have a committed entry here, oldest first."""
+        return self._get_components().history.storage.log.list_streams() if self._has_caught_up() else []
+
+    def get_head_round(self, stream: str) -> int:
+        """Return the latest round of `stream` that this replica knows to be committed, or -1."""
+        return (
+            self._get_components().history.storage.log.get_head_round(stream) if self._has_caught_up() else -1
+        )
+
+    async def read_head(self, stream: str) -> Any:
+        """Return the body of the entry of `get_head_round`, or None if there is none."""
         with self._open_read() as components:
+            entry = await components.history.read_stream_head(stream)
+            return entry.body if entry else None
+
+    async def read_state_chain(self, stream: str, round_number: int) -> list[Buffer]:
+        """Return a snapshot and the deltas that lead from it to the state of a committed round."""
+        with self._open_read() as components:
+            index = components.history.storage.log.get_index(stream, round_number)
             return await components.snapshots.read_chain(index)
 
-    async def get_record(self, index: int) -> Any:
-        """Return the body of the committed entry at `index`."""
+    async def get_record(self, stream: str, round_number: int) -> Any:
+        """Return the body of the committed entry `round_number` of `stream`."""
+        with self._open_read() as components:
+            return await self.get_record_at(components.history.storage.log.get_index(stream, round_number))
+
+    async def get_record_at(self, index: int) -> Any:
+        """Return the body of the committed entry at `index`, of any stream."""
         with self._open_read() as components:
             return (await components.history.read_entry(index)).body
 

@@ -4,7 +4,7 @@ A local snapshot is a cache: the committed blobs alone determine every state.
 """
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,32 +17,35 @@ from fallowmere.replication.mirror import STAGED_FILE_NAME
 from fallowmere.replication.writes import decode_write
 
 SNAPSHOT_DIRECTORY_NAME = "snapshots"
-_NAME_PATTERN = re.compile(r"(?P<round>[0-9]+)-(?P<record>[0-9a-f]{64})-(?P<content>[0-9a-f]{64})")
+_NAME_PATTERN = re.compile(r"(?P<index>[0-9]+)-(?P<record>[0-9a-f]{64})-(?P<content>[0-9a-f]{64})")
 
 
-def write_snapshot(state_directory: Path, round_number: int, record_digest: str, content: Buffer) -> None:
-    """Store `content`, the whole state of the record `record_digest`, and delete the other snapshots."""
+def write_snapshot(
+    state_directory: Path, index: int, record_digest: str, content: Buffer, is_kept: Callable[[int], bool]
+) -> None:
+    """Store `content`, the whole state of the record at `index`, and delete the snapshots not `is_kept`."""
     directory = state_directory / SNAPSHOT_DIRECTORY_NAME
     directory.mkdir(exist_ok=True)
-    path = directory / f"{round_number}-{record_digest}-{compute_digest(content)}"
+    path = directory / f"{index}-{record_digest}-{compute_digest(content)}"
     write_atomically(path, content)
     for other_path in set(directory.iterdir()) - {path}:
-        other_path.unlink()
+        if not ((match := _NAME_PATTERN.fullmatch(other_path.name)) and is_kept(int(match["index"]))):
+            other_path.unlink()
 
 
 def read_snapshot(
-    state_directory: Path, rounds: range, get_record_digest: Callable[[int], str]
+    state_directory: Path, indexes: Container[int], get_record_digest: Callable[[int], str]
 ) -> tuple[int, bytes] | None:
-    """Return the round and content of an intact snapshot of one of `rounds` of this history."""
+    """Return the log index and content of an intact snapshot of one of `indexes` of this history."""
     for path in (state_directory / SNAPSHOT_DIRECTORY_NAME).glob("*"):
         match = _NAME_PATTERN.fullmatch(path.name)
         if (
             match is not None
-            and (round_number := int(match["round"])) in rounds
-            and get_record_digest(round_number) == match["record"]
+            and (index := int(match["index"])) in indexes
+            and get_record_digest(index) == match["record"]
             and (content := _read_verified(path, match["content"])) is not None
         ):
-            return round_number, content
+            return index, content
     return None
 
 
@@ -51,24 +54,22 @@ def read_state_chain(
 ) -> list[bytes] | None:
     """Return a snapshot and the deltas that lead to `round_number`, or None if one is missing or corrupt.
 
-    `records` are the committed records from round 0 on. The replica may be running.
+    `records` are the committed records of one run, from round 0 on. The replica may be running.
     """
-    base_round = next(index for index in range(round_number, -1, -1) if records[index].is_snapshot)
-    snapshot = read_snapshot(
-        state_directory,
-        range(base_round, round_number + 1),
-        lambda index: compute_record_digest(records[index]),
-    )
-    first_round, chain = (base_round, []) if snapshot is None else (snapshot[0] + 1, [snapshot[1]])
+    base_round = next(number for number in range(round_number, -1, -1) if records[number].is_snapshot)
+    by_index = {record.log_index: record for record in records[base_round : round_number + 1]}
+    snapshot = read_snapshot(state_directory, by_index, lambda index: compute_record_digest(by_index[index]))
+    first_round, chain = (by_index[snapshot[0]].round + 1, [snapshot[1]]) if snapshot else (base_round, [])
     for record in records[first_round : round_number + 1]:
-        content = _read_blob(state_directory, record.state)
+        content = read_stored_blob(state_directory, record.state)
         if content is None:
             return None
         chain.append(content)
     return chain
 
 
-def _read_blob(state_directory: Path, digest: str) -> bytes | None:
+def read_stored_blob(state_directory: Path, digest: str) -> bytes | None:
+    """Return the verified blob `digest`, or None if it is missing or corrupt."""
     path = state_directory / BLOB_DIRECTORY_NAME / digest
     if not path.exists():
         # The latest round may be staged only. It gets its files before the next write replaces it.

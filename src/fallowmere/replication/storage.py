@@ -1,6 +1,6 @@
 """The files of one replica behind the `Storage` port, which documents the methods."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Sequence, Set
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
@@ -100,14 +100,19 @@ class _FileStorage:
             write_archive, self._disk.directory, self._mirror, list(self.blobs.digests)
         )
 
-    async def write_snapshot(self, index: int, content: Buffer) -> None:
-        digest = self.log.get_summary(index).digest
-        await self._disk.run_parallel(write_snapshot, self._disk.directory, index, digest, content)
+    async def write_snapshot(self, index: int, content: Buffer, kept_streams: Set[str]) -> None:
+        log = self.log
 
-    async def read_snapshot(self, rounds: range) -> tuple[int, bytes] | None:
+        def is_kept(other_index: int) -> bool:
+            return other_index <= log.tail.index and log.get_summary(other_index).stream in kept_streams
+
+        digest = log.get_summary(index).digest
+        await self._disk.run_parallel(write_snapshot, self._disk.directory, index, digest, content, is_kept)
+
+    async def read_snapshot(self, indexes: Sequence[int]) -> tuple[int, bytes] | None:
         log = self.log
         return await self._disk.run_parallel(
-            read_snapshot, self._disk.directory, rounds, lambda index: log.get_summary(index).digest
+            read_snapshot, self._disk.directory, indexes, lambda index: log.get_summary(index).digest
         )
 
     async def write_probe(self, size: int) -> None:

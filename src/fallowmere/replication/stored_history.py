@@ -1,12 +1,13 @@
-"""A run's history, as far as the commit logs of its replicas show it without asking them."""
+"""The history of all runs, as far as the commit logs of its replicas show it without asking them."""
 
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 from fallowmere.errors import InputError
-from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.records import CommitRecord, group_records
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
 from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
@@ -27,6 +28,11 @@ class StoredHistory:
 
     records: list[CommitRecord]
     logs: dict[Path, StoredLog]
+
+    @cached_property
+    def streams(self) -> dict[str, list[CommitRecord]]:
+        """The records of each run by `run_id`, oldest run first. A list's indexes are the rounds."""
+        return group_records(self.records)
 
     def check_complete(self) -> None:
         """Raise `InputError` if a damaged log may hold a later round than `records`."""

@@ -23,6 +23,7 @@ TRANSFER_STALL_SECONDS = 0.25
 UNDECIDED_TIMEOUT_SECONDS = 5.0
 CONCURRENT_BLOB_COUNT = 8
 RECENT_WRITE_COUNT = 4
+CACHED_STREAM_COUNT = 4
 SCRUB_PAUSE_SECONDS = 0.2
 SCRUB_BYTES_PER_SECOND = 10_000_000
 SCRUB_INTERVAL_SECONDS = 30.0
@@ -97,11 +98,11 @@ class Blobs:
         return await self._files.read_blob(digest) if content is None else content
 
     async def get_blob(self, digest: str) -> Buffer:
-        """Return the verified blob `digest`. The `served_blobs` of the latest entry come from memory."""
+        """Return the verified blob `digest`. The `served_blobs` of the latest entries come from memory."""
         if (content := self._find_in_memory(digest)) is None:
             content = await self._read_or_repair(digest)
-            if (head := self._history.tail.entry) is not None and digest in head.served_blobs:
-                self._cache = {item: self._cache[item] for item in head.served_blobs if item in self._cache}
+            if digest in (current_digests := self._storage.log.list_current_blobs(CACHED_STREAM_COUNT)):
+                self._cache = {item: blob for item, blob in self._cache.items() if item in current_digests}
                 self._cache[digest] = content
         return content
 
@@ -116,15 +117,12 @@ class Blobs:
         return [contents[digest] for digest in digests]
 
     async def ensure_chain(self, entry: LogEntry, known_index: int) -> None:
-        """Store the blobs of `entry` and the states that it builds on, apart from those up to `known_index`.
+        """Store the blobs of `entry` and of each other stream's head, and the states that they build on.
 
-        The log must have the ancestors of `entry`.
+        The log must have the ancestors of `entry`. The heads at `known_index` are already complete.
         """
-        digests, log = list(entry.blobs), self._storage.log
-        if not entry.is_snapshot and known_index < entry.index - 1:
-            first_index = max(log.find_snapshot_index(entry.index - 1), known_index + 1)
-            digests += [summary.state for summary in log.list_summaries(first_index, entry.index)]
-        await self._ensure_files(digests, entry.index)
+        dependencies = self._storage.log.list_dependencies(entry, known_index)
+        await self._ensure_files([*entry.blobs, *dependencies], entry.index)
 
     async def ensure_omitted_files(self, write: StagedWrite) -> None:
         """Store the blobs that the log entry in `write` names and `write` does not carry."""

@@ -129,9 +129,17 @@ class History:
     async def read_entry(self, index: int) -> LogEntry:
         """Return the committed entry at `index`."""
         if not 0 <= index <= self.tail.index:
-            raise DataUnavailableError(f"this replica has no committed round {index}")
+            raise DataUnavailableError(f"this replica has no committed entry at index {index}")
+        if (entry := self.tail.entry) is not None and entry.index == index:
+            return entry
         (encoded,) = await self.storage.read_records(index, 1)
         return self.storage.codec.decode_entry(encoded)
+
+    async def read_stream_head(self, stream: str) -> LogEntry | None:
+        """Return the latest committed entry of `stream`, if it has one."""
+        log = self.storage.log
+        head_round = log.get_head_round(stream)
+        return await self.read_entry(log.get_index(stream, head_round)) if head_round >= 0 else None
 
     async def read_chain(self, first_index: int, last_index: int, digest: str) -> list[bytes]:
         """Return one page of encoded records, if this replica's record of `last_index` is `digest`."""
