@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from fallowmere.protocol.ledger import LedgerEntry
-from fallowmere.protocol.messages import SumRequest
+from fallowmere.protocol.messages import Evidence, SumRequest
 from fallowmere.protocol.records import Contribution
 
 
@@ -17,19 +17,51 @@ class WriteEntry:
 
 
 @dataclass(frozen=True)
-class Seal:
-    """Get the sums `requests`, then call `RoundMachine.begin_merge` or `RoundMachine.fail_sum`."""
+class Commit:
+    """Commit the record of `RoundMachine.request_commit` with `write`, then call `confirm_commit`."""
 
+    run: str
+    write: WriteEntry
+
+
+@dataclass(frozen=True)
+class VerifyUpload:
+    """Check a masked upload, then call `RoundMachine.accept_upload` or `RoundMachine.reject_upload`."""
+
+    run: str
+    round: int
+    evidence: Evidence
+
+
+@dataclass(frozen=True)
+class Seal:
+    """Get the sums `requests`, then call `RoundMachine.begin_merge` or `RoundMachine.fail_sum`.
+
+    Attributes:
+        envelopes: In a masked round, the accepted `Evidence.envelope` of each of `contributions`.
+    """
+
+    run: str
     round: int
     attempt: int
     contributions: tuple[Contribution, ...]
     requests: tuple[SumRequest, ...]
+    envelopes: tuple[bytes, ...] = ()
 
 
 @dataclass(frozen=True)
 class Unseal:
-    """Stop fetching the sums of the latest `Seal`."""
+    """Stop fetching the sums of the latest `Seal` of `run`."""
 
+    run: str
+    cause: str
+
+
+@dataclass(frozen=True)
+class RunFailure:
+    """Record that `run` cannot continue, and call `Leader.remove_run`."""
+
+    run: str
     cause: str
 
 
@@ -51,10 +83,20 @@ class Resignation:
 
 @dataclass(frozen=True)
 class SendDirectives:
-    """Send new directives. Every other action implies this."""
+    """Send new directives. Every other action implies this, except `Commit` and `VerifyUpload`."""
 
 
-Action = WriteEntry | Seal | Unseal | Suspension | Resignation | SendDirectives
+Action = (
+    WriteEntry
+    | Commit
+    | VerifyUpload
+    | Seal
+    | Unseal
+    | RunFailure
+    | Suspension
+    | Resignation
+    | SendDirectives
+)
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""What the leader tells operators about the open round."""
+"""What the leader tells operators about the open rounds."""
 
 from enum import StrEnum
 
@@ -12,6 +12,7 @@ class Phase(StrEnum):
     SUMMING = "summing"
     MERGING = "merging"
     FINISHED = "finished"
+    FAILED = "failed"
 
 
 class Participation(StrEnum):
@@ -22,6 +23,9 @@ class Participation(StrEnum):
     OVERDUE = "overdue"  # The leader has stopped waiting for it. Its grant stays valid.
     ELIGIBLE = "eligible"
     OVER_BUDGET = "over_budget"
+    BUSY = "busy"  # It has a grant of another run.
+    REFUSED = "refused"  # It has refused the run.
+    REJECTED = "rejected"  # Its masked upload has failed the checks.
     UNAVAILABLE = "unavailable"  # It is at no usable aggregator, has abstained, or works on an earlier round.
 
 
@@ -31,7 +35,8 @@ class BankStatus(Struct, frozen=True, kw_only=True):
     Attributes:
         aggregator: Where it is a candidate.
         is_slow: It is selected only for extended rounds.
-        usage_bytes: Its metered and reserved bytes in the current window.
+        usage_bytes: Its metered and reserved bytes in the current window, across all runs.
+        reason: Why it has refused the run, or why its upload was rejected.
     """
 
     state: Participation
@@ -39,10 +44,21 @@ class BankStatus(Struct, frozen=True, kw_only=True):
     is_slow: bool
     usage_bytes: int
     last_merged_round: int | None
+    reason: str | None = None
+
+
+class SchedulerStatus(Struct, frozen=True, kw_only=True):
+    """What does not depend on a run. `LeaderStatus` describes the fields."""
+
+    epoch: int
+    live_aggregators: tuple[str, ...]
+    suspended_aggregators: dict[str, str]
+    budget_bytes: int
+    usage_by_bank: dict[str, int]
 
 
 class LeaderStatus(Struct, frozen=True, kw_only=True):
-    """What the open round has and lacks. Counts are of banks.
+    """What the open round of `run` has and lacks. Counts are of banks.
 
     Attributes:
         round_seconds: The time since the previous commit.
@@ -52,6 +68,7 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
         working_count: Includes the overdue banks.
         suspended_aggregators: The cause for each aggregator that reports and is not used.
         sum_failure: Why the latest seal of the open round did not get its sums, if it did not.
+        refusal_counts: The number of banks that refuse the run, for each reason.
     """
 
     epoch: int
@@ -74,3 +91,6 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
     banks: dict[str, BankStatus]
     sum_failure: str | None = None
     idle_seconds: float = 0.0
+    run: str = ""
+    busy_count: int = 0
+    refusal_counts: dict[str, int] = {}
