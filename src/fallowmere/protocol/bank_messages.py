@@ -1,9 +1,10 @@
 """What a bank and an aggregator send each other. docs/protocol.md describes the exchanges.
 
 Each message is one binary WebSocket frame: a MessagePack array of the class name and the fields.
+A connection belongs to the deployment. `run` is always the id of a `RunSpec`.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -11,9 +12,16 @@ from fallowmere.protocol.refusals import Reason
 
 # A larger payload waits for `Continue`, which costs a round trip but saves the bytes of a refused upload.
 MAX_EAGER_PAYLOAD_BYTES = 1_000_000
+# The runs that one connection may have enrolled in or refused, and its unanswered blob and outcome requests.
+MAX_RUNS_PER_CONNECTION = 256
+MAX_DETAIL_LENGTH = 500
+# Five key holders need 1.7 kB, and a certificate with an RSA key about as much.
+MAX_ENVELOPE_BYTES = 8192
 
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+RunId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 Count = Annotated[int, Meta(ge=0, le=2**53)]
+RefusalCause = Literal["awaiting_approval", "failed"]
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -30,6 +38,16 @@ class Chunk(_Message, frozen=True):
 # Bank to aggregator
 
 
+class Join(_Message, frozen=True):
+    """The bank takes its work from this connection from now on. An `Enroll` need not wait for an answer.
+
+    Attributes:
+        has_charges: This process of the bank has received `Charges`, here or elsewhere.
+    """
+
+    has_charges: bool = False
+
+
 class PendingUpload(Struct, frozen=True, array_like=True):
     """A payload whose outcome its bank does not know yet."""
 
@@ -37,25 +55,54 @@ class PendingUpload(Struct, frozen=True, array_like=True):
     digest: Digest
 
 
-class Join(_Message, frozen=True):
-    """The bank takes its work from this connection from now on.
+class Enroll(_Message, frozen=True):
+    """The bank takes part in `run` until `Finished`, `RunUnavailable` or its own `RefuseRun`.
+
+    The enrollment in a queued or paused run takes effect when that runs. A second one replaces the first.
 
     Attributes:
-        highest_round: The highest committed round that the bank has seen.
+        highest_round: The highest committed round of `run` that the bank has seen.
         view_round: The round of the view that it has cached, or -1.
-        is_caught_up: This process of the bank has received a `CatchUp`, here or elsewhere.
-        view: The digest of the cached view. After a loss of rounds, `view_round` does not identify it.
+        view: The digest of that view. After a loss of rounds, `view_round` does not identify it.
+        is_caught_up: This process of the bank has received a `CatchUp` of `run`, here or elsewhere.
     """
 
-    highest_round: Count
+    run: RunId
+    highest_round: Count = 0
     view_round: Annotated[int, Meta(ge=-1, le=2**53)] = -1
+    view: Digest | None = None
     pending: PendingUpload | None = None
     is_caught_up: bool = False
-    view: Digest | None = None
+
+
+class RefuseRun(_Message, frozen=True):
+    """The bank takes no part in `run`, or no further part. It still answers an `Assignment` on its way."""
+
+    run: RunId
+    cause: RefusalCause
+    detail: Annotated[str, Meta(max_length=MAX_DETAIL_LENGTH)]
+
+
+class BlobRequest(_Message, frozen=True):
+    """Asks for a spec text or a model that the catalog names. The answer is `BlobAnswer`."""
+
+    digest: Digest
+
+
+class OutcomeRequest(_Message, frozen=True):
+    """Asks for the proof of `round` of a run that has ended. The answer is `OutcomeAnswer`."""
+
+    run: RunId
+    round: Count
 
 
 class ModelRequest(_Message, frozen=True):
-    """Sent in place of `Join`. The answer is `Finished`, or a `Prefetch` with the whole latest view."""
+    """Sent in place of `Join`.
+
+    The answer is `Finished`, a `Prefetch` with the whole latest view of `run`, or `RunUnavailable`.
+    """
+
+    run: RunId
 
 
 class Offer(_Message, frozen=True):
@@ -65,15 +112,18 @@ class Offer(_Message, frozen=True):
         base: The digest of the state that the payload was computed against.
         grant: The sequence number of the bank's upload grant.
         attempt: The attempt in which the payload was computed.
+        envelope: In a masked round, the encoded envelope with the bank's certified key.
     """
 
     bank: str
+    run: RunId
     round: Count
     base: Digest
     grant: Count
     digest: Digest
     size: Count
     attempt: Count = 0
+    envelope: Annotated[bytes, Meta(max_length=MAX_ENVELOPE_BYTES)] = b""
 
     @property
     def is_eager(self) -> bool:
@@ -85,17 +135,31 @@ class Decline(_Message, frozen=True):
     """Answers an `Assignment` without a payload.
 
     Attributes:
-        budget_wait_seconds: The time until the bank's meter has room, which may hold an earlier run's bytes.
+        budget_wait_seconds: The time until the bank's meter has room, which may hold another run's bytes.
     """
 
+    run: RunId
     budget_wait_seconds: float = 0.0
 
 
 class PrefetchAck(_Message, frozen=True):
-    """Answers a `Prefetch`. Until then the bank gets no other, so none queue up on a slow link."""
+    """Answers a `Prefetch`. Until then the bank gets no other of `run`, so none queue up on a slow link."""
+
+    run: RunId
 
 
-Request = Join | ModelRequest | Offer | Chunk | Decline | PrefetchAck
+Request = (
+    Join
+    | Enroll
+    | RefuseRun
+    | BlobRequest
+    | OutcomeRequest
+    | ModelRequest
+    | Offer
+    | Chunk
+    | Decline
+    | PrefetchAck
+)
 
 
 # Aggregator to bank. A `proof` is a coordinator's signed statement of one committed round.
@@ -114,23 +178,56 @@ class Heartbeat(_Message, frozen=True):
     lost_grant_bytes: Count = 0
 
 
+class CatalogUpdate(_Message, frozen=True):
+    """The signed catalog. It is the first notice after `Join`, and follows each change."""
+
+    signed_catalog: bytes
+
+
+class Charges(_Message, frozen=True):
+    """The bank's usage in the ledger after a fenced write that began after its `Join`.
+
+    Unless `Join.has_charges`, it precedes every notice of a run.
+
+    Attributes:
+        charges: Pairs of age in seconds and bytes.
+    """
+
+    charges: tuple[tuple[float, int], ...]
+
+
+class BlobAnswer(_Message, frozen=True):
+    """The preceding blob has `digest`, unless `error` says why the aggregator has not sent it."""
+
+    digest: str
+    error: str | None = None
+
+
+class OutcomeAnswer(_Message, frozen=True):
+    """The proof of `round` of `run`, or None if the leader has no such committed round."""
+
+    run: str
+    round: int
+    proof: bytes | None
+
+
 class CatchUp(_Message, frozen=True):
-    """What a leader knew after a fenced write that began after the bank's `Join`.
+    """What a leader knew of `run` after a fenced write that began after the bank's `Enroll`.
+
+    It is sent unless `Enroll.is_caught_up`, and also if the leader lacks `Enroll.highest_round`.
 
     Attributes:
         round: The latest committed round.
-        charges: The bank's usage in the ledger, as pairs of age in seconds and bytes.
+        head_proof: The proof of `round`.
         pending_proof: The proof of the round of the bank's pending payload, if that round is committed.
-            For a bank that has seen a round after `round`, the proof of `round`, which names the run.
         last_contribution_round: The latest round that merged or holds a contribution of the bank, or 0.
-        head_proof: The proof of `round`. Earlier releases send none.
     """
 
+    run: str
     round: int
-    charges: tuple[tuple[float, int], ...]
+    head_proof: bytes
     pending_proof: bytes | None
-    last_contribution_round: int = 0
-    head_proof: bytes | None = None
+    last_contribution_round: int
 
 
 class Outcome(_Message, frozen=True):
@@ -139,21 +236,25 @@ class Outcome(_Message, frozen=True):
     It is left out if an `Assignment` with the same proof follows.
     """
 
+    run: str
     proof: bytes
 
 
 class Prefetch(_Message, frozen=True):
     """The bank is likely to be selected soon. The preceding blobs update its view to the round of `proof`."""
 
+    run: str
     proof: bytes
 
 
 class Assignment(_Message, frozen=True):
     """The bank may contribute to the round after that of `proof`. The preceding blobs update its view.
 
-    No round waits for an assignment that takes longer than `max_seconds`, which is 0 while it is unknown.
+    The bank gets no other assignment, of any run, before it has answered. No round waits for one that takes
+    longer than `max_seconds`, which is 0 while it is unknown.
     """
 
+    run: str
     proof: bytes
     grant: Count
     attempt: Count
@@ -161,8 +262,9 @@ class Assignment(_Message, frozen=True):
 
 
 class Cancellation(_Message, frozen=True):
-    """The assigned round `round` was committed before the bank answered, so an upload would be refused."""
+    """The assigned round was committed, or its run has stopped, so an upload would be refused."""
 
+    run: str
     round: int
 
 
@@ -185,10 +287,19 @@ class Refused(_Message, frozen=True):
 
 
 class Finished(_Message, frozen=True):
-    """The run ended with the round of `proof`. The preceding blob is its model."""
+    """`run` ended with the round of `proof`. The preceding blob is its model."""
 
+    run: str
     proof: bytes
 
 
-Notice = CatchUp | Outcome | Prefetch | Assignment | Finished
+class RunUnavailable(_Message, frozen=True):
+    """Ends an enrollment: `run` has failed or was cancelled, or the leader does not know it. Not signed."""
+
+    run: str
+    detail: str
+
+
+RunNotice = CatchUp | Outcome | Prefetch | Assignment | Finished | RunUnavailable
+Notice = CatalogUpdate | Charges | BlobAnswer | OutcomeAnswer | RunNotice
 Response = Notice | Heartbeat | Chunk | Cancellation | Continue | Receipt | Refused

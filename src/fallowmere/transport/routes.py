@@ -10,6 +10,7 @@ from fallowmere.protocol.refusals import Reason, RefusalError
 SESSION_PATH = "/v1/session"
 BLOBS_PATH = "/v1/blobs"
 COMMITS_PATH = "/v1/commits"
+PROOFS_PATH = "/v1/proofs"
 SUMS_PATH = "/v1/sums"
 LINK_PATH = "/v1/link"
 STATUS_PATH = "/v1/status"
@@ -21,7 +22,10 @@ METRICS_PATH = "/metrics"
 WAIT_PARAMETER = "wait"
 
 BLOB_ROUTE = BLOBS_PATH + "/{digest:[0-9a-f]{64}}"
-COMMIT_ROUTE = COMMITS_PATH + "/{round:[0-9]{1,15}}"
+# In place of a round's number, this stands for the latest committed round that the coordinator knows.
+HEAD_ROUND = "head"
+COMMIT_ROUTE = COMMITS_PATH + "/{run:[0-9a-f]{16}}/{round:[0-9]{1,15}|" + HEAD_ROUND + "}"
+PROOF_ROUTE = PROOFS_PATH + "/{run:[0-9a-f]{16}}/{round:[0-9]{1,15}}"
 
 MAX_SERVER_MESSAGE_BYTES = 4 << 20
 

@@ -1,12 +1,12 @@
-"""Proofs: a coordinator's signature on a committed round, which aggregators relay to the banks.
+"""A coordinator's signatures, which aggregators relay to banks: on a round (a proof), and on the catalog.
 
-A proof is made on demand and never stored, so it always carries a current certificate and the current
-revocations (journal/revocation.md).
+They are made on demand, so they always carry a current certificate and the current revocations
+(journal/revocation.md).
 """
 
 from datetime import UTC, datetime
 from functools import lru_cache
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from cryptography import x509
@@ -20,14 +20,12 @@ from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.transport.identity import CredentialLoader, Credentials, Role, load_certificate
+from fallowmere.transport.migration import VERSION_TWO_CONTEXT, VersionTwoStatement
 from fallowmere.transport.revocations import Revocations
 
-PROOFS_PATH = "/v1/proofs"
-
-# Separates these signatures from those that the same key makes in TLS handshakes.
-_CONTEXT = b"fallowmere round statement 1\0"
 _TAG_BYTES = 8
-_RUN_SEPARATOR = "/"
+# The latest signatures, so that the heads of all runs and the catalog keep their bytes.
+_CACHED_SIGNATURE_COUNT = 32
 
 
 class SignedSpec(msgspec.Struct, frozen=True, array_like=True):
@@ -44,121 +42,171 @@ class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
     """What a coordinator signs about a committed round. It names no bank.
 
     Attributes:
-        run: The job digest, followed by a slash and the run's id if it has one.
+        run_id: That of the record, which tells two executions of `spec` apart.
         contribution_tags: A short hash of the bank and the payload digest of each applied contribution.
         revoked_serials: The certificates that were revoked when the statement was signed.
-        spec: None only if a coordinator of an earlier release signed it.
         time: That of the commit record.
+        masking: That of the commit record, which fixes the next round's layout, challenge and key holders.
     """
 
-    run: str
+    spec: SignedSpec
+    run_id: str
     round: int
     state: str
     view: str
     model: str | None
     contribution_tags: frozenset[bytes]
     revoked_serials: frozenset[int]
-    spec: SignedSpec | None = None
-    time: float = 0.0
+    time: float
+    masking: bytes
 
     @property
-    def job(self) -> str:
-        """The digest of the training settings and the schema."""
-        return self.run.partition(_RUN_SEPARATOR)[0]
-
-    @property
-    def run_id(self) -> str:
-        """The `run_id` of the round's record."""
-        return self.run.partition(_RUN_SEPARATOR)[2]
+    def run(self) -> str:
+        """The id of the run."""
+        return self.spec.id
 
     def includes(self, bank: str, digest: str) -> bool:
         """Return whether this round applied the payload `digest` of `bank`."""
         return _compute_tag(bank, digest) in self.contribution_tags
 
 
-class _Proof(msgspec.Struct, frozen=True, array_like=True):
+class _CatalogStatement(msgspec.Struct, frozen=True, array_like=True):
+    catalog: bytes
+    revoked_serials: frozenset[int]
+
+
+class _Signed(msgspec.Struct, frozen=True, array_like=True):
     statement: bytes
     certificate: bytes
     signature: bytes
 
 
-class _SigningKey(msgspec.Struct, frozen=True):
+class _SigningKey(msgspec.Struct, frozen=True, eq=False):
     key: ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey
     certificate: bytes
 
 
-class RoundSigner:
-    """Signs with a coordinator's `credentials`. `job` and `spec` also stand for records of older formats."""
+_Statement = TypeVar("_Statement", RoundStatement, _CatalogStatement, VersionTwoStatement)
+# These separate the kinds of statement from each other, and from what the same key signs in TLS handshakes.
+_CONTEXTS = {
+    RoundStatement: b"fallowmere round statement 2\0",
+    _CatalogStatement: b"fallowmere catalog 1\0",
+    VersionTwoStatement: VERSION_TWO_CONTEXT,
+}
 
-    def __init__(self, credentials: Credentials, job: str, spec: SignedSpec | None = None) -> None:
-        self._job, self._spec = job, spec
+
+class Signer:
+    """Signs with a coordinator's `credentials`. Repeated calls return the same bytes."""
+
+    def __init__(self, credentials: Credentials) -> None:
         self._revocations = credentials.revocations
         self._loader = CredentialLoader(credentials, lambda: _load_signing_key(credentials))
-        self._latest_inputs: tuple[CommitRecord, frozenset[int], _SigningKey] | None = None
-        self._latest_proof = b""
+        self._sign_statement = lru_cache(_CACHED_SIGNATURE_COUNT)(_sign_statement)
+        self._latest_statements: dict[str, tuple[CommitRecord, RoundStatement]] = {}
 
-    def sign_record(self, record: CommitRecord) -> bytes:
-        """Return the proof of `record`, which must be committed. Repeated calls return the same bytes."""
-        serials, signing_key = self._revocations.serials, self._loader.get_current()
-        if (record, serials, signing_key) != self._latest_inputs:
-            statement = msgspec.msgpack.encode(
-                _create_statement(self._job, self._spec, record, serials), order="deterministic"
-            )
-            signature = signing_key.key.sign(_CONTEXT + statement, *_get_scheme(signing_key.key))
-            self._latest_proof = msgspec.msgpack.encode(_Proof(statement, signing_key.certificate, signature))
-            self._latest_inputs = record, serials, signing_key
-        return self._latest_proof
+    def sign_record(self, record: CommitRecord, spec: SignedSpec) -> bytes:
+        """Return the proof of `record`, a committed round of the run `spec`."""
+        serials = self._revocations.serials
+        latest_record, statement = self._latest_statements.pop(spec.id, (None, None))
+        if not statement or (latest_record, statement.spec, statement.revoked_serials) != (
+            record,
+            spec,
+            serials,
+        ):
+            statement = _create_statement(spec, record, serials)
+        self._latest_statements[spec.id] = record, statement
+        if len(self._latest_statements) > _CACHED_SIGNATURE_COUNT:
+            del self._latest_statements[next(iter(self._latest_statements))]
+        return self._sign_statement(statement, self._loader.get_current())
+
+    def sign_catalog(self, catalog: bytes) -> bytes:
+        """Return the encoded `catalog`, which must be durable, with a signature."""
+        statement = _CatalogStatement(catalog, self._revocations.serials)
+        return self._sign_statement(statement, self._loader.get_current())
 
 
-class RoundVerifier:
-    """Checks proofs of the run `job` against the certificate authority of `credentials`."""
+class SignatureVerifier:
+    """Checks signatures against the authority of `credentials`, and adopts their revocations."""
 
-    def __init__(self, credentials: Credentials, job: str) -> None:
+    def __init__(self, credentials: Credentials) -> None:
         self._revocations = credentials.revocations
         self._authority = load_certificate(credentials.ca_path)
-        self._job = job
 
-    def verify_proof(self, proof: bytes) -> RoundStatement:
-        """Return the statement in `proof` and adopt its revocations, or raise `ProtocolViolationError`."""
-        statement, signer = _verify_signer(proof, self._authority, self._revocations)
-        if statement.job != self._job:
-            raise ProtocolViolationError(f"{signer} for job {statement.job}, expected {self._job}")
+    def verify_proof(self, proof: bytes, run: str) -> RoundStatement:
+        """Return the statement in `proof`, which must be about `run`, or raise `ProtocolViolationError`."""
+        statement = _verify_statement(proof, RoundStatement, self._authority, self._revocations)
+        if statement.run != run:
+            raise ProtocolViolationError(f"round {statement.round} is of run {statement.run}, expected {run}")
         self._revocations.add(statement.revoked_serials)
         return statement
 
+    def verify_catalog(self, signed_catalog: bytes) -> bytes:
+        """Return the encoded catalog in `signed_catalog`, or raise `ProtocolViolationError`."""
+        statement = _verify_statement(signed_catalog, _CatalogStatement, self._authority, self._revocations)
+        self._revocations.add(statement.revoked_serials)
+        return statement.catalog
 
-def verify_signer(proof: bytes, authority: x509.Certificate, revocations: Revocations) -> RoundStatement:
-    """Return the statement in `proof`, of any run, or raise `ProtocolViolationError`."""
-    return _verify_signer(proof, authority, revocations)[0]
 
+def read_revocations(signed: bytes, authority: x509.Certificate, revocations: Revocations) -> frozenset[int]:
+    """Return the revoked serials in a signed catalog, or in a proof that protocol version 2 has stored.
 
-def _verify_signer(
-    proof: bytes, authority: x509.Certificate, revocations: Revocations
-) -> tuple[RoundStatement, str]:
-    """Return the statement in `proof` and a description of its signer, which must be valid at present."""
+    Raises:
+        ProtocolViolationError: It is neither, or its signer is not valid at present.
+    """
     try:
-        statement, certificate = _verify_signatures(proof, authority)
+        is_catalog = (
+            len(msgspec.msgpack.decode(_decode_signed(signed).statement, type=list[msgspec.Raw])) == 2
+        )
+    except (ValueError, RecursionError) as error:
+        raise ProtocolViolationError(f"there is no valid coordinator signature: {error!r}") from error
+    if is_catalog:
+        return _verify_statement(signed, _CatalogStatement, authority, revocations).revoked_serials
+    return _verify_statement(signed, VersionTwoStatement, authority, revocations).revoked_serials
+
+
+def _verify_statement(
+    signed: bytes, statement_type: type[_Statement], authority: x509.Certificate, revocations: Revocations
+) -> _Statement:
+    """Return the statement in `signed`, whose signer must be valid at present."""
+    statement: _Statement
+    try:
+        statement, certificate = _verify_signatures(signed, statement_type, authority)
     except (InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion, ValueError, TypeError) as error:
-        raise ProtocolViolationError(f"the round has no valid coordinator signature: {error!r}") from error
-    signer = f"round {statement.round} is signed with certificate {certificate.serial_number:x}"
+        raise ProtocolViolationError(f"there is no valid coordinator signature: {error!r}") from error
+    signer = f"the statement is signed with certificate {certificate.serial_number:x}"
     for name in certificate.subject.get_attributes_for_oid(NameOID.USER_ID):
         revocations.record_peer(str(name.value), certificate.serial_number)
     if certificate.serial_number in revocations:
         raise ProtocolViolationError(f"{signer}, which is revoked")
     if datetime.now(UTC) > certificate.not_valid_after_utc:
         raise ProtocolViolationError(f"{signer}, which expired at {certificate.not_valid_after_utc}")
-    return statement, signer
+    return statement
 
 
-def _create_statement(
-    job: str, spec: SignedSpec | None, record: CommitRecord, revoked_serials: frozenset[int]
-) -> RoundStatement:
+def _create_statement(spec: SignedSpec, record: CommitRecord, serials: frozenset[int]) -> RoundStatement:
     applied = () if record.is_skipped else record.contributions
-    tags = frozenset(_compute_tag(entry.bank, entry.digest) for entry in applied)
-    run = _RUN_SEPARATOR.join(filter(None, (job, record.run_id)))
     return RoundStatement(
-        run, record.round, record.state, record.view, record.model, tags, revoked_serials, spec, record.time
+        spec=spec,
+        run_id=record.run_id,
+        round=record.round,
+        state=record.state,
+        view=record.view,
+        model=record.model,
+        contribution_tags=frozenset(_compute_tag(entry.bank, entry.digest) for entry in applied),
+        revoked_serials=serials,
+        time=record.time,
+        masking=record.masking,
     )
+
+
+def _sign_statement(statement: RoundStatement | _CatalogStatement, signing_key: _SigningKey) -> bytes:
+    encoded, key = msgspec.msgpack.encode(statement, order="deterministic"), signing_key.key
+    signature = key.sign(_CONTEXTS[type(statement)] + encoded, *_get_scheme(key))
+    return msgspec.msgpack.encode(_Signed(encoded, signing_key.certificate, signature))
+
+
+def _decode_signed(signed: bytes) -> _Signed:
+    return msgspec.msgpack.decode(signed, type=_Signed)
 
 
 def _compute_tag(bank: str, digest: str) -> bytes:
@@ -185,14 +233,16 @@ def _load_signing_key(credentials: Credentials) -> _SigningKey:
 
 
 @lru_cache(maxsize=64)
-def _verify_signatures(proof: bytes, authority: x509.Certificate) -> tuple[RoundStatement, x509.Certificate]:
-    """Return the statement and the certificate of `proof` if a coordinator of `authority` signed it."""
-    signed = msgspec.msgpack.decode(proof, type=_Proof)
-    certificate = x509.load_der_x509_certificate(signed.certificate)
+def _verify_signatures(
+    signed: bytes, statement_type: type, authority: x509.Certificate
+) -> tuple[Any, x509.Certificate]:
+    """Return the statement and the certificate in `signed` if a coordinator of `authority` signed it."""
+    parts = _decode_signed(signed)
+    certificate = x509.load_der_x509_certificate(parts.certificate)
     certificate.verify_directly_issued_by(authority)
     roles = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
     if [role.value for role in roles] != [Role.COORDINATOR]:
         raise ValueError(f"the signer {certificate.subject.rfc4514_string()} is not a coordinator")
     key: Any = certificate.public_key()
-    key.verify(signed.signature, _CONTEXT + signed.statement, *_get_scheme(key))
-    return msgspec.msgpack.decode(signed.statement, type=RoundStatement), certificate
+    key.verify(parts.signature, _CONTEXTS[statement_type] + parts.statement, *_get_scheme(key))
+    return msgspec.msgpack.decode(parts.statement, type=statement_type), certificate
