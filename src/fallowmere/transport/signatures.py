@@ -17,7 +17,7 @@ from cryptography.x509.oid import NameOID
 
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.records import CommitRecord, RoundMasking
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.transport.identity import CredentialLoader, Credentials, Role, load_certificate
 from fallowmere.transport.migration import VERSION_TWO_CONTEXT, VersionTwoStatement
@@ -58,7 +58,7 @@ class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
     contribution_tags: frozenset[bytes]
     revoked_serials: frozenset[int]
     time: float
-    masking: bytes
+    masking: RoundMasking | None
 
     @property
     def run(self) -> str:
