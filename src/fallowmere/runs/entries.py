@@ -31,6 +31,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
         model_digest: That of the final model's blob, if it is finished.
         version: The number of the version that it has produced.
         failure: Why it has failed, if it has.
+        end_sequence: Orders the ended runs, of which the earliest are dropped.
     """
 
     format_version: Literal[1] = 1
@@ -53,6 +54,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
     submit_time: float
     start_time: float | None = None
     end_time: float | None = None
+    end_sequence: int = 0
 
 
 class ScheduleEntry(Struct, frozen=True, kw_only=True):
@@ -64,6 +66,7 @@ class ScheduleEntry(Struct, frozen=True, kw_only=True):
         next_time: The Unix time from which that run is due.
         skipped_count: The periods without a run, because no server was up or the previous run was unfinished.
         last_run: The latest run that it has submitted.
+        end_sequence: Orders the cancelled schedules, of which the earliest are dropped.
     """
 
     format_version: Literal[1] = 1
@@ -78,3 +81,4 @@ class ScheduleEntry(Struct, frozen=True, kw_only=True):
     next_time: float
     skipped_count: int = 0
     last_run: RunId | None = None
+    end_sequence: int = 0

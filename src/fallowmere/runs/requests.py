@@ -70,9 +70,10 @@ OperatorRequest = SubmitRun | ControlRun | ListRuns | ShowRun | PromoteVersion |
 
 
 class RunProgress(Struct, frozen=True, kw_only=True):
-    """The latest committed `round` of a run, and its `metrics`."""
+    """The latest committed `round` of a run, its `metrics`, and the `stage` of the next round."""
 
     round: int
+    stage: str = ""
     metrics: dict[str, float]
 
 

@@ -54,6 +54,7 @@ class RunSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             bundles, and does not bind the banks that have chosen a key of their own.
         parent_model: The digest of the committed model blob that a submitted run begins from.
         baseline_model: That of the version which was current when it began, unless that is the parent.
+        parent_run: In place of `parent_model`, the run whose model of `parent_round` it begins from.
     """
 
     format_version: Literal[1] = 1
@@ -68,6 +69,8 @@ class RunSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     is_key_declared: bool = False
     parent_model: Digest | None = None
     baseline_model: Digest | None = None
+    parent_run: RunId | None = None
+    parent_round: int | None = None
 
 
 def resolve_run_policy(spec: RunSpec, budget: BudgetSettings, bank_count: int) -> Policy:

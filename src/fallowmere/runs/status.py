@@ -18,7 +18,7 @@ class RunStatus(StrEnum):
 
     @property
     def has_ended(self) -> bool:
-        """Whether no further round will be committed."""
+        """Whether no further round is committed, unless the operator extends the run or resumes it."""
         return self in (RunStatus.FINISHED, RunStatus.FAILED, RunStatus.CANCELLED)
 
 
@@ -61,7 +61,7 @@ TRANSITIONS: Mapping[RunStatus, Mapping[RunEvent, RunStatus]] = {
         RunEvent.CANCEL: RunStatus.CANCELLED,
     },
     RunStatus.FINISHED: {RunEvent.FINISH: RunStatus.FINISHED, RunEvent.EXTEND: RunStatus.QUEUED},
-    RunStatus.FAILED: {RunEvent.FAIL: RunStatus.FAILED},
+    RunStatus.FAILED: {RunEvent.FAIL: RunStatus.FAILED, RunEvent.RESUME: RunStatus.QUEUED},
     RunStatus.CANCELLED: {RunEvent.CANCEL: RunStatus.CANCELLED},
 }
 
