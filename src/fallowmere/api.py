@@ -1,4 +1,4 @@
-"""The Python interface: what the commands `generate`, `simulate` and `audit` do, and a scorer for exports.
+"""The Python interface: what `generate`, `simulate`, `audit`, `run` and `model` do, and a scorer for exports.
 
 settings = SimulationSettings(training=TrainingSettings(head="local"), rounds=RoundSettings(count=50))
 summary = simulate("data", "run", settings)
@@ -16,6 +16,7 @@ from fallowmere.cluster.faults.schedule import FaultSchedule
 from fallowmere.cluster.progress import ProgressListener
 from fallowmere.cluster.settings import ClusterSettings, SimulationSettings
 from fallowmere.cluster.summary import Summary
+from fallowmere.control.service import NoLeaderError, Service
 from fallowmere.data import generator
 from fallowmere.data.generator import GeneratorSettings
 from fallowmere.data.generator.truth import Truth
@@ -34,10 +35,12 @@ __all__ = [
     "FaultSchedule",
     "GeneratorSettings",
     "InputError",
+    "NoLeaderError",
     "ProgressListener",
     "RetentionSettings",
     "RoundSettings",
     "ScoredRows",
+    "Service",
     "SimulationSettings",
     "Summary",
     "TrainingSettings",

@@ -1,7 +1,7 @@
 """`run.toml`: a deployment and the run that it begins with."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
@@ -57,9 +57,14 @@ class RunConfig(DeploymentConfig, frozen=True, kw_only=True):
         )
 
 
-def load_run(path: Path) -> RunConfig:
-    """Read the TOML file `path`, whose `schema` is a table or the relative path of a `schema.json`."""
+def read_run_table(path: Path) -> dict[str, Any]:
+    """Parse the TOML file `path`, whose `schema` is a table or the relative path of a `schema.json`."""
     table = read_toml(path)
     if isinstance(table.get("schema"), str):
         table["schema"] = msgspec.to_builtins(load_schema(path.parent / Path(table["schema"]).expanduser()))
-    return convert_table(table, RunConfig, path)
+    return table
+
+
+def load_run(path: Path) -> RunConfig:
+    """Read and validate the file `path`."""
+    return convert_table(read_run_table(path), RunConfig, path)

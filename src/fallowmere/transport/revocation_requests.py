@@ -1,21 +1,15 @@
 """Requests that tell the coordinators of revocations."""
 
-import asyncio
 from collections.abc import Mapping
 from typing import Annotated
 
 import aiohttp
 from msgspec import Meta, Struct
 
-from fallowmere.concurrency import open_task_group
-from fallowmere.protocol.refusals import RefusalError
-from fallowmere.transport.backoff import Backoff
-from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
-from fallowmere.transport.diagnosis import diagnose_failure
+from fallowmere.transport.leader_requests import REQUEST_TIMEOUT, post_to_leader
 from fallowmere.transport.routes import REVOCATIONS_PATH
 
-# The leader answers only after the commit that is in progress.
-REQUEST_TIMEOUT = aiohttp.ClientTimeout(connect=5.0, sock_read=20.0)
+__all__ = ["REQUEST_TIMEOUT", "Revocation", "send_revocations"]
 
 
 class Revocation(Struct, frozen=True):
@@ -34,21 +28,5 @@ async def send_revocations(
     Args:
         failures: Gets the cause of each coordinator's latest failure.
     """
-
-    async def send_until_recorded(name: str) -> str:
-        backoff, url = Backoff(max_seconds=1.0), urls[name] + REVOCATIONS_PATH
-        while True:
-            try:
-                async with session.post(url, data=body, timeout=REQUEST_TIMEOUT) as response:
-                    await raise_for_refusal(response)
-                return name
-            except (RefusalError, *CONNECTION_ERRORS) as error:
-                failures[name] = diagnose_failure(error).cause
-            await backoff.wait()
-
-    async with open_task_group() as group:
-        tasks = [group.create_task(send_until_recorded(name)) for name in urls]
-        finished, unfinished = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        for task in unfinished:
-            task.cancel()
-    return finished.pop().result()
+    routes = {name: url + REVOCATIONS_PATH for name, url in urls.items()}
+    return (await post_to_leader(session, routes, body, failures)).name
