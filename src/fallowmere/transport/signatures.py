@@ -17,7 +17,7 @@ from cryptography.x509.oid import NameOID
 
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.records import CommitRecord, RoundMasking
+from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.transport.identity import CredentialLoader, Credentials, Role, load_certificate
 from fallowmere.transport.migration import VERSION_TWO_CONTEXT, VersionTwoStatement
@@ -58,7 +58,7 @@ class RoundStatement(msgspec.Struct, frozen=True, array_like=True):
     contribution_tags: frozenset[bytes]
     revoked_serials: frozenset[int]
     time: float
-    masking: RoundMasking | None
+    masking: bytes
 
     @property
     def run(self) -> str:
@@ -81,14 +81,16 @@ class _Signed(msgspec.Struct, frozen=True, array_like=True):
     signature: bytes
 
 
-class _SigningKey(msgspec.Struct, frozen=True, eq=False):
+class SigningKey(msgspec.Struct, frozen=True, eq=False):
+    """The private `key` of a node, and its `certificate` as DER."""
+
     key: ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey
     certificate: bytes
 
 
 _Statement = TypeVar("_Statement", RoundStatement, _CatalogStatement, VersionTwoStatement)
 # These separate the kinds of statement from each other, and from what the same key signs in TLS handshakes.
-_CONTEXTS = {
+_CONTEXTS: dict[type, bytes] = {
     RoundStatement: b"fallowmere round statement 2\0",
     _CatalogStatement: b"fallowmere catalog 1\0",
     VersionTwoStatement: VERSION_TWO_CONTEXT,
@@ -100,7 +102,7 @@ class Signer:
 
     def __init__(self, credentials: Credentials) -> None:
         self._revocations = credentials.revocations
-        self._loader = CredentialLoader(credentials, lambda: _load_signing_key(credentials))
+        self._loader = CredentialLoader(credentials, lambda: load_signing_key(credentials))
         self._sign_statement = lru_cache(_CACHED_SIGNATURE_COUNT)(_sign_statement)
         self._latest_statements: dict[str, tuple[CommitRecord, RoundStatement]] = {}
 
@@ -168,9 +170,8 @@ def _verify_statement(
     signed: bytes, statement_type: type[_Statement], authority: x509.Certificate, revocations: Revocations
 ) -> _Statement:
     """Return the statement in `signed`, whose signer must be valid at present."""
-    statement: _Statement
     try:
-        statement, certificate = _verify_signatures(signed, statement_type, authority)
+        content, certificate = _verify_signatures(signed, statement_type, authority)
     except (InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion, ValueError, TypeError) as error:
         raise ProtocolViolationError(f"there is no valid coordinator signature: {error!r}") from error
     signer = f"the statement is signed with certificate {certificate.serial_number:x}"
@@ -180,6 +181,7 @@ def _verify_statement(
         raise ProtocolViolationError(f"{signer}, which is revoked")
     if datetime.now(UTC) > certificate.not_valid_after_utc:
         raise ProtocolViolationError(f"{signer}, which expired at {certificate.not_valid_after_utc}")
+    statement: _Statement = content
     return statement
 
 
@@ -199,9 +201,9 @@ def _create_statement(spec: SignedSpec, record: CommitRecord, serials: frozenset
     )
 
 
-def _sign_statement(statement: RoundStatement | _CatalogStatement, signing_key: _SigningKey) -> bytes:
+def _sign_statement(statement: RoundStatement | _CatalogStatement, signing_key: SigningKey) -> bytes:
     encoded, key = msgspec.msgpack.encode(statement, order="deterministic"), signing_key.key
-    signature = key.sign(_CONTEXTS[type(statement)] + encoded, *_get_scheme(key))
+    signature = key.sign(_CONTEXTS[type(statement)] + encoded, *get_signature_scheme(key))
     return msgspec.msgpack.encode(_Signed(encoded, signing_key.certificate, signature))
 
 
@@ -213,14 +215,15 @@ def _compute_tag(bank: str, digest: str) -> bytes:
     return bytes.fromhex(compute_digest(digest.encode(), bank.encode()))[:_TAG_BYTES]
 
 
-def _get_scheme(key: object) -> tuple[Any, ...]:
+def get_signature_scheme(key: object) -> tuple[Any, ...]:
     """Return the arguments of `sign` and `verify` that follow the message: RSA-PSS or ECDSA, with SHA-256."""
     if isinstance(key, rsa.RSAPrivateKey | rsa.RSAPublicKey):
         return padding.PSS(padding.MGF1(hashes.SHA256()), padding.PSS.DIGEST_LENGTH), hashes.SHA256()
     return (ec.ECDSA(hashes.SHA256()),)
 
 
-def _load_signing_key(credentials: Credentials) -> _SigningKey:
+def load_signing_key(credentials: Credentials) -> SigningKey:
+    """Return the key and the certificate of `credentials`, or raise `InputError` unless they match."""
     certificate, path = load_certificate(credentials.certificate_path), credentials.key_path
     try:
         key = serialization.load_pem_private_key(path.read_bytes(), password=None)
@@ -229,7 +232,7 @@ def _load_signing_key(credentials: Credentials) -> _SigningKey:
     if key.public_key() != certificate.public_key():
         raise InputError(f"{path} is not the key of {credentials.certificate_path}")
     assert isinstance(key, ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey)
-    return _SigningKey(key, certificate.public_bytes(serialization.Encoding.DER))
+    return SigningKey(key, certificate.public_bytes(serialization.Encoding.DER))
 
 
 @lru_cache(maxsize=64)
@@ -244,5 +247,5 @@ def _verify_signatures(
     if [role.value for role in roles] != [Role.COORDINATOR]:
         raise ValueError(f"the signer {certificate.subject.rfc4514_string()} is not a coordinator")
     key: Any = certificate.public_key()
-    key.verify(parts.signature, _CONTEXTS[statement_type] + parts.statement, *_get_scheme(key))
+    key.verify(parts.signature, _CONTEXTS[statement_type] + parts.statement, *get_signature_scheme(key))
     return msgspec.msgpack.decode(parts.statement, type=statement_type), certificate
