@@ -1,16 +1,18 @@
 """Deployments that earlier commits stored. To write fixtures/deployments_COMMIT.tar.xz:
 
-    python -m tests.lifecycle.stored_deployments COMMIT PATH_OF_ITS_FALLOWMERE_COMMAND
+    python -m tests.lifecycle.stored_deployments COMMIT ITS_PYTHON -m fallowmere
 
 Each stage has the `run.toml` and the state directory of each member, and no TLS keys or etcd directories.
 A finished one also has the export of bank-a and its scores. The data is that of fixtures/run_v1.tar.xz.
-The stages of bf1bf5d have three coordinators, the banks' caches, the operator's `runs.json` and, when
-finished, a coordinator's export. Its stage `warm_started` is in mid-run, and began from that of `finished`.
+The stages from bf1bf5d on have three coordinators, the banks' caches, the operator's `runs.json` and, when
+finished, a coordinator's export. The stage `warm_started` is in mid-run, and began from that of `finished`.
+In `pending_upload`, bank-b was killed, and bank-a has stored its payload for the open round.
 """
 
 import asyncio
 import contextlib
 import shutil
+import signal
 import subprocess
 import sys
 import tarfile
@@ -35,7 +37,11 @@ STAGES = {
 }
 REPLICATED_STAGES = {
     "bf1bf5d": ("before_round_one", "mid_run", "finished", "finished_with_private_heads", "warm_started"),
+    "b0f817b": ("pending_upload", "finished", "warm_started"),
 }
+COMMITS_WITH_FINGERPRINT = ("b0f817b",)
+"""Their runs name the category key, so the operator declares the key of the fixtures."""
+CATEGORY_KEY = CategoryKey.from_seed(1)
 STORED_BANKS = ("bank-a", "bank-b")
 STORED_ROUND_COUNT = 3
 OMITTED_NAMES = ("etcd*", "probe.bin", "snapshots", "*lock")
@@ -63,6 +69,8 @@ class StoredDeployment(Consortium):
             "retention": {"payloads": True},
             "training": {"head": "local"} if self.stage.endswith("private_heads") else {},
         }
+        if self.commit in COMMITS_WITH_FINGERPRINT:
+            table["category_key_fingerprint"] = f"{CATEGORY_KEY.fingerprint:08x}"
         if self.stage == "warm_started":
             table["training"]["warm_start"] = WARM_START_PATH
         if self.stage == "small_budget":
@@ -94,6 +102,7 @@ class StoredDeployment(Consortium):
                 shutil.copytree(path.with_name("state"), self.get_state_directory(name))
                 # A witness is named after its path, which an earlier pytest run may have used.
                 get_witness_path(self.get_state_directory(name)).unlink(missing_ok=True)
+                _adopt_inodes(self.get_state_directory(name))
         if self.commit == "8a9433c":
             discard_category_key(self.output_directory / "authority", bundles)
         self._replace_category_keys()
@@ -102,7 +111,7 @@ class StoredDeployment(Consortium):
 
     async def store_stage(self, program, target):
         """Run `program` until the stage, and copy its files to `target`."""
-        self.program = (program,)
+        self.program = program
         self._run_program(*self.write_config())
         self._replace_category_keys()
         self._copy_bundles()
@@ -118,6 +127,12 @@ class StoredDeployment(Consortium):
             ):
                 self._run_program(*arguments)
             (target / "model.onnx").unlink()
+        elif self.stage == "pending_upload":
+            self.start_members(*self.servers, *self.banks)
+            await self.wait_until(lambda: len(self.list_commits()) >= 3, poll_seconds=0.002)
+            await self.stop_process("bank-b", signal.SIGKILL)
+            payloads = self.get_state_directory("bank-a") / "payloads"
+            await self.wait_until(lambda: len(list(payloads.iterdir())) == len(self.list_commits()))
         else:
             banks, record_count = ((), 1) if self.stage == "before_round_one" else (self.banks, 3)
             self.start_members(*self.servers, *banks)
@@ -150,14 +165,21 @@ class StoredDeployment(Consortium):
 
     def _replace_category_keys(self):
         for path in self.output_directory.glob("bundles/*/category.key"):
-            path.write_bytes(encode_category_key(CategoryKey.from_seed(1)))
+            path.write_bytes(encode_category_key(CATEGORY_KEY))
 
     def _copy_bundles(self):
         for name in (*self.servers, *self.banks):
             self.copy_bundle(name)
 
 
-async def write_fixture(commit, program):
+def _adopt_inodes(state_directory):
+    """Make an extracted directory pass for the original: an upgrade in place is no restore from a copy."""
+    if (path := state_directory / "inodes.json").exists():
+        (lock_path := state_directory / "lock").touch()
+        path.write_bytes(msgspec.json.encode([entry.stat().st_ino for entry in (state_directory, lock_path)]))
+
+
+async def write_fixture(commit, *program):
     stages = (STAGES | REPLICATED_STAGES)[commit]
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
         for stage in stages:
