@@ -23,6 +23,7 @@ class ScriptedMonitor:
         self.operator = SimpleNamespace(
             bundle_directory=state_directory, state_directory=state_directory, run=create_run()
         )
+        self.submitted_run = None
         self.request_counts = Counter()
         self._records = records
 

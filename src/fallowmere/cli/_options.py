@@ -11,4 +11,7 @@ OUTPUT_DIRECTORY = click.Path(file_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
 POSITIVE_INTEGER = click.IntRange(min=1)
 
+run_option = click.option(
+    "--run", "run_prefix", metavar="RUN_ID", help="Default: the latest running run, or else the latest."
+)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON instead of a table.")

@@ -7,38 +7,44 @@ from pathlib import Path
 import click
 
 from fallowmere.cli._nodes import target_argument
-from fallowmere.cli._options import json_option
+from fallowmere.cli._options import json_option, run_option
+from fallowmere.cli._service import format_tables
 from fallowmere.cli._tables import escape_text, format_json, format_table
 from fallowmere.monitoring.observer import fetch_observation
 from fallowmere.monitoring.overview import MAX_NAMED_BANKS, Overview, create_overview, list_key_figures
-from fallowmere.monitoring.progress import RunState
 from fallowmere.monitoring.refusals import describe_refusal
+from fallowmere.monitoring.service import MAX_LISTED_COUNT, list_service_tables
 
 
 @click.command()
 @target_argument
 @click.option("--banks", "lists_banks", is_flag=True, help="Also list every bank.")
+@run_option
 @json_option
-def command(target: Path, lists_banks: bool, as_json: bool) -> None:
+def command(target: Path, lists_banks: bool, run_prefix: str | None, as_json: bool) -> None:
     """Show whether the run advances, what it lacks, and how good the model is.
 
-    TARGET is the operator's bundle, or a RUN_DIR. Exits with status 1 if no coordinator leads and the run
-    has not finished.
+    TARGET is the operator's bundle, or a RUN_DIR. Exits with status 1 if no coordinator leads while a run
+    or a schedule has not ended.
     """
-    overview = create_overview(asyncio.run(fetch_observation(target)))
+    overview = create_overview(asyncio.run(fetch_observation(target, run_prefix)))
     if as_json:
         click.echo(format_json(overview))
     else:
         click.echo("\n".join(map(escape_text, _iterate_summary_lines(overview))))
+        if overview.service:
+            click.echo(f"\n{format_tables(list_service_tables(overview.service, MAX_LISTED_COUNT))}")
         click.echo(f"\n{_format_servers(overview)}")
         if lists_banks:
             click.echo(f"\n{_format_banks(overview)}")
-    if overview.leader is None and overview.state is not RunState.FINISHED:
+    if overview.leader_name is None and overview.needs_servers:
         raise SystemExit(1)
 
 
 def _iterate_summary_lines(overview: Overview) -> Iterator[str]:
     yield from (overview.progress, overview.explanation, *overview.server_alerts)
+    if overview.service and len(overview.service.runs) > 1:
+        yield f"This is run {overview.run_id} of model {overview.run_name}; --run selects another."
     if names := overview.absent_banks:
         remainder = ", ... (--banks lists all)" if names[MAX_NAMED_BANKS:] else ""
         yield f"{overview.describe_absence()}: {', '.join(names[:MAX_NAMED_BANKS])}{remainder}"
@@ -71,7 +77,9 @@ def _format_banks(overview: Overview) -> str:
             bank.merged_rounds,
             bank.last_merged_round,
             None if bank.budget_share is None else round(100 * bank.budget_share),
-            bank.name + (f"  refused: {_format_refusals(bank.refusals)}" if bank.refusals else ""),
+            bank.name
+            + (f"  refused: {_format_refusals(bank.refusals)}" if bank.refusals else "")
+            + (f"  {bank.reason}" if bank.reason else ""),
         )
         for bank in overview.banks
     ]

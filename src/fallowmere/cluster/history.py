@@ -21,7 +21,7 @@ TIMED_ROUND_COUNT = 9
 
 
 class CommitHistory:
-    """The longest history that any coordinator has recorded, unless a majority contradicts it.
+    """The provisioned run's longest history that any coordinator has recorded, unless a majority differs.
 
     Attributes:
         head: The latest record read.
@@ -38,6 +38,7 @@ class CommitHistory:
         self._offsets: dict[Path, int] = {}
         self._rounds_by_name: dict[str, int] = {}
         self._may_diverge = True
+        self._stream: str | None = None
 
     @property
     def committed_rounds(self) -> int:
@@ -71,6 +72,8 @@ class CommitHistory:
             except (msgspec.DecodeError, UnicodeDecodeError):
                 # The coordinator repairs its log when it starts.
                 continue
+            self._stream = next((record.run_id for record in appended if record.log_index == 0), self._stream)
+            appended = [record for record in appended if record.run_id == self._stream]
             records |= {record.round: record for record in appended}
             if appended:
                 self._rounds_by_name[state_directory.name] = appended[-1].round

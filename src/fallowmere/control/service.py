@@ -8,7 +8,7 @@ from contextlib import suppress
 from datetime import timedelta
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -74,7 +74,7 @@ class Service:
         spec = load_submitted_spec(Path(run_file), self._operator.run)
         request = requests.SubmitRun(
             spec=spec if name is None else replace(spec, name=convert_argument(name, RunName, "name")),
-            parent=convert_argument(parent, ParentChoice, "parent"),
+            parent=convert_argument(parent, cast(Any, ParentChoice), "parent"),
             every_seconds=None if every is None else convert_period(every),
             parent_run=None if parent_run is None else self._resolve_id(parent_run),
         )
@@ -176,7 +176,7 @@ class Service:
         # The caller's thread may have a running event loop, as in a notebook.
         with ThreadPool(1) as pool:
             return pool.apply(
-                asyncio.run, [send_operator_request(self._operator, request, self._timeout_seconds)]
+                lambda: asyncio.run(send_operator_request(self._operator, request, self._timeout_seconds))
             )
 
 

@@ -19,12 +19,15 @@ class BankState(StrEnum):
     """What a bank is doing, the most urgent first."""
 
     REFUSED = "refused"
+    NOT_TAKING_PART = "not_taking_part"
+    REJECTED = "rejected"
     AHEAD = "ahead"
     DECLINED = "declined"
     MISSING = "missing"
     OUT_OF_BUDGET = "out_of_budget"
     LATE = "late"
     BUSY = "busy"
+    OTHER_RUN = "in_another_run"
     TRAINING = "training"
     UPLOADED = "uploaded"
     READY = "ready"
@@ -46,12 +49,19 @@ _STATES = {
     Participation.OVERDUE: BankState.LATE,
     Participation.ELIGIBLE: BankState.READY,
     Participation.OVER_BUDGET: BankState.OUT_OF_BUDGET,
+    Participation.BUSY: BankState.OTHER_RUN,
+    Participation.REFUSED: BankState.NOT_TAKING_PART,
+    Participation.REJECTED: BankState.REJECTED,
     Participation.UNAVAILABLE: BankState.BUSY,
 }
 
 
 class BankRow(msgspec.Struct, frozen=True, kw_only=True):
-    """One bank. `usage_bytes` and `budget_share` are None while no leader reports them."""
+    """One bank. `usage_bytes` and `budget_share` are None while no leader reports them.
+
+    Attributes:
+        reason: Why it does not take part, such as a missing approval, or why its upload was rejected.
+    """
 
     name: str
     state: BankState
@@ -61,12 +71,15 @@ class BankRow(msgspec.Struct, frozen=True, kw_only=True):
     usage_bytes: int | None
     budget_share: float | None
     refusals: dict[str, int]
+    reason: str | None = None
 
     @property
     def is_absent(self) -> bool:
         """Whether the run lacks this bank."""
         return self.state in (
             BankState.REFUSED,
+            BankState.NOT_TAKING_PART,
+            BankState.REJECTED,
             BankState.AHEAD,
             BankState.DECLINED,
             BankState.MISSING,
@@ -93,6 +106,7 @@ def list_banks(observation: Observation, run_state: RunState) -> list[BankRow]:
                 usage_bytes=usage_bytes,
                 budget_share=None if usage_bytes is None else usage_bytes / observation.budget_bytes,
                 refusals=dict(refusals[name].most_common()),
+                reason=statuses[name].reason if name in statuses else None,
             )
         )
     return sorted(rows, key=lambda row: (not row.is_absent, row.name))
@@ -114,7 +128,8 @@ def _get_bank_state(
     if run_state is RunState.FINISHED:
         return BankState.NEVER_CONTRIBUTED if last_round is None else BankState.FINISHED
     if observation.leader is None:
-        return BankState.STOPPED if run_state is RunState.STOPPED else BankState.UNKNOWN
+        is_stopped = run_state in (RunState.STOPPED, RunState.PAUSED, RunState.FAILED, RunState.CANCELLED)
+        return BankState.STOPPED if is_stopped else BankState.UNKNOWN
     if observation.is_refused(name):
         return BankState.REFUSED
     status = observation.leader.banks.get(name)

@@ -61,7 +61,12 @@ class _Dashboard:
 
     def _render_page(self) -> str:
         observation = self._observation
-        key = (time.monotonic() // PLOT_INTERVAL_SECONDS, observation.has_finished, observation.result)
+        key = (
+            time.monotonic() // PLOT_INTERVAL_SECONDS,
+            observation.run_id,
+            observation.has_finished,
+            observation.result,
+        )
         if key != self._plot_key:
             self._plots, self._plot_key = draw_plots(observation), key
         return render_page(observation, self._plots, REFRESH_SECONDS)
@@ -85,10 +90,10 @@ def _is_empty(directory: Path) -> bool:
 
 
 @asynccontextmanager
-async def serve_dashboard(target: Path, port: int) -> AsyncIterator[str]:
+async def serve_dashboard(target: Path, port: int, run_prefix: str | None = None) -> AsyncIterator[str]:
     """Serve the dashboard of `target` on `port` (0 for any free one), and yield its URL."""
     async with AsyncExitStack() as stack:
-        observer = await stack.enter_async_context(aclosing(Observer(target)))
+        observer = await stack.enter_async_context(aclosing(Observer(target, run_prefix)))
         dashboard = _Dashboard(observer, await _wait_for_run(observer, target))
         app = web.Application()
         app.router.add_get("/", dashboard.handle_request)

@@ -12,12 +12,13 @@ import msgspec
 
 from fallowmere.files import write_atomically
 from fallowmere.monitoring.history import History
-from fallowmere.monitoring.observation import Observation
+from fallowmere.monitoring.observation import Observation, describe_run
 from fallowmere.monitoring.servers import REQUEST_ERRORS, Monitor, ServerHealth, ServerReport
 from fallowmere.protocol.records import compute_record_digest
 from fallowmere.provisioning.bundles import read_revoked_names
 from fallowmere.replication.reports import get_majority
 from fallowmere.runs.migration import describe_record_differences
+from fallowmere.runs.requests import ServiceStatus
 from fallowmere.runs.spec import describe_spec_differences
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
@@ -30,8 +31,10 @@ CONCURRENT_RECORD_REQUESTS = 16
 class _Cache(msgspec.Struct):
     """What was observed while the operator's bundle was for the run `spec_id`."""
 
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4
     spec_id: str = ""
+    submitted_run: str | None = None
+    service: ServiceStatus | None = None
     history: History = msgspec.field(default_factory=History)
     answer_times: dict[str, float] = {}
     refusals: dict[str, RefusalsByPeer] = {}
@@ -50,6 +53,7 @@ class LiveRun:
             stored = msgspec.json.decode(self._cache_path.read_bytes(), type=_Cache)
             if stored.spec_id == self._spec.id:
                 self._cache = stored
+        monitor.submitted_run = self._cache.submitted_run
         self._saved_at = -math.inf
         self._was_finished = False
 
@@ -57,16 +61,23 @@ class LiveRun:
         """Ask all servers for their status, and fetch the rounds committed since the previous call."""
         reports = await self._monitor.fetch_reports()
         now, servers = time.time(), [report.health for report in reports]
-        leaders = [(report.health.name, report.leader) for report in reports if report.leader]
-        leader_name, leader = max(leaders, key=lambda item: item[1].epoch) if leaders else (None, None)
+        leaders = [report for report in reports if report.leader or report.epoch is not None]
+        leader_name = leader = None
+        if leaders:
+            report = max(leaders, key=lambda report: report.epoch or 0)
+            leader_name, leader, self._cache.service = report.health.name, report.leader, report.service
+        if (submitted_run := self._monitor.submitted_run) != self._cache.submitted_run:
+            self._cache.submitted_run, self._cache.history = submitted_run, History()
+            self._saved_at = -math.inf
+        leader_round = next((server.round for server in servers if server.name == leader_name), None)
         origin = self._cache.history.origin
         self._discard_contradicted_history(reports)
-        await self._update_history(servers, leader_name, leader.round - 1 if leader else None)
+        await self._update_history(servers, leader_name, leader.round - 1 if leader else leader_round)
         cache = self._cache
         if are_behind := self._list_behind_flags(reports):
             cache.is_history_contradicted = all(are_behind)
         cache.answer_times |= {server.name: now for server in servers if server.is_reachable}
-        if origin != cache.history.origin:
+        if origin != cache.history.origin and not submitted_run:
             cache.refusals = {}
         refusal_ages: dict[str, float] = {}
         for report in reports:
@@ -78,7 +89,9 @@ class LiveRun:
             for peer, age in report.admission_refusals.items():
                 refusal_ages[peer] = min(age, refusal_ages.get(peer, age))
         observation = Observation(
-            run=self._monitor.operator.run,
+            run=describe_run(self._monitor.operator.run, cache.history.spec if submitted_run else None),
+            run_id=submitted_run or self._spec.id,
+            service=cache.service,
             time=now,
             history=cache.history,
             is_history_contradicted=cache.is_history_contradicted,
@@ -139,7 +152,7 @@ class LiveRun:
         history = self._cache.history
         conflicts = [report.run_conflict for report in reports if report.run_conflict]
         differences = ""
-        if history.spec:
+        if history.spec and not self._cache.submitted_run:
             differences = describe_spec_differences(history.spec, self._spec)
         elif record := history.first_record:
             differences = describe_record_differences(record, history.head_job, self._spec)
@@ -171,7 +184,7 @@ class LiveRun:
             await self._extend_history(
                 name, head_round if leader_round is None else min(head_round, leader_round)
             )
-        if leader_name is None or leader_round is None:
+        if leader_name is None or leader_round is None or leader_round < 0:
             return
         if not followers and leader_round < len(self._cache.history.rounds):
             with suppress(*REQUEST_ERRORS):

@@ -9,8 +9,20 @@ from fallowmere.config import RunConfig
 from fallowmere.monitoring.history import History
 from fallowmere.monitoring.servers import ServerHealth
 from fallowmere.protocol.status import LeaderStatus, Participation, Phase
+from fallowmere.runs.entries import RunEntry, ScheduleEntry
+from fallowmere.runs.requests import ServiceStatus
+from fallowmere.runs.spec import RunSpec
 from fallowmere.training.quality import BankQuality
 from fallowmere.transport.refusal_counts import RefusalsByPeer
+
+
+def describe_run(deployment: RunConfig, spec: RunSpec | None) -> RunConfig:
+    """Return `deployment` with the settings of `spec`, a submitted run, in place of the provisioned ones."""
+    if spec is None:
+        return deployment
+    return msgspec.structs.replace(
+        deployment, name=spec.name, schema=spec.schema, training=spec.training, rounds=spec.rounds
+    )
 
 
 class RunResult(msgspec.Struct, frozen=True):
@@ -32,6 +44,8 @@ class Observation:
     """What the servers answered, or what a local run's directory holds.
 
     Attributes:
+        run: The deployment, with the settings of the observed run `run_id`.
+        service: All runs, schedules and models, as the leader has last listed them.
         time: The Unix time of the observation.
         is_history_contradicted: All coordinators that answered last lack rounds of `history`.
         is_stored: It was read from the directory of a local run whose servers do not run.
@@ -50,6 +64,8 @@ class Observation:
     """
 
     run: RunConfig
+    run_id: str = ""
+    service: ServiceStatus | None = None
     time: float
     history: History
     servers: list[ServerHealth]
@@ -70,6 +86,24 @@ class Observation:
     refusals: dict[str, RefusalsByPeer] = field(default_factory=dict)
     bytes_by_bank: dict[str, int] = field(default_factory=dict)
     result: RunResult | None = None
+
+    @property
+    def entry(self) -> RunEntry | None:
+        """The leader's entry of the observed run."""
+        return (
+            next((run for run in self.service.runs if run.id == self.run_id), None) if self.service else None
+        )
+
+    @property
+    def needs_servers(self) -> bool:
+        """Whether the observed run, another run or a schedule has not ended."""
+        entries: tuple[RunEntry | ScheduleEntry, ...] = (
+            (*self.service.runs, *self.service.schedules) if self.service else ()
+        )
+        has_ended = self.has_finished or (self.entry and self.entry.status.has_ended)
+        return not has_ended or any(
+            not entry.status.has_ended for entry in entries if entry.id != self.run_id
+        )
 
     @property
     def has_finished(self) -> bool:

@@ -22,10 +22,11 @@ from fallowmere.run_layout import RunLayout
 class Observer:
     """Observes `target`: the operator's bundle, or a run or provisioning directory that contains it."""
 
-    def __init__(self, target: Path) -> None:
+    def __init__(self, target: Path, run_prefix: str | None = None) -> None:
+        self._run_prefix = run_prefix
         self._layout = RunLayout(target)
         self._nested_bundle = get_bundle_directory(target, OPERATOR_NAME)
-        self._stored_run = StoredRun(self._layout)
+        self._stored_run = StoredRun(self._layout, run_prefix)
         self._live_run: LiveRun | None = None
         self._bundle_times: list[float] = []
         self._connections = AsyncExitStack()
@@ -41,7 +42,7 @@ class Observer:
             return await self._fetch_live_observation()
         if not self._layout.summary_path.exists() and (self._nested_bundle / NODE_FILE_NAME).exists():
             observation = await self._fetch_live_observation()
-            if observation.leader:
+            if observation.leader_name:
                 return observation
             # The servers of a local run exit one after another once it has finished.
             has_answer = any(server.is_reachable for server in observation.servers)
@@ -62,12 +63,13 @@ class Observer:
         if self._live_run is None or bundle_times != self._bundle_times:
             await self.aclose()
             operator = load_operator(self._layout.path)
-            self._live_run = LiveRun(await self._connections.enter_async_context(open_monitor(operator)))
+            monitor = await self._connections.enter_async_context(open_monitor(operator, self._run_prefix))
+            self._live_run = LiveRun(monitor)
             self._bundle_times = bundle_times
         return await self._live_run.fetch_observation()
 
 
-async def fetch_observation(target: Path) -> Observation:
+async def fetch_observation(target: Path, run_prefix: str | None = None) -> Observation:
     """Observe `target` once."""
-    async with aclosing(Observer(target)) as observer:
+    async with aclosing(Observer(target, run_prefix)) as observer:
         return await observer.fetch_observation()

@@ -15,6 +15,7 @@ from fallowmere.monitoring.refusals import sum_refusals
 from fallowmere.monitoring.servers import ServerHealth
 from fallowmere.plurals import format_count
 from fallowmere.protocol.status import LeaderStatus
+from fallowmere.runs.requests import ServiceStatus
 from fallowmere.training.quality import MAX_FALSE_POSITIVE_RATE
 
 MAX_NAMED_BANKS = 12
@@ -43,6 +44,10 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     servers: list[ServerHealth]
     refusals: dict[str, int]
     banks: list[BankRow]
+    run_id: str
+    run_name: str
+    needs_servers: bool
+    service: ServiceStatus | None
 
     @property
     def absent_banks(self) -> list[str]:
@@ -104,6 +109,10 @@ def create_overview(observation: Observation) -> Overview:
         servers=observation.servers,
         refusals=dict(refusals.most_common()),
         banks=list_banks(observation, progress.state),
+        run_id=observation.run_id,
+        run_name=observation.run.name,
+        needs_servers=observation.needs_servers,
+        service=observation.service,
     )
 
 
@@ -129,7 +138,11 @@ def list_key_figures(overview: Overview) -> list[KeyFigure]:
         seconds = overview.typical_round_seconds
         note = f"a typical round takes {format_duration(seconds)}" if seconds else "since the start"
         figures.append(KeyFigure("Elapsed", format_duration(overview.elapsed_seconds), note))
-    return figures if is_finished else [*figures, _describe_time_left(overview)]
+    return (
+        figures
+        if is_finished or overview.state in (RunState.FAILED, RunState.CANCELLED)
+        else [*figures, _describe_time_left(overview)]
+    )
 
 
 def _describe_time_left(overview: Overview) -> KeyFigure:
@@ -140,7 +153,7 @@ def _describe_time_left(overview: Overview) -> KeyFigure:
 
 
 def _list_server_alerts(observation: Observation) -> list[str]:
-    if observation.has_finished or observation.is_stored:
+    if not observation.needs_servers or observation.is_stored:
         return []
     alerts = []
     for server in sorted(observation.servers, key=lambda server: server.is_reachable):

@@ -17,6 +17,7 @@ from fallowmere.monitoring.observer import fetch_observation
 from fallowmere.monitoring.overview import MAX_NAMED_BANKS, create_overview, list_key_figures
 from fallowmere.monitoring.plots import Plot, draw_plots
 from fallowmere.monitoring.refusals import describe_refusal
+from fallowmere.monitoring.service import MAX_LISTED_COUNT, list_service_tables
 from fallowmere.monitoring.stored_run import StoredRun
 from fallowmere.plurals import format_count
 from fallowmere.run_layout import RunLayout
@@ -47,6 +48,9 @@ def render_page(observation: Observation, plots: list[Plot], refresh_seconds: fl
         figures=list_key_figures(overview),
         state_counts={state: state_counts[state] for state in BankState if state in state_counts},
         plots=plots,
+        service_tables=list_service_tables(observation.service, MAX_LISTED_COUNT)
+        if observation.service
+        else [],
         refresh_seconds=refresh_seconds,
         max_named_banks=MAX_NAMED_BANKS,
         script=_SCRIPT,
@@ -54,12 +58,12 @@ def render_page(observation: Observation, plots: list[Plot], refresh_seconds: fl
     )
 
 
-def write_report(target: Path, output_path: Path) -> None:
+def write_report(target: Path, output_path: Path, run_prefix: str | None = None) -> None:
     """Write the report of `target`. Unless that is a finished local run, this runs an event loop."""
     layout = RunLayout(target)
     if layout.summary_path.exists():
-        observation = StoredRun(layout).read_observation()
+        observation = StoredRun(layout, run_prefix).read_observation()
     else:
-        observation = asyncio.run(fetch_observation(target))
+        observation = asyncio.run(fetch_observation(target, run_prefix))
     page = render_page(observation, draw_plots(observation))
     write_atomically(output_path, page.encode(), is_private=False)

@@ -11,6 +11,7 @@ from fallowmere.plurals import format_count
 from fallowmere.protocol.settings import CONVERGED_METRIC
 from fallowmere.protocol.status import LeaderStatus, Participation, Phase
 from fallowmere.replication.reports import get_majority
+from fallowmere.runs.status import RunStatus
 from fallowmere.transport.identity import Role
 
 # A round is stalled after both this many seconds and this many typical round times.
@@ -31,6 +32,10 @@ class RunState(StrEnum):
     UNREACHABLE = "unreachable"
     STOPPED = "stopped"
     FINISHED = "finished"
+    QUEUED = "queued"
+    PAUSED = "paused"
+    FAILED = "failed"
+    CANCELLED = "cancelled"
 
 
 class Progress(NamedTuple):
@@ -56,9 +61,28 @@ def assess_progress(observation: Observation) -> Progress:
             f"Stopped after round {observation.committed_rounds:,}",
             "The run has not finished, and no server runs. Repeat `fallowmere simulate` to resume it.",
         )
+    if progress := _describe_inactive_run(observation):
+        return progress
     if observation.leader is None:
         return _describe_outage(observation)
     return _describe_open_round(observation, observation.leader)
+
+
+def _describe_inactive_run(observation: Observation) -> Progress | None:
+    """Return why a run that has not finished has no open round, unless the cause is an outage."""
+    entry, after_round = observation.entry, f"after round {observation.committed_rounds:,}"
+    status = entry.status if entry else None
+    if entry and status is RunStatus.FAILED:
+        return Progress(RunState.FAILED, f"Failed {after_round}", f"The cause: {entry.failure}.")
+    if status is RunStatus.CANCELLED:
+        return Progress(RunState.CANCELLED, f"Cancelled {after_round}", "It has produced no version.")
+    if observation.leader or observation.leader_name is None:
+        return None
+    if status is RunStatus.PAUSED:
+        return Progress(RunState.PAUSED, f"Paused {after_round}", "`fallowmere run resume` continues it.")
+    if status is RunStatus.QUEUED:
+        return Progress(RunState.QUEUED, "Queued", "It starts as soon as a running run leaves it a slot.")
+    return Progress(RunState.STARTING, "Starting", "The leader is loading the run's state.")
 
 
 def _describe_end(observation: Observation) -> Progress:
@@ -174,7 +198,7 @@ def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> 
     if not leader.live_aggregators:
         return "no aggregator", "No aggregator is in contact with the leader, so no bank can upload."
     awaited_count = leader.working_count - leader.overdue_count
-    available_count = leader.contributed_count + awaited_count + leader.eligible_count
+    available_count = leader.contributed_count + awaited_count + leader.eligible_count + leader.busy_count
     if available_count >= leader.quorum:
         return None
     explanation = (
@@ -183,6 +207,11 @@ def _find_shortage(leader: LeaderStatus, unused_bank_counts: dict[str, int]) -> 
     )
     if leader.over_budget_count:
         explanation += f" Out of upload budget: {format_count(leader.over_budget_count, 'bank')}."
+    if leader.refusal_counts:
+        reason, count = max(leader.refusal_counts.items(), key=lambda item: item[1])
+        explanation += f" At {format_count(count, 'bank')}: {reason}."
+        if len(leader.banks) - sum(leader.refusal_counts.values()) < leader.quorum:
+            return "banks have not approved the run, or cannot run it", explanation
     if unused_bank_counts:
         counts = ", ".join(
             f"{format_count(count, 'bank')} at {name}" for name, count in unused_bank_counts.items()

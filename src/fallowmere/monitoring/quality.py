@@ -140,7 +140,8 @@ def _starts_from_trained_model(observation: Observation) -> bool:
     history = observation.history
     first_round = next((item.round for item in history.rounds if item.metrics.get(VALIDATION_LOSS_METRIC)), 0)
     is_converted = history.find_metric(VERSION_ONE_METRIC) is not None
-    return first_round > RECENT_ROUND_COUNT or is_converted or bool(observation.run.training.warm_start)
+    has_parent = observation.run.training.warm_start or (history.spec and history.spec.parent_model)
+    return first_round > RECENT_ROUND_COUNT or is_converted or bool(has_parent)
 
 
 def _find_lack_of_training(observation: Observation) -> str | None:

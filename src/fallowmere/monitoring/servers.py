@@ -19,6 +19,8 @@ from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.status import LeaderStatus
 from fallowmere.replication.reports import Phase
+from fallowmere.runs.requests import ServiceStatus
+from fallowmere.runs.streams import choose_run
 from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
 from fallowmere.transport.diagnosis import diagnose_failure
 from fallowmere.transport.identity import Role
@@ -49,7 +51,7 @@ _Details = TypeVar("_Details")
 
 
 class ServerHealth(msgspec.Struct, frozen=True):
-    """One line of the status table. `round` is the latest committed round that the server knows."""
+    """One line of the status table. `round` is the observed run's latest round that the server knows."""
 
     name: str
     role: Role
@@ -61,10 +63,12 @@ class ServerHealth(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class ServerReport:
-    """One server's answer. Only the leader has `leader`, and only an aggregator has `refusals`.
+    """One server's answer about the observed run. Only an aggregator has `refusals`.
 
     Attributes:
-        origin: The digest of a coordinator's record of round 0.
+        leader: The open round, at the leader and while the run has one.
+        epoch, service: Only at the leader.
+        origin: The digest of a coordinator's first record, if the observed run began with it.
         uptime_seconds: The age of a coordinator's process.
         waiting_bank_count: The banks that wait for work at an aggregator.
         banks_ahead, declined_banks, budget_waits: As in `AggregatorStatus`.
@@ -75,6 +79,8 @@ class ServerReport:
     health: ServerHealth
     leader: LeaderStatus | None = None
     refusals: RefusalsByPeer | None = None
+    epoch: int | None = None
+    service: ServiceStatus | None = None
     origin: str | None = None
     run_conflict: str | None = None
     uptime_seconds: float = 0.0
@@ -96,25 +102,65 @@ def describe_failure(server: ServerConfig, error: Exception) -> str:
 
 
 class Monitor:
-    """An operator's read-only connection to all servers."""
+    """An operator's read-only connection to all servers.
 
-    def __init__(self, operator: NodeConfig, sessions: dict[Role, aiohttp.ClientSession]) -> None:
+    Attributes:
+        submitted_run: The id of the observed run, or None if that is the provisioned run.
+    """
+
+    def __init__(
+        self, operator: NodeConfig, sessions: dict[Role, aiohttp.ClientSession], run_prefix: str | None = None
+    ) -> None:
         self.operator = operator
+        self.submitted_run: str | None = None
         self._sessions = sessions
+        self._run_prefix = run_prefix
+        self._provisioned_run = operator.run.get_spec().id
 
     async def fetch_reports(self) -> list[ServerReport]:
-        """Ask all servers at once. One that does not answer is listed as unreachable."""
-        run = self.operator.run
-        return await asyncio.gather(
-            *map(self._check_coordinator, run.coordinators), *map(self._check_aggregator, run.aggregators)
+        """Ask all servers at once, and choose the observed run. A silent server is listed as unreachable."""
+        run, fetch_status = self.operator.run, self._fetch_server_status
+        coordinators, aggregators = await asyncio.gather(
+            asyncio.gather(
+                *(
+                    fetch_status(Role.COORDINATOR, item, ServerStatus[CoordinatorStatus])
+                    for item in run.coordinators
+                )
+            ),
+            asyncio.gather(
+                *(
+                    fetch_status(Role.AGGREGATOR, item, ServerStatus[AggregatorStatus])
+                    for item in run.aggregators
+                )
+            ),
         )
+        self._choose_run([status.details for status in coordinators if isinstance(status, ServerStatus)])
+        return [
+            *map(self._describe_coordinator, run.coordinators, coordinators),
+            *map(self._describe_aggregator, run.aggregators, aggregators),
+        ]
 
     async def fetch_record(self, coordinator: str, round_number: int) -> CommitRecord:
-        """Return the commit record of `round_number` from `coordinator`."""
+        """Return the observed run's commit record of `round_number` from `coordinator`."""
         server = self.operator.run.get_server(coordinator)
-        return decode_record(
-            await self._fetch_body(Role.COORDINATOR, server, f"{COMMITS_PATH}/{round_number}")
+        path = f"{COMMITS_PATH}/{self._observed_run}/{round_number}"
+        return decode_record(await self._fetch_body(Role.COORDINATOR, server, path))
+
+    @property
+    def _observed_run(self) -> str:
+        return self.submitted_run or self._provisioned_run
+
+    def _choose_run(self, statuses: list[CoordinatorStatus]) -> None:
+        if not statuses:
+            return
+        status = max(
+            statuses,
+            key=lambda item: (item.scheduler.epoch if item.scheduler else 0, item.replica.report.head_round),
         )
+        started_ids = list(status.head_rounds) or [self.operator.run.get_spec().id]
+        self._provisioned_run = started_ids[0]
+        run_id = choose_run(started_ids, status.service, self._run_prefix)
+        self.submitted_run = None if run_id == self._provisioned_run else run_id
 
     async def _fetch_body(self, role: Role, server: ServerConfig, path: str) -> bytes:
         async with self._sessions[role].get(server.url + path, timeout=_TIMEOUT) as response:
@@ -130,35 +176,51 @@ class Monitor:
             note = describe_failure(server, error)
             return ServerHealth(server.name, role, False, None, note, is_reachable=False)
 
-    async def _check_coordinator(self, server: ServerConfig) -> ServerReport:
-        status = await self._fetch_server_status(Role.COORDINATOR, server, ServerStatus[CoordinatorStatus])
+    def _describe_coordinator(
+        self, server: ServerConfig, status: ServerStatus[CoordinatorStatus] | ServerHealth
+    ) -> ServerReport:
         if isinstance(status, ServerHealth):
             return ServerReport(status)
-        replica, leader = status.details.replica, status.details.leader
+        details = status.details
+        replica, epoch = details.replica, details.scheduler.epoch if details.scheduler else None
         phase = replica.report.phase
         if is_serving := phase is Phase.SERVING:
-            note = f"leader of epoch {leader.epoch}" if leader else "follower"
+            note = "follower" if epoch is None else f"leader of epoch {epoch}"
         else:
             note = ": ".join(filter(None, (_PHASE_NOTES[phase], replica.wait_reason)))
         if replica.missing_blob_count:
             note += f"; fetching {format_count(replica.missing_blob_count, 'blob')}"
         if conflict := status.details.run_conflict:
             is_serving, note = False, "it stores another run than that of its run.toml, and does not lead"
-        health = ServerHealth(server.name, Role.COORDINATOR, is_serving, replica.report.head_round, note)
+        head_round, leader, origin = (
+            next(iter(details.head_rounds.values()), -1),
+            details.leader,
+            replica.report.origin,
+        )
+        if run_id := self.submitted_run:
+            head_round, leader, origin = (
+                details.head_rounds.get(run_id, -1),
+                details.leaders.get(run_id),
+                None,
+            )
         return ServerReport(
-            health,
+            ServerHealth(server.name, Role.COORDINATOR, is_serving, head_round, note),
             leader,
-            origin=replica.report.origin,
+            epoch=epoch,
+            service=details.service,
+            origin=origin,
             run_conflict=conflict,
             uptime_seconds=status.uptime_seconds,
         )
 
-    async def _check_aggregator(self, server: ServerConfig) -> ServerReport:
-        status = await self._fetch_server_status(Role.AGGREGATOR, server, ServerStatus[AggregatorStatus])
+    def _describe_aggregator(
+        self, server: ServerConfig, status: ServerStatus[AggregatorStatus] | ServerHealth
+    ) -> ServerReport:
         if isinstance(status, ServerHealth):
             return ServerReport(status)
         details = status.details
-        is_linked = details.head_round >= 0 and details.leader_silence_seconds < LIVENESS_TIMEOUT_SECONDS
+        run = details.runs.get(self._observed_run)
+        is_linked = details.has_directive and details.leader_silence_seconds < LIVENESS_TIMEOUT_SECONDS
         if details.suspension:
             note = f"suspended: {details.suspension}"
         elif is_linked:
@@ -166,24 +228,29 @@ class Monitor:
         else:
             note = f"no contact with a leader for {format_duration(details.leader_silence_seconds)}"
         health = ServerHealth(
-            server.name, Role.AGGREGATOR, is_linked and not details.suspension, details.head_round, note
+            server.name,
+            Role.AGGREGATOR,
+            is_linked and not details.suspension,
+            run.head_round if run else -1,
+            note,
         )
         return ServerReport(
             health,
             refusals=status.refusals_by_peer,
-            waiting_bank_count=details.polling_bank_count,
-            banks_ahead=details.banks_ahead,
-            declined_banks=details.declined_banks,
+            waiting_bank_count=run.polling_bank_count if run else 0,
+            banks_ahead=run.banks_ahead if run else {},
+            declined_banks=run.declined_banks if run else [],
             budget_waits=details.budget_waits,
             admission_refusals=status.admission_refusals,
         )
 
 
 @asynccontextmanager
-async def open_monitor(operator: NodeConfig) -> AsyncIterator[Monitor]:
-    """Yield a monitor that uses the certificate of `operator`."""
+async def open_monitor(operator: NodeConfig, run_prefix: str | None = None) -> AsyncIterator[Monitor]:
+    """Yield a monitor that uses the certificate of `operator`. `choose_run` describes `run_prefix`."""
     async with (
         create_session(operator.credentials, Role.COORDINATOR, operator.proxy) as coordinator_session,
         create_session(operator.credentials, Role.AGGREGATOR, operator.proxy) as aggregator_session,
     ):
-        yield Monitor(operator, {Role.COORDINATOR: coordinator_session, Role.AGGREGATOR: aggregator_session})
+        sessions = {Role.COORDINATOR: coordinator_session, Role.AGGREGATOR: aggregator_session}
+        yield Monitor(operator, sessions, run_prefix)

@@ -8,6 +8,9 @@ from fallowmere.runs.requests import ServiceStatus
 from fallowmere.runs.status import RunStatus
 from fallowmere.runs.versions import ModelSeries, ModelVersion
 
+# `status` and the dashboard list this many ended runs, and versions of each model.
+MAX_LISTED_COUNT = 5
+
 
 class Table(NamedTuple):
     """Rows whose cells are text, numbers or None."""

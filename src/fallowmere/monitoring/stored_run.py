@@ -12,7 +12,7 @@ from fallowmere.errors import InputError
 from fallowmere.events import read_events
 from fallowmere.files import is_directory_locked
 from fallowmere.monitoring.history import History
-from fallowmere.monitoring.observation import Observation, RunResult
+from fallowmere.monitoring.observation import Observation, RunResult, describe_run
 from fallowmere.monitoring.servers import ServerHealth
 from fallowmere.plurals import format_count
 from fallowmere.protocol.window import SlidingWindow
@@ -21,6 +21,7 @@ from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
 from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.run_layout import RunLayout
+from fallowmere.runs.streams import choose_run, name_streams
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
 
@@ -36,7 +37,8 @@ def get_modification_time(path: Path) -> float:
 class StoredRun:
     """Reads a RUN_DIR, and reads it again only after it has changed."""
 
-    def __init__(self, layout: RunLayout) -> None:
+    def __init__(self, layout: RunLayout, run_prefix: str | None = None) -> None:
+        self._run_prefix = run_prefix
         self.layout = layout
         self._modification_times: list[float] = []
         self._observation: Observation | None = None
@@ -47,7 +49,7 @@ class StoredRun:
         logs = sorted(layout.get_role_directory(Role.COORDINATOR).glob(f"*/{COMMIT_FILE_NAME}"))
         times = [get_modification_time(path) for path in (layout.config_path, layout.summary_path, *logs)]
         if self._observation is None or times != self._modification_times:
-            self._observation, self._modification_times = _read_directory(layout), times
+            self._observation, self._modification_times = _read_directory(layout, self._run_prefix), times
         # Each launch writes the configuration.
         rounds, launch_time = self._observation.history.rounds, times[0]
         has_committed = bool(rounds) and rounds[-1].time > launch_time
@@ -60,23 +62,32 @@ class StoredRun:
         )
 
 
-def _read_directory(layout: RunLayout) -> Observation:
+def _read_directory(layout: RunLayout, run_prefix: str | None) -> Observation:
     run = load_run(layout.config_path)
     directories = {
         server.name: layout.get_state_directory(Role.COORDINATOR, server.name) for server in run.coordinators
     }
     stored = read_stored_history(list(directories.values()))
     stored.check_complete()
-    rounds = {path: len(log.records) - 1 for path, log in stored.logs.items()}
+    streams = name_streams(stored.streams.values(), run.get_spec().id) or {run.get_spec().id: []}
+    # The summary and the predictions of a local run are those of its provisioned run.
+    first_id = next(iter(streams))
+    run_id = choose_run(list(streams), None, run_prefix) if run_prefix else first_id
+    records = streams[run_id]
+    stream = records[0].run_id if records else None
+    rounds = {
+        path: sum(record.run_id == stream for record in log.records) - 1 for path, log in stored.logs.items()
+    }
     try:
-        result = _read_result(layout, run)
+        result = _read_result(layout, run) if run_id == first_id else None
     except msgspec.DecodeError as error:
         raise InputError(f"the summary in {layout.path} is damaged: {error}") from error
     history = History()
-    for record in stored.records:
+    for record in records:
         history.append_record(record)
     return Observation(
-        run=run,
+        run=describe_run(run, None if run_id == first_id else history.spec),
+        run_id=run_id,
         time=time.time(),
         history=history,
         servers=[

@@ -20,7 +20,8 @@ from fallowmere.errors import InputError
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.state_chain import read_state_chain
 from fallowmere.replication.stored_history import read_stored_history
-from fallowmere.runs.spec import find_model_origin
+from fallowmere.runs.spec import find_committed_spec, find_model_origin
+from fallowmere.runs.streams import choose_run, name_streams
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.server import ServerTrainer
@@ -80,11 +81,15 @@ class LocalBank:
 
 
 def read_committed_model(
-    run: RunConfig, state_directories: Sequence[Path], round_number: int | None
+    run: RunConfig, state_directories: Sequence[Path], round_number: int | None, run_prefix: str | None = None
 ) -> SharedModel:
-    """Return the model of `round_number`, by default the latest, from any of these coordinators."""
+    """Return the model of `round_number`, by default the latest, from any of these coordinators.
+
+    The run is the one whose id starts with `run_prefix`, by default the latest.
+    """
     history = read_stored_history(state_directories)
-    records = history.records
+    streams = name_streams(history.streams.values(), run.get_spec().id)
+    records = streams[choose_run(list(streams), None, run_prefix)] if streams else []
     if round_number is None or round_number >= len(records):
         history.check_complete()
     if not records:
@@ -93,7 +98,9 @@ def read_committed_model(
         round_number = len(records) - 1
     if not 0 <= round_number < len(records):
         raise InputError(f"round {round_number} is not committed; the latest round is {len(records) - 1}")
-    trainer = ServerTrainer(run.training, run.schema)
+    # The provisioned run must be that of the bundle.
+    spec = None if records[0].log_index == 0 else find_committed_spec(records)
+    trainer = ServerTrainer((spec or run).training, (spec or run).schema)
     for directory in state_directories:
         if chain := read_state_chain(directory, records, round_number):
             model = read_model_blob(trainer.export_model(trainer.load_state(chain)))
