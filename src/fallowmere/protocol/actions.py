@@ -112,6 +112,11 @@ class Outbox:
             self.wakeup_time = min(self.wakeup_time, deadline)
         return now >= deadline
 
+    def withdraw_actions(self, run: str) -> None:
+        """Remove the actions that name `run`, and have the aggregators told that it is gone."""
+        self.actions = [action for action in self.actions if getattr(action, "run", None) != run]
+        self.actions.append(SendDirectives())
+
     def pop_actions(self) -> list[Action]:
         """Remove and return all actions, oldest first."""
         actions, self.actions = self.actions, []

@@ -2,17 +2,17 @@
 
 import math
 from collections.abc import Collection, Sequence
-from itertools import islice
 
 from fallowmere.codec.layout import MAX_CONTRIBUTORS
 from fallowmere.protocol.cohorts import CohortPlanner
-from fallowmere.protocol.deadlines import GRACE_FRACTION
+from fallowmere.protocol.deadlines import GRACE_FRACTION, INITIAL_TOP_UP_SECONDS, MIN_TOP_UP_SECONDS
 from fallowmere.protocol.messages import Grant
 from fallowmere.protocol.open_round import OpenRound
 from fallowmere.protocol.participation import RoundParticipation
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.selection import Predicate
 from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.sharing import Arbiter, Contention
 
 # A late selection aims at this multiple of the quorum instead of a whole cohort.
 LATE_SELECTION_QUORUM_FACTOR = 1.25
@@ -21,8 +21,11 @@ LATE_SELECTION_QUORUM_FACTOR = 1.25
 class GrantPlanner:
     """Creates the grants of the next ledger entry, for the banks that `cohorts` selects under `policy`."""
 
-    def __init__(self, scheduler: Scheduler, policy: Policy, cohorts: CohortPlanner) -> None:
+    def __init__(
+        self, scheduler: Scheduler, arbiter: Arbiter, policy: Policy, cohorts: CohortPlanner
+    ) -> None:
         self._scheduler = scheduler
+        self._arbiter = arbiter
         self._policy = policy
         self._cohorts = cohorts
 
@@ -30,24 +33,32 @@ class GrantPlanner:
         """Return the grants that the commit of `state` carries; none if they could not reach the quorum."""
         participation = state.get_participation(now)
         replaced_banks = self._cohorts.find_replaced_banks(participation.working, len(participation.held))
-        is_available = self._create_availability_test(participation, replaced_banks, upload_bytes, now)
-        if not _has_available_banks(participation, is_available, self._policy.quorum):
+        contention = self._arbiter.get_contention(state, now)
+        is_eligible = _create_eligibility_test(participation, contention, replaced_banks, upload_bytes)
+        is_available = _exclude_taken_banks(is_eligible, contention)
+        if not participation.has_candidates(self._policy.quorum, is_available) or self._awaits_other_runs(
+            participation, contention, is_eligible
+        ):
             return ()
         banks = self._cohorts.select_first_banks(state.number + 1, is_available)
-        return self._create_grants(banks, participation, state.number + 1, 0, upload_bytes)
+        return self._create_grants(state.run, banks, participation, state.number + 1, 0, upload_bytes)
 
     def plan_open_round(
         self, state: OpenRound, participation: RoundParticipation, now: float
     ) -> tuple[Grant, ...]:
         """Return the grants that `state` needs in addition to those of the previous commit."""
         banks = self._select_banks(state, participation, now)
-        return self._create_grants(banks, participation, state.number, state.attempt, state.upload_bytes)
+        return self._create_grants(
+            state.run, banks, participation, state.number, state.attempt, state.upload_bytes
+        )
 
     def _select_banks(self, state: OpenRound, participation: RoundParticipation, now: float) -> list[str]:
-        quorum, timer = self._policy.quorum, state.timer
+        quorum, timer = state.get_required_count(participation), state.timer
         busy_count = len(participation.held) + len(participation.working)
         expected_count = len(participation.held) + len(state.list_awaited_grants(participation))
-        count = min(self._cohorts.selection_count - expected_count, MAX_CONTRIBUTORS - busy_count)
+        count = min(
+            max(self._cohorts.selection_count, quorum) - expected_count, MAX_CONTRIBUTORS - busy_count
+        )
         grace_seconds = GRACE_FRACTION * (self._cohorts.quorum_durations.median_seconds or math.inf)
         # A bank that starts later than this would miss the cutoff.
         is_too_late = timer is not None and (
@@ -57,12 +68,17 @@ class GrantPlanner:
             return []
         if self._scheduler.awaits_takeover_reports(state.list_fresh_grants(), now):
             return []
-        busy_banks = participation.held.keys() | participation.working.keys()
-        is_available = self._create_availability_test(participation, busy_banks, state.upload_bytes, now)
-        if not _has_available_banks(participation, is_available, max(quorum - busy_count, 1)):
+        busy_banks = {*participation.held, *participation.working, *state.verdicts.rejections}
+        contention = self._arbiter.get_contention(state, now)
+        is_eligible = _create_eligibility_test(participation, contention, busy_banks, state.upload_bytes)
+        if not busy_count and self._wait_for_turn(state, participation, contention, is_eligible, now):
+            return []
+        # A round that has begun yields to no waiting run, because its uploads are paid for.
+        is_available = _exclude_taken_banks(is_eligible, contention, respects_claims=not busy_count)
+        if not participation.has_candidates(max(quorum - busy_count, 1), is_available):
             # No bank spends its budget on a round that cannot reach the quorum yet. This paces the rounds.
             if not all(
-                self._scheduler.can_reserve(bank, state.upload_bytes, now)
+                contention.can_reserve(bank, state.upload_bytes)
                 for bank in participation.iterate_candidates()
                 if bank not in busy_banks
             ):
@@ -78,19 +94,42 @@ class GrantPlanner:
             )
         return self._cohorts.select_first_banks(state.number, is_available)
 
-    def _create_availability_test(
-        self, participation: RoundParticipation, busy_banks: Collection[str], upload_bytes: int, now: float
-    ) -> Predicate:
-        return lambda bank: (
-            bank not in busy_banks
-            # A grant for a half-open connection of its previous process would withhold its catch-up again.
-            and bank not in participation.starting_banks
-            and participation.locate_bank(bank) is not None
-            and self._scheduler.can_reserve(bank, upload_bytes, now)
-        )
+    def _wait_for_turn(
+        self,
+        state: OpenRound,
+        participation: RoundParticipation,
+        contention: Contention,
+        is_eligible: Predicate,
+        now: float,
+    ) -> bool:
+        """Return whether the round of `state`, which has no bank yet, waits for those that other runs use."""
+        is_waiting = self._awaits_other_runs(participation, contention, is_eligible)
+        is_available = _exclude_taken_banks(is_eligible, contention)
+        if is_waiting and participation.has_candidates(self._policy.quorum, is_available):
+            typical_seconds = self._cohorts.quorum_durations.median_seconds or INITIAL_TOP_UP_SECONDS
+            state.complete_by = min(state.complete_by, now + max(typical_seconds, MIN_TOP_UP_SECONDS))
+            is_waiting = not self._scheduler.outbox.has_passed(state.complete_by, now)
+        if is_waiting:
+            state.waiting_since = min(state.waiting_since, now)
+        else:
+            state.leave_queue()
+        return is_waiting
+
+    def _awaits_other_runs(
+        self, participation: RoundParticipation, contention: Contention, is_eligible: Predicate
+    ) -> bool:
+        """Return whether the free banks are less than a cohort, and other runs are about to free more."""
+        is_available = _exclude_taken_banks(is_eligible, contention)
+        if not contention.is_contended or participation.has_candidates(
+            self._cohorts.selection_count, is_available
+        ):
+            return False
+        banks = list(filter(is_eligible, filter(contention.is_free_soon, participation.iterate_candidates())))
+        return len(banks) >= self._policy.quorum and not all(map(is_available, banks))
 
     def _create_grants(
         self,
+        run: str,
         banks: Sequence[str],
         participation: RoundParticipation,
         round_number: int,
@@ -109,10 +148,34 @@ class GrantPlanner:
                 deadline=member.report.clock + self._policy.get_grant_lifetime(attempt),
                 aggregator=member.name,
                 wait_seconds=self._cohorts.get_wait_seconds(bank, round_number),
+                run=run,
             )
             for bank in banks
             if (member := participation.locate_bank(bank))
         )
+
+
+def _create_eligibility_test(
+    participation: RoundParticipation, contention: Contention, busy_banks: Collection[str], upload_bytes: int
+) -> Predicate:
+    """Return whether a bank could get a grant if it had none of another run."""
+    return lambda bank: (
+        bank not in busy_banks
+        # A grant for a half-open connection of its previous process would withhold its catch-up again.
+        and bank not in participation.starting_banks
+        and participation.locate_bank(bank) is not None
+        and contention.can_reserve(bank, upload_bytes)
+    )
+
+
+def _exclude_taken_banks(
+    is_eligible: Predicate, contention: Contention, respects_claims: bool = True
+) -> Predicate:
+    return lambda bank: (
+        bank not in contention.busy_banks
+        and not (respects_claims and contention.is_claimed(bank))
+        and is_eligible(bank)
+    )
 
 
 def _avoid_lagging_aggregators(
@@ -125,8 +188,4 @@ def _avoid_lagging_aggregators(
         member = participation.locate_bank(bank)
         return member is not None and member.name not in lagging_names and is_available(bank)
 
-    return is_preferred if _has_available_banks(participation, is_preferred, count) else is_available
-
-
-def _has_available_banks(participation: RoundParticipation, is_available: Predicate, count: int) -> bool:
-    return len(list(islice(filter(is_available, participation.iterate_candidates()), count))) == count
+    return is_preferred if participation.has_candidates(count, is_preferred) else is_available

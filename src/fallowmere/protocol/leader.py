@@ -1,64 +1,48 @@
-"""Connects a `Scheduler` and the run's `RoundMachine` to the messages that concern both."""
+"""Connects a `Scheduler` and each run's `RoundMachine` to the messages that concern several of them."""
 
 import random
 from collections.abc import Iterable
 
 from fallowmere.protocol.actions import Action
-from fallowmere.protocol.leader_status import create_leader_status
+from fallowmere.protocol.leader_status import create_leader_status, create_scheduler_status
 from fallowmere.protocol.ledger import Ledger, LedgerEntry
-from fallowmere.protocol.membership import HEARTBEAT_SECONDS
-from fallowmere.protocol.messages import Directive, Report
-from fallowmere.protocol.migration import upgrade_entry
+from fallowmere.protocol.membership import HEARTBEAT_SECONDS, Member
+from fallowmere.protocol.messages import BankState, Directive, Query, Report
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.round_machine import RoundMachine
+from fallowmere.protocol.run_exchange import check_run_report, create_run_directive, get_bank_run_state
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.settings import BudgetSettings, Policy
-from fallowmere.protocol.status import LeaderStatus, Phase
+from fallowmere.protocol.sharing import Arbiter
+from fallowmere.protocol.status import LeaderStatus, Phase, SchedulerStatus
 from fallowmere.protocol.tree import Parents, find_live_ancestor
 
 
 class Leader:
-    """The decisions of one epoch. Call `advance` at `wakeup_time`, and after every event of any part."""
+    """The decisions of one epoch. Call `advance` at `wakeup_time`, and after every event of any part.
+
+    Attributes:
+        machines: The runs of `add_run`, by id.
+    """
 
     def __init__(
         self,
-        policy: Policy,
+        budget: BudgetSettings,
         *,
         epoch: int,
-        head: CommitRecord,
         entries: Iterable[LedgerEntry],
         parents: Parents,
         rng: random.Random,
         now: float,
-        head_age_seconds: float = 0.0,
     ) -> None:
+        """`entries` are the stored ones in order, after `migration.upgrade_entry`."""
         self.epoch = epoch
-        budget = BudgetSettings(limit_bytes=policy.budget_bytes, window_seconds=policy.window_seconds)
-        ledger = Ledger(budget, (upgrade_entry(entry, head.run_id, policy) for entry in entries))
-        self.scheduler = Scheduler(ledger, parents, epoch, now)
-        self.machine = RoundMachine(self.scheduler, policy, head, rng, now - head_age_seconds)
+        self.scheduler = Scheduler(Ledger(budget, entries), parents, epoch, now)
+        self.machines: dict[str, RoundMachine] = {}
+        self._arbiter = Arbiter(self.scheduler)
+        self._rng = rng
         self._directive_number = 0
-
-    @property
-    def head(self) -> CommitRecord:
-        """The latest commit record."""
-        return self.machine.open_round.head
-
-    @property
-    def round(self) -> int:
-        """The number of the open round."""
-        return self.machine.open_round.number
-
-    @property
-    def attempt(self) -> int:
-        """How many attempts at the open round were aborted."""
-        return self.machine.open_round.attempt
-
-    @property
-    def last_merged_rounds(self) -> dict[str, int]:
-        """`RoundMachine.last_merged_rounds`."""
-        return self.machine.last_merged_rounds
 
     @property
     def revoked_serials(self) -> frozenset[int]:
@@ -70,6 +54,33 @@ class Leader:
         """When `advance` is due without an event."""
         return self.scheduler.outbox.wakeup_time
 
+    # Runs
+
+    def add_run(
+        self, run: str, policy: Policy, head: CommitRecord, now: float, head_age_seconds: float = 0.0
+    ) -> RoundMachine:
+        """Start or continue the run with the id `run`, whose latest commit is `head`."""
+        assert run not in self.machines
+        machine = self.machines[run] = RoundMachine(
+            self.scheduler, self._arbiter, run, policy, head, self._rng, now - head_age_seconds
+        )
+        return machine
+
+    def remove_run(self, run: str) -> None:
+        """Stop `run`, and withdraw its actions. The ledger keeps its attempt for a later `add_run`.
+
+        A `Commit` that `advance` has returned must be confirmed first.
+        """
+        assert not self.machines[run].is_committing
+        del self.machines[run], self._arbiter.rounds[run]
+        self.scheduler.outbox.withdraw_actions(run)
+
+    def forget_stream(self, stream: str) -> None:
+        """Drop the attempt of the removed run whose `CommitRecord.run_id` is `stream`: it never resumes."""
+        self.scheduler.ledger.forget_stream(stream)
+
+    # Events
+
     def observe_process_start(self, started_at: float) -> None:
         """Call `Scheduler.observe_process_start`."""
         self.scheduler.observe_process_start(started_at)
@@ -77,74 +88,94 @@ class Leader:
     def receive_report(self, aggregator: str, serial: int, report: Report, now: float) -> None:
         """Take in the state of `aggregator`, whose certificate has the number `serial`."""
         self.scheduler.check_serial(aggregator, serial)
-        self.machine.check_report(aggregator, report)
+        parts = [(self.machines[run], part) for run, part in report.runs.items() if run in self.machines]
+        for machine, part in parts:
+            check_run_report(machine, aggregator, part)
         if self.scheduler.receive_report(aggregator, serial, report, now):
-            self.machine.observe_report(aggregator, report, now)
+            for machine, part in parts:
+                machine.observe_report(aggregator, part, now)
 
     def revoke_serials(self, serials: Iterable[int]) -> None:
         """Leave the certificates `serials` out of every round whose merge has not begun."""
         self.scheduler.revoke_serials(serials)
-        self.machine.observe_revocation()
+        for machine in self.machines.values():
+            machine.observe_revocation()
 
     def advance(self, now: float) -> list[Action]:
         """Return what must be done at `now`."""
-        scheduler, machine = self.scheduler, self.machine
+        scheduler = self.scheduler
         scheduler.outbox.wakeup_time = now + HEARTBEAT_SECONDS
         scheduler.suspend_lagging_aggregators(now)
-        machine.advance(now)
-        # During a merge, the commit's entry serves.
+        # The run that has written least recently has the first turn at the one write.
+        machines = sorted(self.machines.values(), key=lambda machine: machine.written_sequence)
+        for machine in machines:
+            machine.advance(now)
+        collecting = [machine for machine in machines if machine.phase is Phase.COLLECTING]
+        is_stalled = any(machine.open_round.is_stalled for machine in collecting)
+        # If all open rounds are being merged, the next commit's entry serves.
+        awaits_commit = not collecting and any(
+            machine.phase in (Phase.SUMMING, Phase.MERGING) for machine in machines
+        )
         if (
             scheduler.pending_write is None
-            and machine.phase not in (Phase.SUMMING, Phase.MERGING)
-            and scheduler.is_entry_due(now, machine.phase is Phase.COLLECTING, machine.open_round.is_stalled)
+            and not awaits_commit
+            and scheduler.is_entry_due(now, bool(collecting), is_stalled)
         ):
-            machine.write_entry(self.attempt, (), now)
+            scheduler.outbox.actions.append(scheduler.begin_write(now))
         return scheduler.outbox.pop_actions()
 
     def confirm_entry(self) -> None:
         """Act on the entry of the latest `WriteEntry`, which is now durable."""
-        if self.scheduler.confirm_write().is_abort:
-            self.machine.confirm_abort()
+        write = self.scheduler.confirm_write()
+        for machine in self.machines.values():
+            if write.is_abort and write.entry.run_id == machine.head.run_id:
+                machine.confirm_abort()
+
+    # Queries
 
     def get_directive(self, aggregator: str, now: float) -> Directive:
         """Return what `aggregator`, which has reported, must know now."""
-        scheduler, machine, ledger = self.scheduler, self.machine, self.scheduler.ledger
+        scheduler, ledger = self.scheduler, self.scheduler.ledger
         member = scheduler.membership.members.get(aggregator)
         if member is None:
             raise RefusalError(Reason.CERTIFICATE_REVOKED, f"aggregator {aggregator} is revoked")
-        report, state, policy, cohorts = member.report, machine.open_round, machine.policy, machine.cohorts
-        relays = () if state.is_sum_pushed else scheduler.list_relays(now)
+        report = member.report
         self._directive_number += 1
         return Directive(
             epoch=self.epoch,
             number=self._directive_number,
             clock=now,
             incarnation=report.incarnation,
-            head=state.head if report.head_round < state.head.round else None,
-            attempt=state.attempt,
-            is_closing=state.closing_at is not None,
-            is_sealed=machine.phase is not Phase.COLLECTING,
-            is_finished=machine.phase is Phase.FINISHED,
             suspension=scheduler.membership.get_suspension(member, now),
             sequence=ledger.sequence,
             grants=scheduler.list_new_grants(member),
-            quorum_share=policy.quorum / min(cohorts.selection_count, policy.bank_count),
-            work_seconds=cohorts.max_work_seconds,
-            upcoming_banks=frozenset(
-                bank for bank in cohorts.list_upcoming_banks(state.number) if bank in member.candidates
-            ),
-            candidate_version=member.candidate_version,
             # A process first reports the final statements of its predecessor.
             recorded_statement=ledger.get_statement_number((report.statement or report).incarnation),
             bank_states={
-                query_id: machine.get_bank_state(report.queries[query_id], now)
+                query_id: self._get_bank_state(report.queries[query_id], now)
                 for query_id, sequence in member.query_sequences.items()
                 if sequence <= ledger.sequence
             },
-            parent=find_live_ancestor(aggregator, scheduler.parents, relays),
+            parent=self._find_parent(member, now),
             revoked_serials=scheduler.revoked_serials,
+            runs={run: create_run_directive(machine, member) for run, machine in self.machines.items()},
         )
 
-    def get_status(self, now: float, configured_banks: Iterable[str] = ()) -> LeaderStatus:
-        """Return the progress of the open round, with `configured_banks` and all banks in the ledger."""
-        return create_leader_status(self.scheduler, self.machine, configured_banks, now)
+    def get_status(self, run: str, now: float, configured_banks: Iterable[str] = ()) -> LeaderStatus:
+        """Return the progress of the open round of `run`, with `configured_banks` and all in the ledger."""
+        return create_leader_status(self.scheduler, self._arbiter, self.machines[run], configured_banks, now)
+
+    def get_scheduler_status(self, now: float) -> SchedulerStatus:
+        """Return the aggregators and the banks' usage, which exist without any run."""
+        return create_scheduler_status(self.scheduler, now)
+
+    def _get_bank_state(self, query: Query, now: float) -> BankState:
+        scheduler, machine = self.scheduler, self.machines.get(query.run or "")
+        charges = scheduler.ledger.list_charges(query.bank, scheduler.get_ledger_time(now))
+        return BankState(charges, get_bank_run_state(machine, query.bank) if machine else None)
+
+    def _find_parent(self, member: Member, now: float) -> str | None:
+        """Return from whom `member` fetches blobs. Only runs with large sums and views need the tree."""
+        is_direct = all(machine.open_round.is_sum_pushed for machine in self.machines.values())
+        relays = () if is_direct else self.scheduler.list_relays(now)
+        return find_live_ancestor(member.name, self.scheduler.parents, relays)

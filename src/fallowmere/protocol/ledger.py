@@ -23,41 +23,55 @@ from fallowmere.protocol.window import (
 )
 
 # Format 2 added two fields with defaults to `Grant`, so format 1 decodes as it is. Format 3 added the two
-# fields of `LedgerEntry` that `migration.upgrade_entry` fills in.
-LEDGER_FORMAT_VERSION = 3
+# fields of `LedgerEntry` that `migration.upgrade_entry` fills in. Format 4 added `Grant.run`,
+# `open_attempts` and entries of no run.
+LEDGER_FORMAT_VERSION = 4
 # Bounds the size of the write after a long wait.
 MAX_DELETIONS_PER_ENTRY = 64
+
+
+class OpenAttempt(Struct, frozen=True, array_like=True):
+    """What the round `round` of the run with `stream` must remember for as long as it is open or paused.
+
+    Attributes:
+        rejections: Why each bank that failed the checks of a masked upload is left out.
+    """
+
+    stream: str
+    round: int
+    attempt: int
+    rejections: dict[str, str]
 
 
 class LedgerEntry(Struct, frozen=True, kw_only=True):
     """Metered bytes, and one run's grants and open attempt. Nothing may act on it before it is durable.
 
     Attributes:
+        run_id: The stream of that run, which is its `CommitRecord.run_id`; `None` in an entry of no run.
         grant_seconds: For how long after `time` its grants can admit bytes.
+        open_attempts: All rounds of any run that have an abort or a rejection. Each entry repeats them,
+            so they outlast the deletion of expired entries.
     """
 
     format_version: int = LEDGER_FORMAT_VERSION
     sequence: int
     time: float
-    run_id: str = ""
+    run_id: str | None = ""
     round: int
     attempt: int
     grants: tuple[Grant, ...]
     grant_seconds: float = 0.0
     statements: tuple[Statement, ...]
+    open_attempts: tuple[OpenAttempt, ...] = ()
 
 
 @dataclass
-class RunPosition:
-    """The latest `round` and `attempt` of one run, and the open and closed `grants` of that round."""
+class _RunGrants:
+    """The open and closed `grants` of one run's latest `round`, and what it has reserved of each bank."""
 
     round: int = 0
-    attempt: int = 0
     grants: list[Grant] = field(default_factory=list)
-
-    def get_attempt(self, round_number: int) -> int:
-        """Return how many attempts at the open round `round_number` were aborted."""
-        return self.attempt if self.round == round_number else 0
+    windows: dict[str, SlidingWindow] = field(default_factory=dict)
 
 
 class Ledger:
@@ -65,6 +79,10 @@ class Ledger:
 
     A grant is charged in full until its aggregator closes it with a statement. If the aggregator dies
     first, the charge stays until every byte that the grant could have admitted has left the window.
+
+    Attributes:
+        max_reservable_bytes: The size of the largest grant.
+        shared_bytes: What the runs' grants can use of a bank's budget.
     """
 
     def __init__(self, budget: BudgetSettings, entries: Iterable[LedgerEntry] = ()) -> None:
@@ -72,6 +90,8 @@ class Ledger:
         control_reserve = budget_bytes // 100 + 3 * REQUEST_OVERHEAD_BYTES
         self.max_reservable_bytes = budget_bytes - control_reserve
         self._connection_reserve = get_connection_reserve(budget_bytes, budget.window_seconds)
+        self.shared_bytes = self.max_reservable_bytes - self._connection_reserve
+        self.budget = budget
         self._expiry_times: deque[tuple[int, float]] = deque()
         self._metered: defaultdict[str, SlidingWindow] = defaultdict(
             lambda: SlidingWindow(budget.window_seconds)
@@ -79,9 +99,10 @@ class Ledger:
         self._open_grants: dict[tuple[int, str], Grant] = {}
         self._reserved: defaultdict[str, int] = defaultdict(int)
         self._statement_numbers: dict[str, int] = {}
-        self._positions: defaultdict[str, RunPosition] = defaultdict(RunPosition)
-        # The run of the last entry, if that has neither grants nor statements.
-        self._empty_entry_run_id: str | None = None
+        self._runs: defaultdict[str, _RunGrants] = defaultdict(_RunGrants)
+        self._open_attempts: dict[str, OpenAttempt] = {}
+        self._is_last_entry_empty = False
+        self._charged_until = 0.0
         self.sequence = 0
         self.time = 0.0
         for entry in entries:
@@ -92,21 +113,46 @@ class Ledger:
         """The grants that no statement has closed."""
         return self._open_grants.values()
 
-    def get_position(self, run_id: str) -> RunPosition:
-        """Return what the latest entries of the run `run_id` say. It changes with `apply_entry`."""
-        return self._positions[run_id]
+    @property
+    def has_charges(self) -> bool:
+        """Whether a charge may still be in the window that ends at the latest entry."""
+        return self.time < self._charged_until
+
+    def list_grants(self, stream: str) -> list[Grant]:
+        """Return the open and closed grants of the latest round of the run with `stream`, in order."""
+        return self._runs[stream].grants
+
+    def get_open_attempt(self, stream: str, round_number: int) -> OpenAttempt:
+        """Return the aborts and the rejections of the open round `round_number` of the run with `stream`."""
+        stored = self._open_attempts.get(stream)
+        return stored if stored and stored.round == round_number else OpenAttempt(stream, round_number, 0, {})
+
+    def list_open_attempts(self, change: OpenAttempt | None) -> tuple[OpenAttempt, ...]:
+        """Return `LedgerEntry.open_attempts` for the next entry, which makes `change`."""
+        attempts = self._open_attempts | ({change.stream: change} if change else {})
+        return tuple(attempt for attempt in attempts.values() if attempt.attempt or attempt.rejections)
+
+    def forget_stream(self, stream: str) -> None:
+        """Drop all but the charges of the run with `stream`."""
+        self._runs.pop(stream, None)
+        self._open_attempts.pop(stream, None)
+
+    def get_granted_bytes(self, stream: str, bank: str, time: float) -> int:
+        """Return what the run with `stream` has reserved of `bank` in the window that ends at `time`."""
+        window = self._runs[stream].windows.get(bank)
+        return window.get_total(time) if window else 0
 
     def apply_entry(self, entry: LedgerEntry) -> None:
         """Fold in the next durable `entry`."""
         if entry.format_version > LEDGER_FORMAT_VERSION:
             raise FallowmereError(f"ledger format {entry.format_version} needs a newer release")
-        position = self._positions[entry.run_id]
-        if entry.round != position.round:
-            position.grants = []
-        position.round, position.attempt = entry.round, entry.attempt
+        self._open_attempts = {attempt.stream: attempt for attempt in entry.open_attempts}
         self.sequence, self.time = entry.sequence, entry.time
-        self._expiry_times.append((entry.sequence, entry.time + entry.grant_seconds + self._window_seconds))
-        self._empty_entry_run_id = None if entry.grants or entry.statements else entry.run_id
+        expiry_time = entry.time + entry.grant_seconds + self._window_seconds
+        self._expiry_times.append((entry.sequence, expiry_time))
+        self._is_last_entry_empty = not (entry.grants or entry.statements)
+        if not self._is_last_entry_empty:
+            self._charged_until = max(self._charged_until, expiry_time)
         for statement in entry.statements:
             self._statement_numbers[statement.incarnation] = statement.number
             for bank, byte_count in statement.bytes_by_bank.items():
@@ -118,15 +164,14 @@ class Ledger:
         for grant in entry.grants:
             self._open_grants[grant.sequence, grant.bank] = grant
             self._reserved[grant.bank] += grant.reserved_bytes
-        # The processes that hold grants of format 1 speak another protocol version, so they deliver nothing.
-        if entry.format_version > 1:
-            position.grants += entry.grants
+        if entry.run_id is not None:
+            self._add_run_grants(self._runs[entry.run_id], entry)
 
-    def pop_obsolete_entries(self, time: float, run_id: str) -> tuple[int, ...]:
-        """Release expired grants, and return the entries that the next one, of `run_id`, makes obsolete."""
-        # An entry that holds only the time and the attempt is superseded by the next one of its run.
-        superseded = (self._expiry_times.pop()[0],) if self._empty_entry_run_id == run_id else ()
-        self._empty_entry_run_id = None
+    def pop_obsolete_entries(self, time: float) -> tuple[int, ...]:
+        """Release expired grants, and return the entries that the next one makes obsolete."""
+        # An entry that holds only the time and the attempts is superseded by the next one.
+        superseded = (self._expiry_times.pop()[0],) if self._is_last_entry_empty else ()
+        self._is_last_entry_empty = False
         expired = takewhile(lambda item: item[1] < time, self._expiry_times)
         sequences = tuple(sequence for sequence, _ in islice(expired, MAX_DELETIONS_PER_ENTRY))
         for _ in sequences:
@@ -174,6 +219,17 @@ class Ledger:
     def get_statement_number(self, incarnation: str) -> int:
         """Return the number of the latest recorded statement of `incarnation`, or 0."""
         return self._statement_numbers.get(incarnation, 0)
+
+    def _add_run_grants(self, run: _RunGrants, entry: LedgerEntry) -> None:
+        if entry.round != run.round:
+            run.round, run.grants = entry.round, []
+        # The holders of grants of earlier formats speak another protocol version, so they deliver nothing.
+        if entry.format_version > 3:
+            run.grants += entry.grants
+        for grant in entry.grants:
+            if grant.bank not in run.windows:
+                run.windows[grant.bank] = SlidingWindow(self._window_seconds)
+            run.windows[grant.bank].charge(grant.reserved_bytes, entry.time)
 
     def _get_max_usage(self, byte_count: int) -> int:
         """Return the highest usage at which a bank can reserve `byte_count` bytes."""

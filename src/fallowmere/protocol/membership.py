@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from fallowmere.protocol.messages import Candidate, Report
+from fallowmere.protocol.messages import Candidate, CandidateChanges, Report, RunReport
 from fallowmere.serial_numbers import is_revoked
 
 HEARTBEAT_SECONDS = 0.25
@@ -58,6 +58,49 @@ class _Exclusion:
 
 
 @dataclass
+class RunView:
+    """What the leader knows of one run at one aggregator process.
+
+    Attributes:
+        refusals: The reason of each connected bank that refuses the run.
+    """
+
+    report: RunReport
+    candidates: dict[str, Candidate] = field(default_factory=dict)
+    refusals: dict[str, str] = field(default_factory=dict)
+    candidate_version: int = 0
+
+    def apply_report(self, report: RunReport) -> None:
+        """Take in a later `report` of the same instance."""
+        self.report, changes = report, report.candidate_changes
+        if changes.base_version > self.candidate_version:
+            return
+        self.candidate_version = changes.version
+        for bank, change in changes.candidates.items():
+            self.refusals.pop(bank, None)
+            if isinstance(change, Candidate):
+                self.candidates[bank] = change
+                continue
+            self.candidates.pop(bank, None)
+            if change is not None:
+                self.refusals[bank] = change
+
+
+_UNKNOWN_RUN = RunView(
+    RunReport(
+        instance=0,
+        head_round=-1,
+        head_state=None,
+        candidate_changes=CandidateChanges(0, 0, {}),
+        working_banks=frozenset(),
+        contributions=(),
+        serials={},
+        batch=None,
+    )
+)
+
+
+@dataclass
 class Member:
     """What the leader knows of one aggregator process. Times are on the leader's clock.
 
@@ -82,16 +125,19 @@ class Member:
     lag_deadline: float = math.inf
     is_sending: bool = False
     clock_offset: float = math.inf
-    candidates: dict[str, Candidate] = field(default_factory=dict)
-    candidate_version: int = 0
+    runs: dict[str, RunView] = field(default_factory=dict)
     query_sequences: dict[int, int] = field(default_factory=dict)
     suspension: _Exclusion = field(default_factory=_Exclusion)
     relay_suspension: _Exclusion = field(default_factory=_Exclusion)
     late_rounds: list[tuple[float, int]] = field(default_factory=list)
 
-    def get_connection_time(self, bank: str) -> float:
-        """Return since when the candidate `bank` has been at this aggregator."""
-        return self.candidates[bank].connected_at + self.clock_offset
+    def get_run(self, run: str) -> RunView:
+        """Return what this aggregator holds of `run`, which is nothing if it has not reported the run."""
+        return self.runs.get(run, _UNKNOWN_RUN)
+
+    def get_connection_time(self, run: str, bank: str) -> float:
+        """Return since when `bank` has been a candidate for `run` at this aggregator."""
+        return self.runs[run].candidates[bank].connected_at + self.clock_offset
 
 
 class Membership:
@@ -116,14 +162,11 @@ class Membership:
             seconds = now - report.leader_clock
             member.round_trip_seconds = min(member.round_trip_seconds, seconds)
             member.recent_round_trip_seconds = min(member.recent_round_trip_seconds, seconds)
-        changes = report.candidate_changes
-        if changes.base_version <= member.candidate_version:
-            member.candidate_version = changes.version
-            for bank, candidate in changes.candidates.items():
-                if candidate is None:
-                    member.candidates.pop(bank, None)
-                else:
-                    member.candidates[bank] = candidate
+        previous_views, member.runs = member.runs, {}
+        for run, part in report.runs.items():
+            view = previous_views.get(run)
+            member.runs[run] = view if view and view.report.instance == part.instance else RunView(part)
+            member.runs[run].apply_report(part)
         return member
 
     def receive_partial_report(self, aggregator: str, now: float) -> None:

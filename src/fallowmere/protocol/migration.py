@@ -2,12 +2,14 @@
 
 from msgspec.structs import replace
 
-from fallowmere.protocol.ledger import LedgerEntry
+from fallowmere.protocol.ledger import LedgerEntry, OpenAttempt
 from fallowmere.protocol.settings import Policy
 
 
-def upgrade_entry(entry: LedgerEntry, run_id: str, policy: Policy) -> LedgerEntry:
-    """Complete an `entry` of format 1 or 2. Its ledger served only the run `run_id`, which has `policy`."""
-    if entry.format_version > 2:
+def upgrade_entry(entry: LedgerEntry, stream: str, policy: Policy) -> LedgerEntry:
+    """Complete an `entry` of formats 1 to 3. Its ledger served only the run with `stream` and `policy`."""
+    if entry.format_version > 3:
         return entry
-    return replace(entry, run_id=run_id, grant_seconds=policy.get_grant_lifetime(entry.attempt))
+    if entry.format_version < 3:
+        entry = replace(entry, run_id=stream, grant_seconds=policy.get_grant_lifetime(entry.attempt))
+    return replace(entry, open_attempts=(OpenAttempt(stream, entry.round, entry.attempt, {}),))

@@ -6,16 +6,17 @@ from collections.abc import Iterable
 from fallowmere.protocol.deadlines import CollectionTimer
 from fallowmere.protocol.membership import Member
 from fallowmere.protocol.messages import Grant
-from fallowmere.protocol.participation import LatencyTracker, RoundParticipation
+from fallowmere.protocol.participation import LatencyTracker, RoundParticipation, is_unresolved
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tree import is_sum_pushed
+from fallowmere.protocol.verdicts import Verdicts
 from fallowmere.protocol.window import get_request_bound
 
 
 class OpenRound:
-    """The round after `head`, under `policy`.
+    """The round after `head` of `run`, under `policy`.
 
     Attributes:
         upload_bytes: What a grant of this round reserves.
@@ -25,13 +26,21 @@ class OpenRound:
         is_stalled: The held and the working banks are fewer than the quorum.
         overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
         closing_at: When the leader stopped waiting for uploads.
+        is_over: The run has finished or failed, so this round never gets a grant.
+        waiting_since: Since when it has waited for its turn at banks that other runs use.
+        complete_by: Until when it waits for those banks although the free ones could make its quorum.
+        expected_until: Until when other runs wait for the banks that have its grants.
     """
 
-    def __init__(self, scheduler: Scheduler, policy: Policy, head: CommitRecord, opened_at: float) -> None:
+    def __init__(
+        self, scheduler: Scheduler, run: str, policy: Policy, head: CommitRecord, opened_at: float
+    ) -> None:
+        self.run = run
+        self.policy = policy
         self.head = head
         self.number = head.round + 1
         self.opened_at = opened_at
-        self.upload_bytes = get_request_bound(head.layout.payload_size)
+        self.upload_bytes = get_upload_bytes(head)
         self.is_sum_pushed = is_sum_pushed(head.layout, policy.cohort_size)
         self.latencies = LatencyTracker(self.number, self.is_sum_pushed)
         self.timer: CollectionTimer | None = None
@@ -40,22 +49,44 @@ class OpenRound:
         self.is_stalled = False
         self.overdue_sequence = 0
         self.closing_at: float | None = None
+        self.is_over = False
+        self.waiting_since = self.complete_by = self.expected_until = math.inf
         self._scheduler = scheduler
-        self._policy = policy
-        self._position = scheduler.ledger.get_position(head.run_id)
+        self.verdicts = Verdicts(head.masking is not None, self.get_durable_rejections())
 
     @property
     def attempt(self) -> int:
         """How many attempts at this round were aborted."""
-        return self._position.get_attempt(self.number)
+        return self._scheduler.ledger.get_open_attempt(self.head.run_id, self.number).attempt
+
+    def get_durable_rejections(self) -> dict[str, str]:
+        """Return those of `Verdicts.rejections` that every later leader knows. Only they may be disclosed."""
+        return self._scheduler.ledger.get_open_attempt(self.head.run_id, self.number).rejections
+
+    def get_required_count(self, participation: RoundParticipation) -> int:
+        """Return the banks that a seal needs: the quorum, or more if held banks demand larger sums."""
+        quorum, held_count = self.policy.quorum, len(participation.held)
+        if held_count < quorum or not self.verdicts.is_masked:
+            return quorum
+        is_enough = self.verdicts.count_sealable(participation.list_contributions()) >= quorum
+        return quorum if is_enough else held_count + 1
+
+    def leave_queue(self) -> None:
+        """Stop waiting for a turn at the banks."""
+        self.waiting_since = self.complete_by = math.inf
+
+    def is_unresolved(self, grant: Grant) -> bool:
+        """Return `participation.is_unresolved` for all aggregators that have reported."""
+        return is_unresolved(grant, self._scheduler.membership.members)
 
     def list_all_grants(self) -> list[Grant]:
         """Return the durable grants of this round in order, also the closed and the stale ones."""
-        return [grant for grant in self._position.grants if grant.round == self.number]
+        grants = self._scheduler.ledger.list_grants(self.head.run_id)
+        return [grant for grant in grants if grant.round == self.number]
 
     def list_fresh_grants(self) -> list[Grant]:
         """Return those of `list_all_grants` that are not stale."""
-        oldest_attempt = self._policy.get_oldest_attempt(self.attempt)
+        oldest_attempt = self.policy.get_oldest_attempt(self.attempt)
         return [grant for grant in self.list_all_grants() if grant.attempt >= oldest_attempt]
 
     def list_awaited_grants(self, participation: RoundParticipation) -> list[Grant]:
@@ -76,7 +107,18 @@ class OpenRound:
     def _create_participation(
         self, members: dict[str, Member], grants: Iterable[Grant]
     ) -> RoundParticipation:
-        oldest_attempt = self._policy.get_oldest_attempt(self.attempt)
+        oldest_attempt = self.policy.get_oldest_attempt(self.attempt)
         return RoundParticipation(
-            members, grants, self.number, oldest_attempt, self._scheduler.revoked_serials
+            self.run,
+            members,
+            grants,
+            self.number,
+            oldest_attempt,
+            self._scheduler.revoked_serials,
+            self.verdicts.rejections,
         )
+
+
+def get_upload_bytes(head: CommitRecord) -> int:
+    """Return what a grant of the round after `head` reserves."""
+    return get_request_bound(head.layout.payload_size)

@@ -2,13 +2,15 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import NamedTuple
 
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS, Latency, Member
-from fallowmere.protocol.messages import Grant, Report
+from fallowmere.protocol.messages import Grant, Report, RunReport
 from fallowmere.protocol.records import Contribution
+from fallowmere.protocol.selection import Predicate
 from fallowmere.serial_numbers import is_revoked
 
 
@@ -24,44 +26,69 @@ class RoundParticipation:
 
     Attributes:
         members: The usable aggregators.
-        held: One contribution for each bank that has any that is neither stale nor revoked.
+        held: One contribution for each bank that has any that is neither stale, revoked nor rejected.
+            It may still await its verdict.
         working: The grant of each bank whose upload can still arrive.
         starting_banks: The aggregator of each bank of which a new process waits for its catch-up.
     """
 
     def __init__(
         self,
+        run: str,
         members: dict[str, Member],
         grants: Iterable[Grant],
         round_number: int,
         oldest_attempt: int,
         revoked_serials: frozenset[int],
+        rejected_banks: Container[str],
     ) -> None:
         self.members = members
+        self._run = run
+        self._views = {name: member.get_run(run) for name, member in members.items()}
         self.held = {
             contribution.bank: HeldContribution(name, contribution)
-            for name, member in members.items()
-            if member.report.head_round == round_number - 1
-            for contribution in member.report.contributions
+            for name, view in self._views.items()
+            if view.report.head_round == round_number - 1
+            for contribution in view.report.contributions
             if contribution.attempt >= oldest_attempt
-            and not is_revoked(contribution.bank, member.report.serials[contribution.bank], revoked_serials)
+            and contribution.bank not in rejected_banks
+            and not is_revoked(contribution.bank, view.report.serials[contribution.bank], revoked_serials)
         }
         self.working = {
-            grant.bank: grant for grant in grants if grant.bank not in self.held and self._is_active(grant)
+            grant.bank: grant
+            for grant in grants
+            if grant.bank not in self.held and grant.bank not in rejected_banks and self._is_active(grant)
         }
         self.starting_banks = {
-            bank: name for name, member in members.items() for bank in member.report.queries.values()
+            query.bank: name
+            for name, member in members.items()
+            for query in member.report.queries.values()
+            if query.run in (run, None)
         }
 
     def locate_bank(self, bank: str) -> Member | None:
         """Return the usable aggregator at which `bank` became a candidate most recently."""
-        members = [member for member in self.members.values() if bank in member.candidates]
-        return max(members, key=lambda member: member.get_connection_time(bank), default=None)
+        members = [self.members[name] for name, view in self._views.items() if bank in view.candidates]
+        if len(members) == 1:
+            return members[0]
+        return max(members, key=lambda member: member.get_connection_time(self._run, bank), default=None)
 
     def iterate_candidates(self) -> Iterator[str]:
         """Yield each bank that is a candidate at a usable aggregator, once."""
-        for member in self.members.values():
-            yield from (bank for bank in member.candidates if self.locate_bank(bank) is member)
+        for name, view in self._views.items():
+            yield from (bank for bank in view.candidates if self.locate_bank(bank) is self.members[name])
+
+    def has_candidates(self, count: int, predicate: Predicate | None = None) -> bool:
+        """Return whether at least `count` candidates satisfy `predicate`."""
+        return len(list(islice(filter(predicate, self.iterate_candidates()), count))) == count
+
+    def list_contributions(self) -> list[Contribution]:
+        """Return the held contributions."""
+        return [contribution for _, contribution in self.held.values()]
+
+    def find_refusals(self) -> dict[str, str]:
+        """Return the reason of each bank that refuses the run."""
+        return {bank: reason for view in self._views.values() for bank, reason in view.refusals.items()}
 
     def group_contributions(self) -> dict[str, list[Contribution]]:
         """Map every usable aggregator to the held contributions that it must add."""
@@ -73,7 +100,7 @@ class RoundParticipation:
     def find_batches(self) -> dict[str, list[Contribution]]:
         """Return the part of `group_contributions` that is in the aggregators' batches."""
         return {
-            name: sorted(set(contributions).intersection(self.members[name].report.batch or ()))
+            name: sorted(set(contributions).intersection(self._views[name].report.batch or ()))
             for name, contributions in self.group_contributions().items()
         }
 
@@ -84,16 +111,18 @@ class RoundParticipation:
 
     def is_past_batch(self, grant: Grant) -> bool:
         """Return whether the aggregator of the working `grant` has stopped waiting for its upload."""
-        report = self.members[grant.aggregator].report
-        return report.batch is not None and grant.sequence <= report.sequence
+        has_batch = self._views[grant.aggregator].report.batch is not None
+        return has_batch and grant.sequence <= self.members[grant.aggregator].report.sequence
 
     def has_open_batch(self) -> bool:
         """Return whether an aggregator holds contributions and has not reported a batch."""
-        return any(self.members[aggregator].report.batch is None for aggregator, _ in self.held.values())
+        return any(self._views[aggregator].report.batch is None for aggregator, _ in self.held.values())
 
     def has_batch_in_transit(self) -> bool:
         """Return whether an aggregator without a batch is sending a large report, which carries one."""
-        return any(member.is_sending and member.report.batch is None for member in self.members.values())
+        return any(
+            self.members[name].is_sending and view.report.batch is None for name, view in self._views.items()
+        )
 
     def _is_active(self, grant: Grant) -> bool:
         member = self.members.get(grant.aggregator)
@@ -107,12 +136,15 @@ class RoundParticipation:
         if location is None or location is member:
             return True
         # The bank has moved. It may have uploaded first, which a later report of `member` would show.
-        return member.acknowledged_at < location.get_connection_time(grant.bank) + HEARTBEAT_SECONDS
+        return (
+            member.acknowledged_at < location.get_connection_time(self._run, grant.bank) + HEARTBEAT_SECONDS
+        )
 
 
 def is_closed(grant: Grant, report: Report) -> bool:
     """Return whether `report`, from the process that got `grant`, shows that it admits no more upload."""
-    return grant.sequence <= report.sequence and grant.bank not in report.working_banks
+    part = report.runs.get(grant.run)
+    return grant.sequence <= report.sequence and (part is None or grant.bank not in part.working_banks)
 
 
 def is_unresolved(grant: Grant, members: Mapping[str, Member]) -> bool:
@@ -137,7 +169,7 @@ class LatencyTracker:
         self._is_sum_pushed = is_sum_pushed
         self._arrivals: dict[str, _Arrivals] = {}
 
-    def observe_report(self, aggregator: str, report: Report, now: float) -> None:
+    def observe_report(self, aggregator: str, report: RunReport, now: float) -> None:
         """Note what is new in `report`."""
         if report.head_round == self._round - 1:
             arrivals = self._arrivals.setdefault(aggregator, _Arrivals())
@@ -155,7 +187,9 @@ class LatencyTracker:
         grants_by_aggregator: dict[str, list[Grant]] = {}
         for grant in grants:
             member = members.get(grant.aggregator)
-            if member and (grant.bank in member.report.serials or is_unresolved(grant, members)):
+            if member and (
+                grant.bank in member.get_run(grant.run).report.serials or is_unresolved(grant, members)
+            ):
                 grants_by_aggregator.setdefault(grant.aggregator, []).append(grant)
         latencies = {}
         for aggregator, own_grants in grants_by_aggregator.items():

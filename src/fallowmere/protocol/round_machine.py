@@ -5,89 +5,136 @@
        +----+ abort           | an aggregator is lost, revoked or too slow
        +----------------------+
 
+In a masked round, only accepted uploads are sealed, and the caller replicates the seal and unmasks its sum
+during MERGING, from which no transition leads back. `bypass_collection` enters MERGING without a `Seal`.
+
 Only the ledger and the commit records are durable. Each commit carries the ledger entry with the next round's
 grants. A new leader continues the open attempt, and learns from the reports which contributions exist.
 """
 
+import math
 import random
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from itertools import chain
 
-from fallowmere.codec.layout import UploadLayout
-from fallowmere.errors import InputError
-from fallowmere.protocol.actions import Seal, SendDirectives, Unseal, WriteEntry
+from fallowmere.protocol.actions import (
+    Commit,
+    RunFailure,
+    Seal,
+    SendDirectives,
+    Unseal,
+    VerifyUpload,
+    WriteEntry,
+)
 from fallowmere.protocol.cohorts import CohortPlanner
-from fallowmere.protocol.deadlines import CollectionTimer, RecentDurations
+from fallowmere.protocol.deadlines import (
+    MIN_SILENCE_SECONDS,
+    SILENCE_FACTOR,
+    CollectionTimer,
+    RecentDurations,
+)
 from fallowmere.protocol.grant_planner import GrantPlanner
-from fallowmere.protocol.messages import BankState, Grant, Report
-from fallowmere.protocol.open_round import OpenRound
-from fallowmere.protocol.participation import RoundParticipation, is_unresolved
+from fallowmere.protocol.ledger import OpenAttempt
+from fallowmere.protocol.messages import Candidate, Evidence, Grant, RunReport
+from fallowmere.protocol.open_round import OpenRound, get_upload_bytes
+from fallowmere.protocol.participation import RoundParticipation
 from fallowmere.protocol.records import CommitRecord, Contribution
-from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.settings import NEXT_MODEL_COUNT_METRIC, Policy
+from fallowmere.protocol.sharing import Arbiter
 from fallowmere.protocol.status import Phase
 from fallowmere.protocol.sum_tracker import SumTracker
 from fallowmere.protocol.tree import build_sum_requests
-from fallowmere.protocol.window import get_request_bound
 
-# After the cutoff, batches are awaited for as long as the quorum took, within these bounds.
+# After the cutoff, batches and verdicts are awaited for as long as the quorum took, within these bounds.
 MIN_BATCH_WAIT_SECONDS = 0.25
 MAX_BATCH_WAIT_SECONDS = 2.0
 # A restarted bank gets no work until the payload that a lost aggregator may hold of it is stale.
 BLOCKED_ATTEMPT_SECONDS = 3.0
 
+_Groups = dict[str, list[Contribution]]
+
 
 class RoundMachine:
-    """The run with `policy` whose latest commit is `head`. It reaches other runs only through `scheduler`.
+    """The run `run` with `policy`. It reaches other runs only through `scheduler` and `arbiter`.
 
     Attributes:
         last_merged_rounds: The latest round that merged each bank. The caller may add earlier epochs' rounds.
         round_durations: From a round's first grants to its commit.
+        written_sequence: The sequence number of its latest ledger entry in this epoch, or 0.
+        is_committing: Its `Commit` awaits `confirm_commit`.
     """
 
     phase: Phase
     open_round: OpenRound
 
     def __init__(
-        self, scheduler: Scheduler, policy: Policy, head: CommitRecord, rng: random.Random, opened_at: float
+        self,
+        scheduler: Scheduler,
+        arbiter: Arbiter,
+        run: str,
+        policy: Policy,
+        head: CommitRecord,
+        rng: random.Random,
+        opened_at: float,
     ) -> None:
+        self.run = run
         self.policy = policy
-        previous_cohort = [grant.bank for grant in scheduler.ledger.get_position(head.run_id).grants]
+        previous_cohort = [grant.bank for grant in scheduler.ledger.list_grants(head.run_id)]
         self.cohorts = CohortPlanner(policy, rng, previous_cohort)
         self.sums = SumTracker(scheduler)
         self.round_durations = RecentDurations()
         self.last_merged_rounds: dict[str, int] = {}
+        self.written_sequence = 0
+        self.is_committing = False
         self._scheduler = scheduler
+        self._arbiter = arbiter
         self._outbox = scheduler.outbox
-        self._grant_planner = GrantPlanner(scheduler, policy, self.cohorts)
+        self._inherited_sequence = scheduler.ledger.sequence + (scheduler.pending_write is not None)
+        self._grant_planner = GrantPlanner(scheduler, arbiter, policy, self.cohorts)
+        self._merged_record: CommitRecord | None = None
         self._begin_round(head, opened_at)
+        for member in scheduler.membership.members.values():
+            self._observe_candidates(member.get_run(run).candidates)
+
+    @property
+    def head(self) -> CommitRecord:
+        """The latest commit record."""
+        return self.open_round.head
+
+    @property
+    def round(self) -> int:
+        """The number of the open round."""
+        return self.open_round.number
+
+    @property
+    def attempt(self) -> int:
+        """How many attempts at the open round were aborted."""
+        return self.open_round.attempt
 
     # Events
 
-    def check_report(self, aggregator: str, report: Report) -> None:
-        """Refuse `report` of `aggregator` unless it is well-formed and describes this run's history."""
-        head = self.open_round.head
-        if report.job != self.policy.job:
-            raise RefusalError(
-                Reason.MODEL_MISMATCH, f"aggregator {aggregator} runs job {report.job}, not {self.policy.job}"
-            )
-        if any(contribution.bank not in report.serials for contribution in report.contributions):
-            raise RefusalError(Reason.MALFORMED, f"aggregator {aggregator} omits a contribution's serial")
-        is_same_head = (report.head_round, report.head_state) == (head.round, head.state)
-        if report.head_round >= head.round and not is_same_head:
-            # This leader is deposed, or a forced recovery has abandoned the rounds that the aggregator knows.
-            raise RefusalError(
-                Reason.WRONG_BASE,
-                f"aggregator {aggregator} has round {report.head_round} with state {report.head_state}, "
-                f"which is not in this history; restart it if rounds were lost in a forced recovery",
-            )
-
-    def observe_report(self, aggregator: str, report: Report, now: float) -> None:
+    def observe_report(self, aggregator: str, report: RunReport, now: float) -> None:
         """Note the candidates and the arrivals in `report`, which the scheduler has applied."""
-        for bank, candidate in report.candidate_changes.candidates.items():
-            if candidate is not None:
-                self.cohorts.observe_bank(bank, candidate.work_seconds)
-        self.open_round.latencies.observe_report(aggregator, report, now)
+        state = self.open_round
+        self._observe_candidates(report.candidate_changes.candidates)
+        state.latencies.observe_report(aggregator, report, now)
+        if report.head_round == state.head.round and self.phase in (Phase.COLLECTING, Phase.SUMMING):
+            for evidence in filter(state.verdicts.add_evidence, report.evidence):
+                self._outbox.actions.append(VerifyUpload(self.run, state.number, evidence))
+
+    def accept_upload(self, round_number: int, evidence: Evidence, min_bank_count: int) -> None:
+        """Count the upload of a `VerifyUpload`, whose bank demands a sum of `min_bank_count` banks."""
+        if round_number == self.round:
+            self.open_round.verdicts.accept_evidence(evidence, min_bank_count)
+
+    def reject_upload(self, round_number: int, bank: str, reason: str) -> None:
+        """Leave `bank` out of round `round_number`, also after an acceptance, unless the merge has begun."""
+        if round_number != self.round or self.phase is Phase.MERGING:
+            return
+        self.open_round.verdicts.rejections.setdefault(bank, reason)
+        if self.phase is Phase.SUMMING and any(entry.bank == bank for entry in self.sums.seal.contributions):
+            self._unseal_round(f"the upload of bank {bank!r} was rejected")
 
     def observe_revocation(self) -> None:
         """Abandon a seal whose merge has not begun, because it may name a newly revoked certificate."""
@@ -101,17 +148,18 @@ class RoundMachine:
         ):
             self._unseal_round(cause)
         write = self._scheduler.pending_write
-        is_aborting = write and write.is_abort and write.entry.run_id == self.open_round.head.run_id
-        if self.phase is Phase.COLLECTING and not is_aborting:
+        is_aborting = write and write.is_abort and write.entry.run_id == self.head.run_id
+        if self._merged_record is not None and write is None:
+            self._begin_commit(self._merged_record, now)
+        elif self.phase is Phase.COLLECTING and not is_aborting:
+            state = self.open_round
+            if write is None and len(state.verdicts.rejections) > len(state.get_durable_rejections()):
+                self._write_entry(state.attempt, (), now)
             self._collect_contributions(now)
-
-    def write_entry(self, attempt: int, grants: tuple[Grant, ...], now: float) -> None:
-        """Have `grants` of the open round recorded. A later `attempt` than the open one aborts that."""
-        self._outbox.actions.append(self._begin_write(self.open_round.number, attempt, grants, now))
 
     def confirm_abort(self) -> None:
         """Begin the next attempt: the entry that aborts the open one is durable."""
-        self.open_round.timer = None
+        self.open_round.timer, self.open_round.expected_until = None, math.inf
         self.open_round.overdue_sequence = self._scheduler.ledger.sequence
 
     def fail_sum(self, aggregator: str, cause: str, now: float) -> None:
@@ -127,74 +175,93 @@ class RoundMachine:
         self.sums.complete_seal(now)
         self._measure_round(now)
 
-    def begin_commit(self, layout: UploadLayout | None, now: float, model_count: int = 0) -> WriteEntry:
-        """Return the entry to write with the commit. `layout` is the next round's, or `None` at the end.
+    def bypass_collection(self, now: float) -> None:
+        """Begin the merge without a `Seal`, to complete a stored seal or to skip the round."""
+        assert self.phase in (Phase.COLLECTING, Phase.SUMMING)
+        if self.phase is Phase.SUMMING:
+            self._unseal_round("the round is skipped")
+        self.phase, self.open_round.timer, self.open_round.closing_at = Phase.MERGING, None, now
+        self.open_round.leave_queue()
+        self.sums.reset_failures()
+        self._outbox.actions.append(SendDirectives())
 
-        `model_count` is the commit's `NEXT_MODEL_COUNT_METRIC`.
-        """
-        assert self.phase is Phase.MERGING
-        self.cohorts.model_count = model_count
-        grants: tuple[Grant, ...] = ()
-        if layout is not None:
-            upload_bytes = get_request_bound(layout.payload_size)
-            grants = self._grant_planner.plan_next_round(self.open_round, upload_bytes, now)
-        return self._begin_write(self.open_round.number + 1, 0, grants, now)
+    def request_commit(self, record: CommitRecord) -> None:
+        """Have `advance` return a `Commit` for the merged `record` as soon as this run may write."""
+        assert self.phase is Phase.MERGING and record.round == self.round and not self.is_committing
+        self._merged_record = record
 
     def confirm_commit(self, record: CommitRecord, now: float) -> None:
-        """Publish the committed `record`, and open the next round with the entry of `begin_commit`."""
+        """Publish the committed `record`, and open the next round with the entry of its `Commit`."""
         state = self.open_round
-        assert self.phase is Phase.MERGING and state.timer is not None and record.round == state.number
-        if self._is_measurable():
+        assert self.is_committing and record.round == state.number
+        if state.timer is not None and self._is_measurable():
             self.round_durations.add_sample(now - state.timer.started_at)
+        self.is_committing = False
         self._scheduler.confirm_write()
         self._begin_round(record, now)
-
-    # Queries
-
-    def get_bank_state(self, bank: str, now: float) -> BankState:
-        """Return what a starting process of `bank` must know before it takes work."""
-        state, scheduler = self.open_round, self._scheduler
-        grants = [grant for grant in state.list_fresh_grants() if grant.bank == bank]
-        held = state.get_reported_participation().held.get(bank) if grants else None
-        unresolved = (grant for grant in grants if is_unresolved(grant, scheduler.membership.members))
-        return BankState(
-            head_round=state.head.round,
-            charges=scheduler.ledger.list_charges(bank, scheduler.get_ledger_time(now)),
-            contribution=held.contribution if held else None,
-            unresolved_attempt=max((grant.attempt for grant in unresolved), default=None),
-            last_merged_round=self.last_merged_rounds.get(bank, 0),
-        )
 
     # Collection
 
     def _begin_round(self, head: CommitRecord, opened_at: float) -> None:
-        self.cohorts.model_count = int(head.metrics.get(NEXT_MODEL_COUNT_METRIC, 0))
-        is_finished = head.model is not None and self.policy.is_final_round(head.round, head.metrics)
-        self.phase = Phase.FINISHED if is_finished else Phase.COLLECTING
+        self.cohorts.model_count = _get_model_count(head)
+        self.phase = Phase.FINISHED if self._is_final(head) else Phase.COLLECTING
         if not head.is_skipped:
             self.last_merged_rounds |= {contribution.bank: head.round for contribution in head.contributions}
-        state = self.open_round = OpenRound(self._scheduler, self.policy, head, opened_at)
-        max_bytes = self._scheduler.ledger.max_reservable_bytes
-        if not is_finished and state.upload_bytes > max_bytes:
-            raise InputError(
-                f"budget.limit_bytes is {self.policy.budget_bytes}, which leaves {max_bytes} bytes for "
-                f"uploads, but one upload for round {state.number} needs {state.upload_bytes}; "
-                "raise the limit"
+        state = OpenRound(self._scheduler, self.run, self.policy, head, opened_at)
+        self.open_round = self._arbiter.rounds[self.run] = state
+        ledger = self._scheduler.ledger
+        if self.phase is Phase.COLLECTING and state.upload_bytes > ledger.max_reservable_bytes:
+            self.phase = Phase.FAILED
+            cause = (
+                f"budget.limit_bytes is {ledger.budget.get_limit()}, which leaves "
+                f"{ledger.max_reservable_bytes} bytes for uploads, but one upload for round {state.number} "
+                f"needs {state.upload_bytes}; raise the limit"
             )
+            self._outbox.actions.append(RunFailure(self.run, cause))
+        state.is_over = self.phase is not Phase.COLLECTING
+        self._outbox.actions.append(SendDirectives())
 
-    def _begin_write(
-        self, round_number: int, attempt: int, grants: tuple[Grant, ...], now: float
-    ) -> WriteEntry:
-        run_id, grant_seconds = self.open_round.head.run_id, self.policy.get_grant_lifetime(attempt)
-        return self._scheduler.begin_write(run_id, round_number, attempt, grants, grant_seconds, now)
+    def _is_final(self, record: CommitRecord) -> bool:
+        return record.model is not None and self.policy.is_final_round(record.round, record.metrics)
+
+    def _observe_candidates(self, candidates: Mapping[str, Candidate | str | None]) -> None:
+        for bank, candidate in candidates.items():
+            if isinstance(candidate, Candidate):
+                self.cohorts.observe_bank(bank, candidate.work_seconds)
+
+    def _begin_commit(self, record: CommitRecord, now: float) -> None:
+        self._merged_record, self.is_committing = None, True
+        self.cohorts.model_count = _get_model_count(record)
+        grants: tuple[Grant, ...] = ()
+        if not self._is_final(record):
+            grants = self._grant_planner.plan_next_round(self.open_round, get_upload_bytes(record), now)
+        write = self._begin_write(OpenAttempt(record.run_id, record.round + 1, 0, {}), grants, now)
+        self._outbox.actions.append(Commit(self.run, write))
+
+    def _write_entry(self, attempt: int, grants: tuple[Grant, ...], now: float) -> None:
+        """Have `grants` and the rejections recorded. A later `attempt` than the open one aborts that."""
+        change = OpenAttempt(self.head.run_id, self.round, attempt, dict(self.open_round.verdicts.rejections))
+        self._outbox.actions.append(self._begin_write(change, grants, now))
+
+    def _begin_write(self, change: OpenAttempt, grants: tuple[Grant, ...], now: float) -> WriteEntry:
+        write = self._scheduler.begin_write(
+            now, change, grants, self.policy.get_grant_lifetime(change.attempt)
+        )
+        self.written_sequence = write.entry.sequence
+        return write
 
     def _collect_contributions(self, now: float) -> None:
         """Seal, abort or issue grants, in this order of priority, if any of them is due."""
-        state, quorum = self.open_round, self.policy.quorum
+        state = self.open_round
         participation = state.get_participation(now)
+        quorum = state.get_required_count(participation)
+        if participation.held or participation.working:
+            state.leave_queue()
         if state.timer is None and (participation.held or state.list_fresh_grants()):
             state.timer = CollectionTimer(now, self.policy.has_spare_banks)
             state.started_at = min(state.started_at, now)
+            typical_seconds = self.cohorts.quorum_durations.median_seconds
+            state.expected_until = now + max(SILENCE_FACTOR * typical_seconds, MIN_SILENCE_SECONDS)
         is_timed_out = False
         if timer := state.timer:
             timer.observe_count(len(participation.held), quorum, now)
@@ -213,9 +280,9 @@ class RoundMachine:
             return
         if is_timed_out:
             self._compare_aggregators(now)
-            self.write_entry(state.attempt + 1, (), now)
+            self._write_entry(state.attempt + 1, (), now)
         elif grants := self._grant_planner.plan_open_round(state, participation, now):
-            self.write_entry(state.attempt, grants, now)
+            self._write_entry(state.attempt, grants, now)
 
     def _get_timeout(self, participation: RoundParticipation) -> float:
         """Return the open attempt's timeout, which is short if only aborts can free the banks it needs."""
@@ -225,7 +292,7 @@ class RoundMachine:
             for grant in self.open_round.list_fresh_grants()
             if (aggregator := participation.starting_banks.get(grant.bank))
             and grant.aggregator != aggregator
-            and is_unresolved(grant, self._scheduler.membership.members)
+            and self.open_round.is_unresolved(grant)
         }
         busy_count = len(participation.held) + len(participation.working.keys() - blocked_banks)
         is_blocked = bool(blocked_banks) and busy_count < self.policy.quorum
@@ -254,47 +321,52 @@ class RoundMachine:
             self._outbox.actions.append(SendDirectives())
         if not has_passed(self.sums.reseal_at, now):
             return
-        if not state.is_sum_pushed:
-            relays = self._scheduler.list_relays(now)
-            self._seal_round(participation, participation.group_contributions(), relays, now)
-            return
         wait_seconds = min(max(timer.quorum_seconds or 0, MIN_BATCH_WAIT_SECONDS), MAX_BATCH_WAIT_SECONDS)
-        if participation.has_open_batch() and not has_passed(state.closing_at + wait_seconds, now):
+        awaits_verdict = any(map(state.verdicts.is_pending, participation.list_contributions()))
+        awaits_batch = state.is_sum_pushed and participation.has_open_batch()
+        if state.is_sum_pushed and not awaits_batch:
+            awaits_verdict = any(
+                map(state.verdicts.is_pending, chain(*participation.find_batches().values()))
+            )
+        if (awaits_verdict or awaits_batch) and not has_passed(state.closing_at + wait_seconds, now):
             return
-        batches = participation.find_batches()
-        has_quorum = sum(map(len, batches.values())) >= self.policy.quorum
-        if not has_quorum and participation.has_batch_in_transit():
+        groups = self._select_sealable(participation.find_batches()) if state.is_sum_pushed else None
+        if groups is None and state.is_sum_pushed and participation.has_batch_in_transit():
             # A pull would send the same sum again over the same slow link.
             return
-        self._seal_round(
-            participation, batches if has_quorum else participation.group_contributions(), (), now
-        )
+        if groups := groups or self._select_sealable(participation.group_contributions()):
+            relays = () if state.is_sum_pushed else self._scheduler.list_relays(now)
+            self._seal_round(participation, groups, relays, now)
+
+    def _select_sealable(self, groups: _Groups) -> _Groups | None:
+        """Return the part of `groups` that may be sealed, or `None` if that lacks the quorum."""
+        sealable = self.open_round.verdicts.select_sealable(chain(*groups.values()))
+        if len(sealable) < self.policy.quorum:
+            return None
+        return {name: [entry for entry in group if entry in sealable] for name, group in groups.items()}
 
     def _seal_round(
-        self,
-        participation: RoundParticipation,
-        groups: dict[str, list[Contribution]],
-        relays: Collection[str],
-        now: float,
+        self, participation: RoundParticipation, groups: _Groups, relays: Collection[str], now: float
     ) -> None:
         state = self.open_round
-        requests = build_sum_requests(state.number, groups, self._scheduler.parents, relays)
-        contributions = sorted(contribution for group in groups.values() for contribution in group)
-        seal = Seal(state.number, state.attempt, tuple(contributions), requests)
+        requests = build_sum_requests(self.run, state.number, groups, self._scheduler.parents, relays)
+        contributions = tuple(sorted(chain(*groups.values())))
+        envelopes = state.verdicts.list_envelopes(contributions)
+        seal = Seal(self.run, state.number, state.attempt, contributions, requests, envelopes)
         self.phase = Phase.SUMMING
         self.sums.begin_seal(seal, participation.members, now)
         self._outbox.actions.append(seal)
 
     def _unseal_round(self, cause: str) -> None:
         self.phase = Phase.COLLECTING
-        self._outbox.actions.append(Unseal(cause))
+        self._outbox.actions.append(Unseal(self.run, cause))
 
     # Measurements
 
     def _is_measurable(self) -> bool:
         """Return whether this leader has timed the open round from its first grants."""
         grants = self.open_round.list_fresh_grants()
-        is_own = bool(grants) and grants[0].sequence > self._scheduler.inherited_sequence
+        is_own = bool(grants) and grants[0].sequence > self._inherited_sequence
         return self.open_round.attempt == 0 and is_own
 
     def _measure_round(self, now: float) -> None:
@@ -315,7 +387,7 @@ class RoundMachine:
     def _compare_aggregators(self, now: float) -> None:
         """At the end of an attempt, compare how soon this leader's first grants of the round were used."""
         state, scheduler = self.open_round, self._scheduler
-        grants = [grant for grant in state.list_all_grants() if grant.sequence > scheduler.inherited_sequence]
+        grants = [grant for grant in state.list_all_grants() if grant.sequence > self._inherited_sequence]
         first_grants = [
             grant
             for grant in grants
@@ -325,3 +397,7 @@ class RoundMachine:
         latencies = state.latencies.compute_latencies(first_grants, membership.members, state.started_at, now)
         for name in membership.record_latencies(latencies, state.started_at, now):
             scheduler.suspend_aggregator(name, "its contributions keep arriving later than the others'", now)
+
+
+def _get_model_count(record: CommitRecord) -> int:
+    return int(record.metrics.get(NEXT_MODEL_COUNT_METRIC, 0))

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from fallowmere.protocol.actions import Outbox, Suspension, WriteEntry
-from fallowmere.protocol.ledger import Ledger, LedgerEntry
+from fallowmere.protocol.ledger import Ledger, LedgerEntry, OpenAttempt
 from fallowmere.protocol.membership import Member, Membership
 from fallowmere.protocol.messages import Grant, Report, Statement
 from fallowmere.protocol.refusals import Reason, RefusalError
@@ -13,6 +13,8 @@ from fallowmere.serial_numbers import is_revoked
 
 # A leader without commits records statements and its ledger time this often. A failover loses that time.
 ENTRY_INTERVAL_SECONDS = 1.0
+# Without an open round, it records the time this often in a window, until all charges have expired.
+IDLE_ENTRY_COUNT = 60
 # A new leader waits this long for the aggregators with grants, before it asks their banks to upload again.
 TAKEOVER_WAIT_SECONDS = 2.0
 # It also waits until this long after its process started: a half-open link to the previous one must time out.
@@ -25,7 +27,6 @@ class Scheduler:
     """The state of one epoch that belongs to the deployment. It knows no run's settings or open round.
 
     Attributes:
-        inherited_sequence: The last ledger entry of earlier epochs.
         pending_write: The write that awaits `confirm_write`. There is one at a time, across all runs.
     """
 
@@ -36,7 +37,6 @@ class Scheduler:
         self.membership = Membership(epoch)
         self.outbox = Outbox(now)
         self.revoked_serials: frozenset[int] = frozenset()
-        self.inherited_sequence = ledger.sequence
         self.pending_write: WriteEntry | None = None
         self._ledger_offset = ledger.time - now
         self._takeover_deadline = now + TAKEOVER_WAIT_SECONDS
@@ -131,39 +131,45 @@ class Scheduler:
         if any(max(member.query_sequences.values(), default=0) > self.ledger.sequence for member in members):
             return True
         statements = self._find_new_statements()
-        queried_banks = {bank for member in members for bank in member.report.queries.values()}
+        queried_banks = {query.bank for member in members for query in member.report.queries.values()}
         if any(not queried_banks.isdisjoint(statement.bytes_by_bank) for statement in statements):
             # A catch-up waits for these bytes.
             return True
         if is_stalled and any(statement.closed_grants for statement in statements):
             # The round may be waiting for the budget that these grants reserve.
             return True
-        is_old = self.get_ledger_time(now) >= self.ledger.time + ENTRY_INTERVAL_SECONDS
-        return is_old and (is_collecting or bool(statements))
+        age_seconds = self.get_ledger_time(now) - self.ledger.time
+        if age_seconds < ENTRY_INTERVAL_SECONDS:
+            return False
+        is_idle_entry_due = age_seconds >= self.ledger.budget.window_seconds / IDLE_ENTRY_COUNT
+        return is_collecting or bool(statements) or (self.ledger.has_charges and is_idle_entry_due)
 
     def begin_write(
         self,
-        run_id: str,
-        round_number: int,
-        attempt: int,
-        grants: tuple[Grant, ...],
-        grant_seconds: float,
         now: float,
+        attempt: OpenAttempt | None = None,
+        grants: tuple[Grant, ...] = (),
+        grant_seconds: float = 0.0,
     ) -> WriteEntry:
-        """Return the write of the next entry. The scheduler adds its number, its time and the statements."""
+        """Return the write of the next entry, with new statements and one run's `attempt` and `grants`."""
         assert self.pending_write is None
+        ledger = self.ledger
         entry = LedgerEntry(
-            sequence=self.ledger.sequence + 1,
+            sequence=ledger.sequence + 1,
             time=self.get_ledger_time(now),
-            run_id=run_id,
-            round=round_number,
-            attempt=attempt,
+            run_id=attempt.stream if attempt else None,
+            round=attempt.round if attempt else 0,
+            attempt=attempt.attempt if attempt else 0,
             grants=grants,
             grant_seconds=grant_seconds,
             statements=self._find_new_statements(),
+            open_attempts=ledger.list_open_attempts(attempt),
         )
-        is_abort = attempt > self.ledger.get_position(run_id).get_attempt(round_number)
-        self.pending_write = WriteEntry(entry, self.ledger.pop_obsolete_entries(entry.time, run_id), is_abort)
+        is_abort = (
+            attempt is not None
+            and attempt.attempt > ledger.get_open_attempt(attempt.stream, attempt.round).attempt
+        )
+        self.pending_write = WriteEntry(entry, ledger.pop_obsolete_entries(entry.time), is_abort)
         return self.pending_write
 
     def confirm_write(self) -> WriteEntry:

@@ -71,9 +71,13 @@ class SumTracker:
         self._record_failure(cause, now)
         self.reseal_at = now + SUM_RETRY_SECONDS
 
-    def complete_seal(self, now: float) -> None:
-        """Note that all sums have arrived. The next seal is of another round."""
+    def reset_failures(self) -> None:
+        """Note that the next seal is of another round."""
         self.failure, self._timeout_count, self._failure_times = None, 0, []
+
+    def complete_seal(self, now: float) -> None:
+        """Note that all sums have arrived."""
+        self.reset_failures()
         if self._missing_sums:
             self._latest_pull_seconds = now - self._sealed_at
             self._pull_durations.add_sample(self._latest_pull_seconds)

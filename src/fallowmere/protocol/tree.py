@@ -34,6 +34,7 @@ def find_live_ancestor(name: str, parents: Parents, live: Container[str]) -> str
 
 
 def build_sum_requests(
+    run: str,
     round_number: int,
     holdings: Mapping[str, Sequence[Contribution]],
     parents: Parents,
@@ -49,7 +50,8 @@ def build_sum_requests(
             name,
             round_number,
             tuple(contributions),
-            build_sum_requests(round_number, holdings, parents, relays, name),
+            build_sum_requests(run, round_number, holdings, parents, relays, name),
+            run,
         )
         for name, contributions in holdings.items()
         if find_live_ancestor(name, parents, relays) == root

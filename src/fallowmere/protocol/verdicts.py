@@ -1,0 +1,70 @@
+"""Which uploads of an open round may be sealed. A masked one must first pass the key holders' checks."""
+
+from collections.abc import Iterable, Mapping
+
+from fallowmere.protocol.messages import Evidence
+from fallowmere.protocol.records import Contribution
+
+
+class Verdicts:
+    """The checks of one round's uploads. Unless `is_masked`, the aggregators have made all of them.
+
+    Attributes:
+        rejections: Why each bank is left out of the round. Each verdict tells a bank something about the
+            round's challenge, so a rejected one gets no second.
+    """
+
+    def __init__(self, is_masked: bool, rejections: Mapping[str, str]) -> None:
+        self.is_masked = is_masked
+        self.rejections = dict(rejections)
+        self._evidence: dict[tuple[str, str], Evidence] = {}
+        self._min_bank_counts: dict[tuple[str, str], int] = {}
+
+    def add_evidence(self, evidence: Evidence) -> bool:
+        """Return whether `evidence` must be verified: it is the first of its payload."""
+        key = evidence.bank, evidence.digest
+        if not self.is_masked or key in self._evidence or evidence.bank in self.rejections:
+            return False
+        self._evidence[key] = evidence
+        return True
+
+    def accept_evidence(self, evidence: Evidence, min_bank_count: int) -> None:
+        """Allow the payload of `evidence` in any seal of at least `min_bank_count` banks."""
+        key = evidence.bank, evidence.digest
+        if self._evidence.get(key) == evidence:
+            self._min_bank_counts[key] = min_bank_count
+
+    def find_missing_evidence(self, contributions: Iterable[Contribution]) -> frozenset[str]:
+        """Return the banks of those `contributions` whose check cannot begin."""
+        return frozenset(
+            entry.bank
+            for entry in (contributions if self.is_masked else ())
+            if (entry.bank, entry.digest) not in self._evidence and entry.bank not in self.rejections
+        )
+
+    def is_pending(self, contribution: Contribution) -> bool:
+        """Return whether `contribution` awaits its acceptance."""
+        return self.is_masked and (contribution.bank, contribution.digest) not in self._min_bank_counts
+
+    def select_sealable(self, contributions: Iterable[Contribution]) -> set[Contribution]:
+        """Return the largest set of accepted `contributions` that meets the minimum of each member."""
+        return self._apply_minimums(entry for entry in contributions if not self.is_pending(entry))
+
+    def count_sealable(self, contributions: Iterable[Contribution]) -> int:
+        """Return the size of `select_sealable` if all pending `contributions` are accepted."""
+        return len(self._apply_minimums(contributions))
+
+    def list_envelopes(self, contributions: Iterable[Contribution]) -> tuple[bytes, ...]:
+        """Return the envelope of each of the accepted `contributions`; none in a plain round."""
+        if not self.is_masked:
+            return ()
+        return tuple(self._evidence[entry.bank, entry.digest].envelope for entry in contributions)
+
+    def _apply_minimums(self, contributions: Iterable[Contribution]) -> set[Contribution]:
+        selected = sorted(contributions, key=self._get_min_bank_count)
+        while selected and self._get_min_bank_count(selected[-1]) > len(selected):
+            selected.pop()
+        return set(selected)
+
+    def _get_min_bank_count(self, contribution: Contribution) -> int:
+        return self._min_bank_counts.get((contribution.bank, contribution.digest), 1)
