@@ -2,7 +2,7 @@
 
 import importlib.metadata
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
@@ -25,12 +25,11 @@ from fallowmere.training.settings import upgrade_settings
 from fallowmere.training.tensor_files import (
     DAMAGED_EXPORT_ADVICE,
     DIGEST_KEY,
-    EXPORT_FORMAT_VERSION,
     FORMAT_VERSION_KEY,
     encode_tensor_file,
     read_tensor_file,
 )
-from fallowmere.training.warm_start import PARAMETERS_PREFIX, SCALING_PREFIX
+from fallowmere.training.warm_start import PARAMETERS_PREFIX, SCALING_PREFIX, create_export_file
 
 SAFETENSORS_FILE_NAME = "model.safetensors"
 
@@ -70,12 +69,8 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
         blocks.pop(CORRECTION, None)
     if WEIGHTING in model.parameters:  # Only a warm start reads it.
         blocks[WEIGHTING] = model.parameters[WEIGHTING]
-    tensors = {PARAMETERS_PREFIX + name: blocks[name] for name in EXPORTED_BLOCKS if name in blocks}
-    tensors |= {SCALING_PREFIX + name: array for name, array in scaling.to_arrays().items()}
-    metadata = {
-        name: msgspec.json.encode(value).decode() for name, value in msgspec.to_builtins(header).items()
-    }
-    metadata |= {FORMAT_VERSION_KEY: EXPORT_FORMAT_VERSION, "bank": "" if bank is None else bank.name}
+    tensors, metadata = create_export_file(replace(model, header=header), blocks)
+    metadata["bank"] = "" if bank is None else bank.name
     metadata |= {
         "release": importlib.metadata.version("fallowmere"),
         "tensor_digest": compute_tensor_digest(tensors),

@@ -3,6 +3,7 @@
     weighting    The banks score the checkpoints, and the server averages them into a proposal.
     comparison   The banks score the proposal against the reference: the parent model, or the last checkpoint.
     correction   Two Newton steps refit the trusted correction of the chosen model.
+    baseline     Only in a run with a baseline: the banks score the delivered model against it.
 
 Each step is one sum, in which a bank occurs at most once. A step whose round is skipped is repeated.
 """
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 from fallowmere.bilevel.algorithm import CONVERGED, Segments
 from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.default.algorithm import Fallowmere
-from fallowmere.bilevel.default.evaluation import HeldOutRows, ReservedTrustedRows
+from fallowmere.bilevel.default.evaluation import NO_LOSSES, HeldOutRows, ReservedTrustedRows, RowLosses
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.default.outliers import report_disagreement
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
@@ -26,6 +27,7 @@ from fallowmere.bilevel.segments import Dense
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
 from fallowmere.data.scaling import Scaling
+from fallowmere.errors import InputError
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.evaluation import (
     MAX_HELD_OUT_FRAUDS,
@@ -37,6 +39,7 @@ from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.stages import paired_losses, trusted_correction
+from fallowmere.stages.baseline import BASELINE, unpack_baseline
 from fallowmere.stages.bilevel import list_download_segments
 from fallowmere.stages.candidates import (
     CHANGE,
@@ -54,6 +57,7 @@ from fallowmere.stages.candidates import (
 )
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
 from fallowmere.stages.states import EvaluationState, EvaluationStep, TrainingState
+from fallowmere.stages.warnings import warn_once
 
 MIN_FRAUD_COUNT = 20  # With fewer held-out fraud labels, the reference is delivered.
 INTERVAL_QUANTILE = 1.96
@@ -90,6 +94,8 @@ class EvaluationServer:
         arrays = {_get_view_name(index): item for index, item in enumerate(self._list_candidates(state))}
         if has_array(state.arrays, CHANGE) and self.stage.steps[0] == "correction":
             arrays[CHANGE] = state.arrays[CHANGE]
+        if self.stage.steps[0] == "baseline":
+            arrays[BASELINE] = state.arrays[BASELINE]
         declarations = {name: Dense(array.size, UNCOMPRESSED_BITS) for name, array in arrays.items()}
         return StageView(
             self.algorithm.get_view(state.arrays) | arrays,
@@ -104,6 +110,7 @@ class EvaluationServer:
             "weighting": self._average_checkpoints,
             "comparison": self._compare_proposal,
             "correction": self._fit_correction,
+            "baseline": self._compare_baseline,
         }[self.stage.steps[0]]
         changes, figures = merge_step(state, total.decode())
         figures = self.stage.figures | figures
@@ -121,6 +128,10 @@ class EvaluationServer:
         arrays, step = state.arrays, self.stage.steps[0]
         if step == "correction":
             return [arrays[DELIVERED]]
+        if step == "baseline":
+            if not has_array(arrays, DELIVERED):
+                return [pack_current_model(self.algorithm, arrays)]
+            return [self._pack_model(state, read_delivered_model(arrays))]
         if step == "weighting":
             checkpoints = [
                 arrays[get_checkpoint_name(item)] for item in self.stage.training.checkpoint_rounds
@@ -171,20 +182,26 @@ class EvaluationServer:
             "evaluation_min_fraud_count": float(losses.fraud_count),
             "evaluation_has_few_frauds": float(has_few_frauds),
         }
-        if not has_few_frauds:
-            example_count = self.algorithm.get_progress(state.arrays)[2].bank_example_count
-            held_out_count = min(VALIDATION_SHARE * example_count, MAX_HELD_OUT_FRAUDS)
-            scale = (
-                1 / losses.bank_count / math.sqrt(max(held_out_count, losses.fraud_count / losses.bank_count))
-            )
-            gain = -scale * float(losses.differences[index])
-            margin = INTERVAL_QUANTILE * scale * float(losses.standard_errors[index])
-            figures |= {
-                "evaluation_gain": gain,
-                "evaluation_gain_low": gain - margin,
-                "evaluation_gain_high": gain + margin,
-            }
+        figures |= self._describe_gain(state, losses, index, "evaluation_gain")
         return {DELIVERED: chosen, PROPOSAL: EMPTY, CHANGE: EMPTY}, figures
+
+    def _compare_baseline(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
+        losses = paired_losses.summarize_losses(sums, 1)
+        figures = {"baseline_bank_count": float(losses.bank_count)}
+        return {}, figures | self._describe_gain(state, losses, 0, "baseline_gain")
+
+    def _describe_gain(
+        self, state: RunState, losses: paired_losses.PairedLosses, index: int, name: str
+    ) -> dict[str, float]:
+        """Return the gain of model `index` in nats for each fraud label, unless there are too few of them."""
+        if losses.fraud_count < MIN_FRAUD_COUNT:
+            return {}
+        example_count = self.algorithm.get_progress(state.arrays)[2].bank_example_count
+        held_out_count = min(VALIDATION_SHARE * example_count, MAX_HELD_OUT_FRAUDS)
+        scale = 1 / losses.bank_count / math.sqrt(max(held_out_count, losses.fraud_count / losses.bank_count))
+        gain = -scale * float(losses.differences[index])
+        margin = INTERVAL_QUANTILE * scale * float(losses.standard_errors[index])
+        return {name: gain, f"{name}_low": gain - margin, f"{name}_high": gain + margin}
 
     def _fit_correction(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
         assert isinstance(self.model, FraudModel)
@@ -241,11 +258,29 @@ class EvaluationBank:
             terms = compute_correction_terms(problem, point, context, task.rng)
             weight = report_disagreement(terms.disagreement, median)[1]
             return trusted_correction.report_terms(terms, weight), task.private
-        rows = _open_held_out_rows(problem, context, task.rng)
+        seed = int(task.rng.integers(2**63))
+        rows = _open_held_out_rows(problem, context, seed)
         reference = rows.compute_losses(point, context)
+        if self.stage.steps[0] == "baseline":
+            weight = report_disagreement(reference.disagreement, median)[1]
+            baseline = self._compute_baseline_losses(bank, task.arrays[BASELINE], seed)
+            own = reference if baseline.is_fraud.size else NO_LOSSES
+            return paired_losses.report_losses(baseline, [own], weight), task.private
         others = [rows.compute_losses(*item) for item in inputs]
         weight = report_disagreement(reference.disagreement, median)[1]
         return paired_losses.report_losses(reference, others, weight), task.private
+
+    def _compute_baseline_losses(self, bank: Bank, packed: Vector, seed: int) -> RowLosses:
+        """Return the losses on the rows of `seed`, or none if the bank lacks the baseline's category key."""
+        baseline = unpack_baseline(packed, bank.get_index().schema, self.model, self.algorithm)
+        try:
+            parameters, scaling = decrypt_model(baseline.parameters, baseline.scaling, bank.category_key)
+        except InputError as error:
+            warn_once(f"this bank cannot compare the run's model with its baseline: {error}")
+            return NO_LOSSES
+        point, context = baseline.algorithm.create_fit_inputs(parameters)
+        problem = baseline.model.create_problem(bank.open_data(scaling))
+        return _open_held_out_rows(problem, context, seed).compute_losses(point, context)
 
     def _iterate_models(self, arrays: Arrays) -> Iterator[Arrays]:
         """Yield the reference and then the other models, one at a time: each can take 20 MB."""
@@ -258,13 +293,11 @@ class EvaluationBank:
             case "comparison":
                 for share in (0.0, *self.stage.shares):
                     yield average_candidates([first, arrays[_get_view_name(1)]], [1 - share, share])
-            case "correction":
+            case "correction" | "baseline":
                 yield read_delivered_model(arrays | {DELIVERED: first})
 
 
-def _open_held_out_rows(
-    problem: BilevelProblem, context: RoundContext, rng: np.random.Generator
-) -> HeldOutRows:
+def _open_held_out_rows(problem: BilevelProblem, context: RoundContext, seed: int) -> HeldOutRows:
     if isinstance(problem, FraudProblem):
-        return HeldOutNoisyRows(problem, context, rng)
-    return ReservedTrustedRows(problem, int(rng.integers(2**63)))
+        return HeldOutNoisyRows(problem, context, np.random.default_rng(seed))
+    return ReservedTrustedRows(problem, seed)

@@ -11,6 +11,7 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment
 from fallowmere.models.model import Model
 from fallowmere.protocol.settings import MAX_AUTOMATIC_ROUND_COUNT
+from fallowmere.stages.baseline import BASELINE
 from fallowmere.stages.bilevel import BilevelServer
 from fallowmere.stages.candidates import (
     DELIVERED,
@@ -69,17 +70,16 @@ class EvaluatedTrainingServer:
     ) -> tuple[EvaluationStep, ...]:
         """Return the steps that begin after this round: none, or as many as the run has rounds left."""
         steps, has_parent = list_steps(self.model), has_array(state.arrays, DELIVERED)
-        remaining_count = (self.round_count or MAX_AUTOMATIC_ROUND_COUNT) - state.round - 1
+        last_steps: tuple[EvaluationStep, ...] = ("baseline",) if BASELINE in state.arrays else ()
+        remaining_count = (self.round_count or MAX_AUTOMATIC_ROUND_COUNT) - state.round - 1 - len(last_steps)
         has_converged = result.metrics.get(CONVERGED, state.arrays[CONVERGED][0])
         if self.round_count is None and has_converged and not self.stage.has_evaluated_convergence:
-            return steps
+            return *steps, *last_steps
         if has_parent and remaining_count == 1:
-            return ("comparison",)
-        return (
-            steps[:remaining_count]
-            if 0 < remaining_count <= len(steps) and step_count >= MIN_STEP_COUNT
-            else ()
-        )
+            return "comparison", *last_steps
+        if 0 < remaining_count <= len(steps) and step_count >= MIN_STEP_COUNT:
+            return *steps[:remaining_count], *last_steps
+        return last_steps if remaining_count == 0 else ()
 
 
 def find_delivered_model(stage: StageState, round_count: int | None, state: RunState) -> Arrays | None:

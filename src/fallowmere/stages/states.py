@@ -45,7 +45,7 @@ class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=T
     has_evaluated_convergence: bool = False
 
 
-EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction"]
+EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction", "baseline"]
 
 
 class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
@@ -78,8 +78,13 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
     @property
     def model_count(self) -> int:
         """The number of models to which a bank fits its head in the next round."""
-        others = {"weighting": self.training.checkpoint_rounds, "comparison": self.shares, "correction": ()}
-        return 1 + len(others[self.steps[0]])
+        other_counts = {
+            "weighting": len(self.training.checkpoint_rounds),
+            "comparison": len(self.shares),
+            "correction": 0,
+            "baseline": 1,
+        }
+        return 1 + other_counts[self.steps[0]]
 
 
 StageState: TypeAlias = ConversionState | EncodingState | TrainingState | EvaluationState

@@ -50,9 +50,11 @@ from fallowmere.training.state_deltas import (
 )
 from fallowmere.training.views import View, ViewHeader
 from fallowmere.training.warm_start import (
+    create_baseline_arrays,
     create_parent_arrays,
     keeps_plain_table,
     load_warm_start,
+    read_parent,
     read_warm_start_dimensions,
 )
 
@@ -91,19 +93,25 @@ class ServerTrainer:
         """Raise `InputError` unless the digest `job` describes this trainer's settings and schema."""
         self._job.check_digest("stored run", job)
 
-    def create_initial_round(self, budget_bytes: int = FULL_BUDGET_BYTES) -> RoundResult:
-        """Return round 0. The uploads of round 1 fit a bank's `budget_bytes`."""
-        path = self._settings.warm_start
-        learner = (
-            self._learner
-            if path is None
-            else self._learner.resize(read_warm_start_dimensions(path, self._settings))
-        )
+    def create_initial_round(
+        self,
+        budget_bytes: int = FULL_BUDGET_BYTES,
+        parent: Buffer | None = None,
+        baseline: Buffer | None = None,
+    ) -> RoundResult:
+        """Return round 0. The uploads of round 1 fit a bank's `budget_bytes`.
+
+        `parent` is a model blob that replaces `warm_start`. The run's last round compares the delivered model
+        with the model blob `baseline`.
+        """
+        export, learner = read_parent(self._settings, parent), self._learner
+        if export is not None:
+            learner = learner.resize(read_warm_start_dimensions(export, self._settings))
         with learner.limit_threads():
             parameters = initial = learner.model.initialize(create_rng(self._settings.seed, "initialize"))
             scaling: Arrays = {}
-            if path is not None:
-                parameters, scaling = load_warm_start(path, parameters, self._schema)
+            if export is not None:
+                parameters, scaling = load_warm_start(export, parameters, self._schema)
             if self._settings.algorithm == "default":
                 parameters = parameters | self._probe.find_encoder_bounds(initial, parameters[ENCODER])
             stage: StageState = TrainingState()
@@ -116,8 +124,10 @@ class ServerTrainer:
                 budget_bytes=budget_bytes,
             )
             arrays = learner.algorithm.initialize(parameters)
-            if path is not None and isinstance(learner.algorithm, Fallowmere):
-                arrays |= create_parent_arrays(path, learner.algorithm, arrays)
+            if export is not None and isinstance(learner.algorithm, Fallowmere):
+                arrays |= create_parent_arrays(export, learner.algorithm, arrays)
+            if baseline is not None:
+                arrays |= create_baseline_arrays(baseline, self._settings, self._schema)
             return self._create_result(state, _create_snapshot(header, arrays, scaling), stage, {})
 
     def load_state(

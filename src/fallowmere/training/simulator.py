@@ -21,6 +21,7 @@ from fallowmere.data.reader import has_labels, iterate_rows
 from fallowmere.data.rows import Rows
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
+from fallowmere.hashing import Buffer
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.protocol.selection import Selector
 from fallowmere.training.blobs import SharedModel, read_model_blob
@@ -56,6 +57,8 @@ class Simulator:
         *,
         round_count: int | None = None,
         category_key: CategoryKey | None = None,
+        parent: Buffer | None = None,
+        baseline: Buffer | None = None,
     ) -> None:
         """Train `learner`, or by default the model and the algorithm that `settings` names.
 
@@ -82,7 +85,7 @@ class Simulator:
             for bank_id in self.bank_ids
         }
         self.round = 0
-        self.result = self.server.create_initial_round()
+        self.result = self.server.create_initial_round(parent=parent, baseline=baseline)
         self.state = ServerState()
         self.state.apply_result(self.result)
         self.private_states: dict[str, bytes] = {}

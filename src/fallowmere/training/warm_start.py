@@ -1,8 +1,8 @@
-"""Starts a run from an exported model."""
+"""Starts a run from an exported model or from a model blob, and packs a run's baseline."""
 
 import math
 from pathlib import Path
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import msgspec
 import numpy as np
@@ -29,13 +29,21 @@ from fallowmere.data.scaling import (
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import ALIASES, HASHES, TOKENS, Vocabulary
 from fallowmere.errors import InputError
+from fallowmere.hashing import Buffer
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import ModelSize
 from fallowmere.privacy.base_tables import detach_tables
+from fallowmere.stages.baseline import BASELINE, pack_baseline
 from fallowmere.stages.candidates import DELIVERED, list_table_widths, pack_candidate
-from fallowmere.training.blobs import is_finite
+from fallowmere.training.blobs import SharedModel, is_finite, read_model_blob
+from fallowmere.training.job import create_learner, create_rng
 from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.tensor_files import TensorFile, read_tensor_file
+from fallowmere.training.tensor_files import (
+    EXPORT_FORMAT_VERSION,
+    FORMAT_VERSION_KEY,
+    TensorFile,
+    read_tensor_file,
+)
 
 PARAMETERS_PREFIX = "parameters."
 SCALING_PREFIX = "scaling."
@@ -43,52 +51,117 @@ SCHEMA_KEY = "schema"
 SETTINGS_KEY = "settings"
 DIMENSIONS_KEY = "dimensions"
 
+_FEATURE_ROLES = ("numeric", "categorical", "segment")
 _NOISE_FITTING_ALGORITHMS = ("fedavg", "fedadam", "fedadam-finetune")
 
 
-def read_warm_start_dimensions(path: str, settings: TrainingSettings) -> Dimensions | None:
-    """Return the dimensions of the export at `path`, which must be able to start a run with `settings`."""
-    model_name = settings.model
-    metadata = _read_export(path).metadata
+class Parent(NamedTuple):
+    """The model that a run starts from, in the form of an export. Messages call it `name`."""
+
+    name: str
+    file: TensorFile
+
+
+def read_parent(settings: TrainingSettings, blob: Buffer | None = None) -> Parent | None:
+    """Return the model `blob`, or else the export at `settings.warm_start`, or None for a cold start."""
+    if blob is not None:
+        model = read_model_blob(blob)
+        file = create_export_file(model, model.parameters)
+        if model.version_one_arrays is not None:
+            file.metadata[FORMAT_VERSION_KEY] = "1"
+        return Parent("the parent model", file)
+    if (path := settings.warm_start) is None:
+        return None
+    try:
+        return Parent(f"warm_start {path}", read_tensor_file(Path(path)))
+    except InputError as error:
+        raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
+
+
+def create_export_file(model: SharedModel, blocks: Arrays) -> TensorFile:
+    """Return the tensors of an export of `blocks`, and the metadata that the header of `model` gives."""
+    tensors = {PARAMETERS_PREFIX + name: blocks[name] for name in EXPORTED_BLOCKS if name in blocks}
+    scaling = model.scaling.restore_null_codes(blocks)
+    tensors |= {SCALING_PREFIX + name: array for name, array in scaling.to_arrays().items()}
+    fields = msgspec.to_builtins(model.header)
+    metadata = {name: msgspec.json.encode(value).decode() for name, value in fields.items()}
+    return TensorFile(tensors, metadata | {FORMAT_VERSION_KEY: EXPORT_FORMAT_VERSION})
+
+
+def check_parent_blob(blob: Buffer, settings: TrainingSettings, schema: Schema) -> None:
+    """Raise `InputError` with the cause if a run with `settings` and `schema` cannot start from `blob`."""
+    parent = read_parent(settings, blob)
+    assert parent is not None
+    read_warm_start_dimensions(parent, settings)
+    _read_tensors(parent, schema)
+
+
+def create_baseline_arrays(blob: Buffer, settings: TrainingSettings, schema: Schema) -> Arrays:
+    """Return the arrays that make the model `blob` a run's baseline, or none if it cannot be compared.
+
+    The other algorithms and format version 1 have trained on the held-out rows. Banks have only the run's
+    columns, and only its custom model's code.
+    """
+    model = read_model_blob(blob)
+    header, names = model.header, {model.header.settings.model, settings.model}
+    if (
+        {header.settings.algorithm, settings.algorithm} != {"default"}
+        or model.version_one_arrays is not None
+        or (len(names) > 1 and not names <= set(get_args(ModelSize)))
+        or any(getattr(header.schema, role) != getattr(schema, role) for role in _FEATURE_ROLES)
+    ):
+        return {}
+    learner = create_learner(header.settings, schema).resize(header.dimensions)
+    initial_state = learner.algorithm.initialize(learner.model.initialize(create_rng(0)))
+    widths = list_table_widths(learner.algorithm, initial_state)
+    candidate = pack_candidate(model.parameters, widths)
+    return {BASELINE: pack_baseline(header.dimensions, header.settings.head_mode, candidate, model.scaling)}
+
+
+def read_warm_start_dimensions(parent: Parent, settings: TrainingSettings) -> Dimensions | None:
+    """Return the dimensions of `parent`, which must be able to start a run with `settings`."""
+    model_name, metadata = settings.model, parent.file.metadata
     try:
         text = metadata.get(DIMENSIONS_KEY, "null")
         dimensions: Dimensions | None = msgspec.json.decode(text, type=Dimensions | None)
         exported = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict)
     except msgspec.DecodeError as error:
-        raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
+        raise InputError(f"cannot read {parent.name} as an exported model: {error}") from error
     exported_name = exported.get("model", model_name)
     # A custom model may have moved to another module. `load_warm_start` compares its sizes.
     if exported_name != model_name and {exported_name, model_name} & set(get_args(ModelSize)):
         raise InputError(
-            f"warm_start {path} has model = {exported_name!r}, but training.model is {model_name!r}; "
+            f"{parent.name} has model = {exported_name!r}, but training.model is {model_name!r}; "
             "a warm start cannot change the model"
         )
     if model_name in get_args(ModelSize):
-        is_version_one = metadata.get("format_version") == "1"
-        _check_algorithm(path, exported.get("algorithm"), settings.algorithm, is_version_one)
+        is_version_one = metadata.get(FORMAT_VERSION_KEY) == "1"
+        _check_algorithm(parent, exported.get("algorithm"), settings.algorithm, is_version_one)
     return dimensions
 
 
-def create_parent_arrays(path: str, algorithm: Fallowmere, state: Arrays) -> Arrays:
-    """Return the arrays that make the model of the initial `state`, the export at `path`, a candidate.
+def create_parent_arrays(parent: Parent, algorithm: Fallowmere, state: Arrays) -> Arrays:
+    """Return the arrays that make the model of the initial `state`, `parent`, a candidate.
 
     The baselines and format version 1 have trained on the held-out rows, so their exports are none.
     """
-    export = _read_export(path)
+    export = parent.file
     settings = msgspec.json.decode(export.metadata.get(SETTINGS_KEY, "{}"), type=dict)
-    if settings.get("algorithm", "default") != "default" or export.metadata.get("format_version") == "1":
+    if settings.get("algorithm", "default") != "default" or export.metadata.get(FORMAT_VERSION_KEY) == "1":
         return {}
-    parent = algorithm.get_model(state)
-    del parent[HEAD_PRECISION]
-    for name in (BANK_COUNT, HEAD_PRECISION, HEAD_PRECISION):  # Exports up to bf1bf5d have neither.
+    model = algorithm.get_model(state)
+    del model[HEAD_PRECISION]
+    for name in (BANK_COUNT, HEAD_PRECISION):  # Exports up to bf1bf5d have neither.
         if (value := export.tensors.get(PARAMETERS_PREFIX + name)) is not None:
             if value.size != 1 or not 0 <= value.item() < math.inf:
-                raise InputError(f"warm_start {path} has no valid scalar {PARAMETERS_PREFIX}{name}")
-            parent[name] = create_scalar(value.item())
-    return {DELIVERED: pack_candidate(parent, list_table_widths(algorithm, state))}
+                raise InputError(f"{parent.name} has no valid scalar {PARAMETERS_PREFIX}{name}")
+            model[name] = create_scalar(value.item())
+    return {DELIVERED: pack_candidate(model, list_table_widths(algorithm, state))}
 
 
-def _check_algorithm(path: str, exported_algorithm: str | None, algorithm: str, is_version_one: bool) -> None:
+def _check_algorithm(
+    parent: Parent, exported_algorithm: str | None, algorithm: str, is_version_one: bool
+) -> None:
     """Refuse the changes of algorithm that damage a built-in model (journal/bugs/warm-start-algorithm.md)."""
     if algorithm == "default" and exported_algorithm in _NOISE_FITTING_ALGORITHMS:
         cause = "that export has fitted the label noise, and the default algorithm does not unlearn it"
@@ -97,7 +170,7 @@ def _check_algorithm(path: str, exported_algorithm: str | None, algorithm: str, 
     else:
         return
     raise InputError(
-        f"warm_start {path} has algorithm = {exported_algorithm!r}, but training.algorithm is {algorithm!r}; "
+        f"{parent.name} has algorithm = {exported_algorithm!r}, but training.algorithm is {algorithm!r}; "
         f"{cause}. Keep the algorithm, or remove warm_start"
     )
 
@@ -111,24 +184,24 @@ def keeps_plain_table(parameters: Arrays, scaling: Arrays) -> bool:
     return is_plain and EFFECTS not in parameters and parameters[EMBEDDING].size > 0
 
 
-def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arrays, Arrays]:
-    """Return `parameters` with the blocks of the safetensors file `path`, and that file's scaling.
+def load_warm_start(parent: Parent, parameters: Arrays, schema: Schema) -> tuple[Arrays, Arrays]:
+    """Return `parameters` with the blocks of `parent`, and its scaling.
 
     The scaling is kept because the parameters are only meaningful under it.
     """
-    tensors = _read_tensors(path, schema)
+    tensors = _read_tensors(parent, schema)
 
     def read_group(prefix: str, expected: Arrays) -> Arrays:
         for name, array in expected.items():
             size = tensors[prefix + name].size if prefix + name in tensors else "no"
             if size != array.size:
                 raise InputError(
-                    f"warm_start {path} has {size} values for {prefix}{name}, but this model and schema "
+                    f"{parent.name} has {size} values for {prefix}{name}, but this model and schema "
                     f"need {array.size}"
                 )
         group = {name: tensors[prefix + name].astype(np.float32).ravel() for name in expected}
         if not is_finite(group):
-            raise InputError(f"warm_start {path} contains NaN or infinity in {prefix}*")
+            raise InputError(f"{parent.name} contains NaN or infinity in {prefix}*")
         return group
 
     stored = [name for name in EXPORTED_BLOCKS if name in parameters and PARAMETERS_PREFIX + name in tensors]
@@ -151,34 +224,27 @@ def load_warm_start(path: str, parameters: Arrays, schema: Schema) -> tuple[Arra
     return parameters | blocks, scaling
 
 
-def _read_export(path: str) -> TensorFile:
-    try:
-        return read_tensor_file(Path(path))
-    except InputError as error:
-        raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
-
-
-def _read_tensors(path: str, schema: Schema) -> Arrays:
-    tensors, metadata = _read_export(path)
+def _read_tensors(parent: Parent, schema: Schema) -> Arrays:
+    tensors, metadata = dict(parent.file.tensors), parent.file.metadata
     try:
         exported = msgspec.json.decode(metadata.get(SCHEMA_KEY, ""), type=Schema)
         settings = msgspec.json.decode(metadata.get(SETTINGS_KEY, "{}"), type=dict)
     except msgspec.DecodeError as error:
-        raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
-    for role in ("numeric", "categorical", "segment"):
+        raise InputError(f"cannot read {parent.name} as an exported model: {error}") from error
+    for role in _FEATURE_ROLES:
         if getattr(exported, role) != getattr(schema, role):
             raise InputError(
-                f"warm_start {path} was trained with {role} = {getattr(exported, role)}, "
+                f"{parent.name} was trained with {role} = {getattr(exported, role)}, "
                 f"but the schema has {getattr(schema, role)}"
             )
-    if metadata.get("format_version") == "1":
+    if metadata.get(FORMAT_VERSION_KEY) == "1":
         tensors[SCALING_PREFIX + VERSION_ONE_SPELLINGS] = np.ones(1, np.float32)
     # Rows that the parent was trained on must not become held-out rows.
     if exported.id is None and schema.id is not None:
         tensors[SCALING_PREFIX + SPLIT_BY_FEATURES] = np.ones(1, np.float32)
     elif exported.id is not None and schema.id is None:
         raise InputError(
-            f"warm_start {path} was trained with id = {exported.id!r}, which selects the held-out rows, "
+            f"{parent.name} was trained with id = {exported.id!r}, which selects the held-out rows, "
             "but the schema has no id"
         )
     has_vocabulary = any(SCALING_PREFIX + name in tensors for name in (HASHES, TOKENS))

@@ -35,16 +35,17 @@ FIT_ROW_COUNTS = (2_000, 12_000)  # The fraud labels and the legitimate ones to 
 class HeldOutNoisyRows:
     """Implements `fallowmere.bilevel.default.evaluation.HeldOutRows`.
 
-    All heads are fitted to one sample, which is drawn at the source weights of `context`.
+    All heads are fitted to one sample, which is drawn at the source weights of `context`. The held-out
+    rows depend only on `rng`, so they are the same for models with other weights or another scaling.
     """
 
     def __init__(self, problem: FraudProblem, context: RoundContext, rng: np.random.Generator) -> None:
         self._problem = problem
-        self._sample = _draw_fit_rows(problem, context, rng)
         count, rates = round(MAX_HELD_OUT_FRAUDS / VALIDATION_SHARE), np.ones(MAX_SOURCE_COUNT, np.float32)
         held_out = draw_noisy_rows(
             problem.bank.train, rates, count, VALIDATION_LEGITIMATE_RATIO * count, rng, is_held_out=True
         )
+        self._sample = _draw_fit_rows(problem, context, rng)
         self._held_out = replace(held_out, assignment=self._sample.assignment)
 
     def compute_losses(self, point: Arrays, context: RoundContext) -> RowLosses:
