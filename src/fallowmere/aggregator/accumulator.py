@@ -16,6 +16,7 @@ from fallowmere.codec.payload import ParsedPayload, parse_payload
 from fallowmere.concurrency import count_cores
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.bank_messages import Offer
+from fallowmere.protocol.messages import Evidence
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
 
@@ -61,7 +62,7 @@ class Accumulator:
         self._resources = ExitStack()
         self._is_closed = False
 
-    def store_payload(self, offer: Offer, payload: Buffer) -> None:
+    def store_payload(self, offer: Offer, payload: Buffer) -> Evidence | None:
         """Keep a copy of `payload`, or refuse it and change nothing. It stays in memory until it is added."""
         if (digest := compute_digest(payload)) != offer.digest:
             raise RefusalError(Reason.MALFORMED, f"the payload has digest {digest}, not {offer.digest}")
@@ -78,6 +79,7 @@ class Accumulator:
                 self._spool.flush()
                 self._digests[offer.bank] = offer.digest
                 self._pending[offer.bank, offer.digest] = parsed
+        return None
 
     def add_pending_payloads(self) -> None:
         """Add the payloads that were stored since the last call, so that `copy_sum` has little left to do."""

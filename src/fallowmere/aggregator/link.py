@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.revocations import RevocationReporter
-from fallowmere.aggregator.state import AggregatorState
+from fallowmere.aggregator.state import AggregatorState, BatchSum
 from fallowmere.concurrency import get_loop_time, open_task_group
 from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.messages import Directive, Report
-from fallowmere.protocol.refusals import Reason
+from fallowmere.protocol.refusals import ProtocolViolationError, Reason
+from fallowmere.runs.catalog import decode_catalog
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import CONNECTION_ERRORS
 from fallowmere.transport.link import (
@@ -26,6 +27,7 @@ from fallowmere.transport.link import (
     exchange_messages,
 )
 from fallowmere.transport.routes import LINK_PATH
+from fallowmere.transport.signatures import SignatureVerifier
 
 # A sum that this many consecutive links have carried may be what ends them, so the next leaves it to a pull.
 MAX_PUSH_COUNT = 2
@@ -38,26 +40,38 @@ async def exchange_reports(
     setup_timeout_seconds: float = LINK_TIMEOUT_SECONDS,
 ) -> None:
     """Report until `socket` fails, with the sum of each new batch in the first report that names it."""
-    core = state.core
-    sent_batch, is_first_report = None, True
-    if state.batch_push_count >= MAX_PUSH_COUNT:
-        sent_batch, state.batch_push_count = core.collector.batch, 0
+    core, is_first_report = state.core, True
+    sent_sums: dict[str, BatchSum] = {}
+    for run, batch_sum in state.batch_sums.items():
+        if batch_sum.push_count >= MAX_PUSH_COUNT:
+            sent_sums[run], batch_sum.push_count = batch_sum, 0
 
-    def has_new_batch() -> bool:
-        return core.collector.batch is not None and core.collector.batch is not sent_batch
+    def list_new_batches() -> list[str]:
+        return [
+            run
+            for run, collector in core.collectors.items()
+            if collector.batch is not None and state.batch_sums[run] is not sent_sums.get(run)
+        ]
 
     def create_report() -> Report:
-        nonlocal sent_batch, is_first_report
-        report, is_first, is_first_report = core.create_report(get_loop_time()), is_first_report, False
-        if not has_new_batch():
-            return report
-        if is_first:
-            # A new leader must learn of the contributions at once, so their sum follows in the next report.
-            state.changes.notify()
-            return replace(report, batch=None)
-        sent_batch = core.collector.batch
-        state.batch_push_count += 1
-        return replace(report, batch_sum=state.batch_sum)
+        nonlocal is_first_report
+        is_first, is_first_report = is_first_report, False
+        for collector in core.collectors.values() if is_first else ():
+            collector.repeat_evidence()
+        report = core.create_report(get_loop_time())
+        for run in sent_sums.keys() - report.runs.keys():
+            del sent_sums[run]
+        for index, run in enumerate(list_new_batches()):
+            if is_first or index:
+                # A new leader must learn of the contributions at once, so their sum follows in a later
+                # report. So does that of a second run, which could exceed the limit of one message.
+                state.changes.notify()
+                report.runs[run] = replace(report.runs[run], batch=None)
+            else:
+                sent_sums[run] = batch_sum = state.batch_sums[run]
+                batch_sum.push_count += 1
+                report.runs[run] = replace(report.runs[run], batch_sum=batch_sum.content)
+        return report
 
     await exchange_messages(
         socket,
@@ -65,24 +79,41 @@ async def exchange_reports(
         create_report,
         Directive,
         receive_directive,
-        has_new_batch,
+        lambda: bool(list_new_batches()),
         first_timeout_seconds=setup_timeout_seconds,
     )
 
 
 async def follow_leaders(
-    state: AggregatorState, node: NodeConfig, proofs: ProofCache, session: aiohttp.ClientSession
+    state: AggregatorState,
+    node: NodeConfig,
+    verifier: SignatureVerifier,
+    proofs: ProofCache,
+    session: aiohttp.ClientSession,
 ) -> None:
     """Report to whichever coordinator leads, and follow its directives, until cancelled."""
     reporter = RevocationReporter(node)
 
+    def receive_catalog(signed_catalog: bytes) -> None:
+        try:
+            catalog = decode_catalog(verifier.verify_catalog(signed_catalog))
+        except (ProtocolViolationError, ValueError) as error:
+            log_event("proof_rejected", cause=str(error))
+            return
+        for entry in catalog.runs:
+            proofs.discard_other_streams(entry.id, entry.stream)
+        state.receive_catalog(signed_catalog, catalog)
+        reporter.receive_proof(signed_catalog)
+
     def receive_directive(coordinator: str, directive: Directive) -> None:
-        # Both come before `state` wakes the banks' handlers.
+        # All this comes before `state` wakes the banks' handlers.
         node.revocations.add(directive.revoked_serials)
         node.revocations.mark_current()
-        if directive.proof:
-            proofs.publish_proof(directive.proof)
-            reporter.receive_proof(directive.proof)
+        if directive.catalog and state.core.is_latest(directive):
+            receive_catalog(directive.catalog)
+        for run, run_directive in directive.runs.items():
+            if run_directive.proof:
+                proofs.publish_proof(run, run_directive.proof)
         state.receive_directive(coordinator, directive)
 
     async with open_task_group() as group:

@@ -24,12 +24,12 @@ from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalCounts
 from fallowmere.transport.routes import BLOB_ROUTE, SESSION_PATH, SUMS_PATH
 from fallowmere.transport.server import add_hello_route, serve
+from fallowmere.transport.signatures import SignatureVerifier
 from fallowmere.transport.telemetry import Telemetry
 
 
 async def run_aggregator(node: NodeConfig) -> None:
     """Serve until cancelled."""
-    policy = node.run.get_policy()
     tune_server_memory()
     raise_descriptor_limit()
     async with AsyncExitStack() as stack:
@@ -42,15 +42,16 @@ async def run_aggregator(node: NodeConfig) -> None:
             create_session(node.credentials, Role.AGGREGATOR)
         )
         upstream = Upstream(node.run, coordinator_session, aggregator_session)
-        state = AggregatorState(policy, upstream, node.state_directory)
+        state = AggregatorState(node.run.budget, upstream, node.state_directory)
         stack.enter_context(keep_final_statements(state.core, node.state_directory))
-        proofs = ProofCache(node, policy.job, coordinator_session)
+        verifier = SignatureVerifier(node.credentials)
+        proofs = ProofCache(verifier, upstream)
         banks = BankConnections(state, proofs, UploadReceiver(state), node.revocations)
         refusal_counts = RefusalCounts(node.state_directory)
-        telemetry = Telemetry(state.get_status, list_aggregator_metrics, refusal_counts)
+        telemetry = Telemetry(banks.get_status, list_aggregator_metrics, refusal_counts)
 
         app = web.Application()
-        add_hello_route(app, node.role, node.name, policy.job)
+        add_hello_route(app, node.role, node.name, node.run.get_policy().job)
         telemetry.add_routes(app)
         app.router.add_get(SESSION_PATH, banks.handle_connection)
         app.router.add_get(BLOB_ROUTE, upstream.handle_blob_request)
@@ -68,4 +69,4 @@ async def run_aggregator(node: NodeConfig) -> None:
         async with open_task_group() as group:
             group.create_task(telemetry.watch_event_loop())
             group.create_task(refusal_counts.save_changes())
-            group.create_task(follow_leaders(state, node, proofs, coordinator_session))
+            group.create_task(follow_leaders(state, node, verifier, proofs, coordinator_session))

@@ -3,67 +3,70 @@
 import asyncio
 from contextlib import suppress
 
-import aiohttp
-
-from fallowmere.config import NodeConfig
+from fallowmere.aggregator.upstream import Upstream
 from fallowmere.events import log_event
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
-from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
-from fallowmere.transport.signatures import PROOFS_PATH, RoundVerifier
+from fallowmere.transport.routes import PROOFS_PATH
+from fallowmere.transport.signatures import RoundStatement, SignatureVerifier
 
-CACHED_PROOF_COUNT = 64
-# A new connection takes three round trips.
-_TIMEOUT = aiohttp.ClientTimeout(total=20.0)
+CACHED_PROOF_COUNT = 256
+
+_Key = tuple[str, int]
 
 
 class ProofCache:
-    """A read-through cache of the proofs that a bank of the run `job` accepts at present."""
+    """A read-through cache of the proofs that a bank accepts at present, by run and round."""
 
-    def __init__(self, node: NodeConfig, job: str, coordinator_session: aiohttp.ClientSession) -> None:
-        self._urls = [coordinator.url + PROOFS_PATH for coordinator in node.run.coordinators]
-        self._verifier = RoundVerifier(node.credentials, job)
-        self._session = coordinator_session
-        self._proofs: dict[int, bytes] = {}
-        self._run_id: str | None = None
+    def __init__(self, verifier: SignatureVerifier, upstream: Upstream) -> None:
+        self._verifier = verifier
+        self._upstream = upstream
+        self._proofs: dict[_Key, tuple[str, bytes]] = {}
+        self._fetches: dict[_Key, asyncio.Task[bytes]] = {}
 
-    def publish_proof(self, proof: bytes) -> None:
-        """Keep `proof`, which the leader sent, unless it is invalid."""
+    def publish_proof(self, run: str, proof: bytes) -> None:
+        """Keep `proof` of `run`, which the leader sent, unless it is invalid."""
         try:
-            self._store_proof(proof)
+            self._store_proof(self._verifier.verify_proof(proof, run), proof)
         except ProtocolViolationError as error:
-            log_event("proof_rejected", cause=str(error))
+            log_event("proof_rejected", run=run, cause=str(error))
 
-    async def get_proof(self, round_number: int) -> bytes:
-        """Return the proof of the committed round `round_number`, or raise `RefusalError`."""
-        if proof := self._proofs.get(round_number):
+    def discard_other_streams(self, run: str, stream: str) -> None:
+        """Forget the proofs of every execution of `run` but that with the `run_id` `stream`."""
+        self._proofs = {
+            key: entry for key, entry in self._proofs.items() if key[0] != run or entry[0] == stream
+        }
+
+    async def get_proof(self, run: str, round_number: int) -> bytes:
+        """Return the proof of a committed round, or raise as `Upstream.query_coordinators` does."""
+        key = run, round_number
+        if entry := self._proofs.get(key):
             # Its certificate may have expired or been revoked since.
             with suppress(ProtocolViolationError):
-                self._verifier.verify_proof(proof)
-                return proof
-        # All coordinators are asked at once, so that a paused one delays no bank.
-        requests = [asyncio.create_task(self._fetch_proof(f"{url}/{round_number}")) for url in self._urls]
-        try:
-            for request in asyncio.as_completed(requests):
-                if proof := await request:
-                    return proof
-        finally:
-            for task in requests:
-                task.cancel()
-        raise RefusalError(Reason.UNAVAILABLE, f"no coordinator sent a valid proof of round {round_number}")
+                self._verifier.verify_proof(entry[1], run)
+                return entry[1]
+        if key not in self._fetches:
+            self._fetches[key] = asyncio.create_task(self._fetch_proof(run, round_number))
+            # This also retrieves a failure that no bank awaits any longer.
+            self._fetches[key].add_done_callback(lambda task: task.cancelled() or task.exception())
+        return await asyncio.shield(self._fetches[key])
 
-    async def _fetch_proof(self, url: str) -> bytes | None:
-        with suppress(*CONNECTION_ERRORS, RefusalError, ProtocolViolationError):
-            async with self._session.get(url, timeout=_TIMEOUT) as response:
-                await raise_for_refusal(response)
-                proof = await response.read()
-            self._store_proof(proof)
+    async def _fetch_proof(self, run: str, round_number: int) -> bytes:
+        def accept_proof(proof: bytes) -> bytes:
+            statement = self._verifier.verify_proof(proof, run)
+            if statement.round != round_number:
+                raise RefusalError(Reason.MALFORMED, f"the proof is that of round {statement.round}")
+            self._store_proof(statement, proof)
             return proof
-        return None
 
-    def _store_proof(self, proof: bytes) -> None:
-        statement = self._verifier.verify_proof(proof)
-        if statement.run_id != self._run_id:
-            self._proofs, self._run_id = {}, statement.run_id
-        self._proofs[statement.round] = proof
+        try:
+            return await self._upstream.query_coordinators(
+                f"{PROOFS_PATH}/{run}/{round_number}", accept_proof
+            )
+        finally:
+            del self._fetches[run, round_number]
+
+    def _store_proof(self, statement: RoundStatement, proof: bytes) -> None:
+        self.discard_other_streams(statement.run, statement.run_id)
+        self._proofs[statement.run, statement.round] = statement.run_id, proof
         if len(self._proofs) > CACHED_PROOF_COUNT:
-            del self._proofs[min(self._proofs)]
+            del self._proofs[next(iter(self._proofs))]

@@ -1,6 +1,6 @@
 """Returns revocations to coordinators that have lost them in a restore.
 
-An aggregator may not revoke anyone, so it keeps and returns a proof that a coordinator has signed.
+An aggregator may not revoke anyone, so it keeps and returns a signed catalog as their proof.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from fallowmere.files import write_atomically
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.transport.identity import load_certificate
 from fallowmere.transport.revocation_requests import send_revocations
-from fallowmere.transport.signatures import verify_signer
+from fallowmere.transport.signatures import read_revocations
 
 PROOF_FILE_NAME = "revocation-proof.bin"
 _REPORT_TIMEOUT_SECONDS = 60.0
@@ -64,6 +64,6 @@ class RevocationReporter:
     def _read_serials(self, proof: bytes) -> frozenset[int] | None:
         """Return the revoked serials in `proof`, or None if it is invalid at present."""
         try:
-            return verify_signer(proof, self._authority, self._node.credentials.revocations).revoked_serials
+            return read_revocations(proof, self._authority, self._node.credentials.revocations)
         except ProtocolViolationError:
             return None

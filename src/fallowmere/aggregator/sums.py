@@ -28,7 +28,7 @@ async def handle_sum_request(
     if peer.role is Role.AGGREGATOR and not find_live_ancestor(node.name, node.run.parents, {peer.name}):
         raise RefusalError(Reason.WRONG_ROLE, f"aggregator {peer.name} is not an ancestor of {node.name}")
     sum_request = decode_message(await read_body(request, MAX_SERVER_MESSAGE_BYTES), SumRequest)
-    accumulator = state.get_accumulator(sum_request.round)
+    accumulator = state.get_accumulator(sum_request.run, sum_request.round)
     if sum_request.contributions:
         total = await asyncio.to_thread(accumulator.copy_sum, sum_request.contributions)
     else:
@@ -46,7 +46,7 @@ async def handle_sum_request(
         if not response.prepared:
             raise RefusalError(Reason.UNAVAILABLE, str(error)) from error
         # It is too late for a refusal. An abort tells the requester, even after the last frame.
-        log_event("sum_interrupted", round=sum_request.round, cause=str(error))
+        log_event("sum_interrupted", run=sum_request.run, round=sum_request.round, cause=str(error))
         if request.transport is not None:
             request.transport.abort()
     return response

@@ -75,16 +75,17 @@ class UploadReceiver:
         try:
             if is_abstention(payload):
                 raise RefusalError(Reason.NON_FINITE, "the payload is an abstention; send Decline instead")
-            await self._state.add_payload(offer, payload)
-            self._state.core.accept_upload(admission, time.monotonic())
+            evidence = await self._state.add_payload(offer, payload)
+            self._state.core.accept_upload(admission, time.monotonic(), evidence)
         except OSError as error:
-            self._state.report_failure(str(error))
+            self._state.report_failure(str(error), offer.size)
             raise RefusalError(Reason.UNAVAILABLE, f"the aggregator cannot store uploads: {error}") from error
         finally:
             self._finish_upload(admission, offer.size)
         log_event(
             "upload_accepted",
             bank=offer.bank,
+            run=offer.run,
             round=offer.round,
             digest=offer.digest,
             attempt=offer.attempt,

@@ -3,17 +3,19 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from typing import TypeVar
 
 import aiohttp
 from aiohttp import web
 
 from fallowmere.config import RunConfig
+from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.transport.client import fetch_blob
+from fallowmere.transport.client import CONNECTION_ERRORS, fetch_blob, raise_for_refusal
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import BLOBS_PATH
 from fallowmere.transport.server import get_peer, send_blob
@@ -21,6 +23,12 @@ from fallowmere.transport.server import get_peer, send_blob
 # The next source is asked as well after this long, or after twice the duration of the previous fetch.
 MIN_HEDGE_SECONDS = 0.4
 _TIMEOUT = aiohttp.ClientTimeout(connect=20.0, sock_read=10.0)
+# A new connection takes three round trips.
+_QUERY_TIMEOUT = aiohttp.ClientTimeout(total=20.0)
+# A blob that no running run needs, such as a spec or a model, is kept this long after its last use.
+IDLE_BLOB_SECONDS = 30.0
+
+_Answer = TypeVar("_Answer")
 
 
 class Upstream:
@@ -44,27 +52,76 @@ class Upstream:
         self._aggregator_session = aggregator_session
         self._blobs: dict[str, asyncio.Future[Buffer]] = {}
         self._waiter_counts: Counter[str] = Counter()
-        self._current_digests: tuple[str, ...] = ()
+        # For each run, the blobs of its previous head and of its head.
+        self._run_digests: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {}
+        self._idle_deadlines: dict[str, float] = {}
         self._fetch_seconds = 0.0
 
-    def publish(self, head: CommitRecord, blobs: Mapping[str, Buffer]) -> None:
+    def publish(self, run: str, head: CommitRecord, blobs: Mapping[str, Buffer]) -> None:
         """Cache `blobs`, fetch the other blobs of `head`, and drop those of the rounds before its parent."""
-        kept_digests = {*self._current_digests, *head.client_blobs}
-        self._current_digests = head.client_blobs
-        for digest in self._blobs.keys() - kept_digests:
-            # A download that nobody awaits would take bandwidth from those of the latest round.
-            if not self._waiter_counts[digest]:
-                self._blobs[digest].cancel()
-            del self._blobs[digest]
+        outdated_digests, previous_digests = self._run_digests.get(run, ((), ()))
+        self._run_digests[run] = previous_digests, head.client_blobs
+        for digest in outdated_digests:
+            self._idle_deadlines.pop(digest, None)
+        self.evict_blobs()
         for digest in head.client_blobs:
             if digest in blobs and compute_digest(blobs[digest]) == digest:
                 self._blobs[digest] = asyncio.Future()
                 self._blobs[digest].set_result(blobs[digest])
             self._start_fetch(digest)
 
+    def discard_run(self, run: str) -> None:
+        """Let the blobs of `run`, which has stopped, expire. Its banks are about to ask for its model."""
+        for digest in self._run_digests.pop(run, ((), ()))[1]:
+            self._idle_deadlines[digest] = time.monotonic() + IDLE_BLOB_SECONDS
+
+    def evict_blobs(self) -> None:
+        """Drop the blobs that no run needs and that were not used recently."""
+        now = time.monotonic()
+        self._idle_deadlines = {key: until for key, until in self._idle_deadlines.items() if now < until}
+        needed = {digest for pair in self._run_digests.values() for digests in pair for digest in digests}
+        for digest in self._blobs.keys() - needed - self._idle_deadlines.keys():
+            # A download that nobody awaits would take bandwidth from those of the latest round.
+            if not self._waiter_counts[digest]:
+                self._blobs[digest].cancel()
+            del self._blobs[digest]
+
+    async def query_coordinators(self, path: str, accept_answer: Callable[[bytes], _Answer]) -> _Answer:
+        """Return the first result of `accept_answer`. All are asked at once, so a paused one delays nobody.
+
+        Raises:
+            RefusalError: `NOT_FOUND` if the leader has nothing at `path`, and otherwise `UNAVAILABLE`.
+        """
+        failures: dict[str, Exception] = {}
+
+        async def query_coordinator(name: str, url: str) -> list[_Answer]:
+            try:
+                async with self._coordinator_session.get(url + path, timeout=_QUERY_TIMEOUT) as response:
+                    await raise_for_refusal(response)
+                    return [accept_answer(await response.read())]
+            except (*CONNECTION_ERRORS, FallowmereError, ValueError) as error:
+                failures[name] = error
+                return []
+
+        tasks = [
+            asyncio.create_task(query_coordinator(item.name, item.url)) for item in self._run.coordinators
+        ]
+        try:
+            for task in asyncio.as_completed(tasks):
+                if answers := await task:
+                    return answers[0]
+        finally:
+            for unfinished in tasks:
+                unfinished.cancel()
+        failure = failures.get(self.leader or "")
+        is_missing = isinstance(failure, RefusalError) and failure.reason is Reason.NOT_FOUND
+        causes = "; ".join(f"{name}: {error}" for name, error in failures.items())
+        raise RefusalError(Reason.NOT_FOUND if is_missing else Reason.UNAVAILABLE, f"no {path}: {causes}")
+
     async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`; concurrent callers share one download."""
         self._waiter_counts[digest] += 1
+        self._idle_deadlines[digest] = time.monotonic() + IDLE_BLOB_SECONDS
         try:
             return await asyncio.shield(self._start_fetch(digest))
         finally:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from fallowmere.protocol.bank_messages import MAX_EAGER_PAYLOAD_BYTES
 from fallowmere.protocol.messages import Grant, Statement
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.protocol.window import SlidingWindow, get_request_bound
 
 
@@ -31,11 +31,11 @@ class _Assignment:
 class Accounts:
     """The ledger counts each byte once: in the reservation of an open grant, or in a statement."""
 
-    def __init__(self, policy: Policy, incarnation: str) -> None:
-        self._policy = policy
+    def __init__(self, budget: BudgetSettings, incarnation: str) -> None:
+        self._budget = budget
         self._incarnation = incarnation
         self._windows: defaultdict[str, SlidingWindow] = defaultdict(
-            lambda: SlidingWindow(policy.window_seconds)
+            lambda: SlidingWindow(budget.window_seconds)
         )
         self._assignments: dict[str, _Assignment] = {}
         self._unstated_bytes: defaultdict[str, int] = defaultdict(int)
@@ -57,7 +57,7 @@ class Accounts:
         """Return whether `bank` can afford a payload of `payload_size` bytes, of which some may be here."""
         assignment = self._assignments.get(bank)
         remaining_bytes = max(payload_size - (assignment.covered_bytes if assignment else 0), 0)
-        return self._windows[bank].get_total(now) + remaining_bytes <= self._policy.budget_bytes
+        return self._windows[bank].get_total(now) + remaining_bytes <= self._budget.get_limit()
 
     def assign_grant(self, grant: Grant) -> None:
         """Keep `grant` charged in the ledger until `settle_grant`."""

@@ -1,17 +1,24 @@
 """An aggregator's grants and exchanges with the leader. A bank has one grant at a time, across all runs."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from fallowmere.protocol.accounts import Accounts
 from fallowmere.protocol.bank_messages import Offer
-from fallowmere.protocol.candidates import CandidateTable
-from fallowmere.protocol.messages import BankState, Directive, Grant, Report, Statement
-from fallowmere.protocol.records import CommitRecord, Contribution
+from fallowmere.protocol.messages import (
+    BankState,
+    Directive,
+    Evidence,
+    Grant,
+    Query,
+    Report,
+    RunDirective,
+    Statement,
+)
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.round_collector import RoundCollector
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.serial_numbers import is_revoked
 
 
@@ -22,6 +29,7 @@ class Admission:
     offer: Offer
     grant: Grant
     serial: int
+    collector: RoundCollector
 
 
 @dataclass(frozen=True)
@@ -29,33 +37,43 @@ class Duplicate:
     """The offered payload is already held, so it is not read again."""
 
 
+@dataclass(frozen=True)
+class RunEnd:
+    """A run has ended with `last_round`: with the blob `model`, or without one for the reason `detail`."""
+
+    last_round: int
+    model: str | None
+    detail: str = ""
+
+
 class AggregatorCore:
     """The soft state of one aggregator process. `now` is always that process's monotonic clock.
 
     Attributes:
+        collectors: One for each run of the latest directive.
         failure: Why this process cannot store uploads. Set by the caller.
+        catalog: The signed catalog, or empty before `set_catalog`.
+        revision: Increases with each change that concerns every connected bank.
     """
 
-    def __init__(self, policy: Policy, incarnation: str) -> None:
-        self.policy = policy
-        self.collector = RoundCollector(policy)
+    def __init__(self, budget: BudgetSettings, incarnation: str) -> None:
+        self.collectors: dict[str, RoundCollector] = {}
+        self.catalog = b""
+        self.revision = 0
         self.directive: Directive | None = None
         self.failure: str | None = None
         self._incarnation = incarnation
         self._report_number = 0
-        self._candidates = CandidateTable()
+        self._budget = budget
+        self._instance_count = 0
+        self._listed_runs: Mapping[str, RunEnd | None] = {}
         self._grants: dict[str, Grant] = {}
         self._uploading: dict[str, Grant] = {}
-        self._accounts = Accounts(policy, incarnation)
+        self._accounts = Accounts(budget, incarnation)
         self._query_id = 0
-        self._queries: dict[int, str] = {}
+        self._queries: dict[int, Query] = {}
         self._query_statement_numbers: dict[int, int] = {}
         self._bank_states: dict[int, BankState] = {}
-
-    @property
-    def head(self) -> CommitRecord | None:
-        """The latest commit record that it knows."""
-        return self.collector.head
 
     @property
     def suspension(self) -> str | None:
@@ -67,24 +85,31 @@ class AggregatorCore:
         """Whether banks must use another aggregator."""
         return self.suspension is not None
 
-    @property
-    def candidate_count(self) -> int:
-        """The number of banks that can take work."""
-        return len(self._candidates)
+    def set_catalog(self, catalog: bytes, listed_runs: Mapping[str, RunEnd | None]) -> None:
+        """Relay the signed `catalog`. `listed_runs` has its runs, with None for an unfinished one."""
+        self.catalog, self._listed_runs = catalog, listed_runs
+        self.revision += 1
+
+    def get_run_end(self, run: str) -> RunEnd | None:
+        """Return how `run` has ended, or None if it may still have rounds. An unknown run has no round."""
+        if run in self.collectors or not self.catalog:
+            return None
+        return self._listed_runs.get(run, RunEnd(-1, None, f"the coordinators list no run {run}"))
 
     # Towards the leader
 
-    def receive_directive(self, directive: Directive, now: float) -> None:
-        """Follow `directive`, unless it is overtaken or meant for an earlier process."""
+    def is_latest(self, directive: Directive) -> bool:
+        """Return whether `directive` is meant for this process and is not overtaken."""
         previous = self.directive
-        if directive.incarnation != self._incarnation:
+        is_later = previous is None or (directive.epoch, directive.number) > (previous.epoch, previous.number)
+        return is_later and directive.incarnation == self._incarnation
+
+    def receive_directive(self, directive: Directive, now: float) -> None:
+        """Follow `directive` if it `is_latest`."""
+        if not self.is_latest(directive):
             return
-        if previous and (directive.epoch, directive.number) <= (previous.epoch, previous.number):
-            return
-        self.directive = directive
-        self.collector.follow_directive(directive)
-        if self.head:
-            self._candidates.open_attempt(self.head.round, directive.attempt)
+        previous, self.directive = self.directive, directive
+        self._follow_runs(directive.runs, directive.revoked_serials)
         self._accounts.confirm_statement(directive.recorded_statement)
         for grant in directive.grants:
             # A repeated grant is ignored, because it may have been used since.
@@ -98,30 +123,24 @@ class AggregatorCore:
     def create_report(self, now: float) -> Report:
         """Return this aggregator's state for the leader."""
         for grant in list(self._grants.values()):
-            if not self.collector.is_usable(grant, now):
+            if not self._is_usable(grant, now):
                 self._close_unused_grant(grant.bank)
         self._report_number += 1
-        head, directive = self.head, self.directive
+        directive = self.directive
         return Report(
-            job=self.policy.job,
             incarnation=self._incarnation,
             number=self._report_number,
             clock=now,
             epoch=directive.epoch if directive else 0,
             leader_clock=directive.clock if directive else 0.0,
-            head_round=head.round if head else -1,
-            head_state=head.state if head else None,
             sequence=directive.sequence if directive else 0,
-            candidate_changes=self._candidates.get_changes(
-                directive.candidate_version if directive else 0, now
-            ),
-            working_banks=self._find_working_banks(now),
-            contributions=self.collector.list_contributions(),
-            serials=dict(self.collector.serials),
-            batch=self.collector.batch,
             statement=self._accounts.get_statement(),
             queries=dict(self._queries),
             failure=self.failure,
+            runs={
+                run: collector.create_report(self._find_working_banks(run, now), now)
+                for run, collector in self.collectors.items()
+            },
         )
 
     def list_final_statements(self) -> tuple[Statement, ...]:
@@ -135,25 +154,18 @@ class AggregatorCore:
         """Report the final `statements` of an earlier process. Call this before the first report."""
         self._accounts.adopt_statements(statements)
 
-    def get_batch_deadline(self, now: float) -> float:
-        """Return when this aggregator stops waiting for uploads; infinity if no batch is to be closed."""
-        if not self.collector.has_open_batch():
+    def get_batch_deadline(self, run: str, now: float) -> float:
+        """Return when `run` stops waiting for uploads here; infinity if no batch is to be closed."""
+        collector = self.collectors[run]
+        if not collector.has_open_batch():
             return math.inf
-        return self.collector.get_batch_deadline(self._find_working_banks(now), now)
+        return collector.get_batch_deadline(self._find_working_banks(run, now), now)
 
-    def list_contributions(self) -> tuple[Contribution, ...]:
-        """Return `RoundCollector.list_contributions`."""
-        return self.collector.list_contributions()
-
-    def close_batch(self) -> tuple[Contribution, ...]:
-        """Return `RoundCollector.close_batch`."""
-        return self.collector.close_batch()
-
-    def open_query(self, bank: str) -> int:
-        """Ask the leader for the state of `bank` until `close_query`, and return the id of the query."""
+    def open_query(self, query: Query) -> int:
+        """Put `query` to the leader until `close_query`, and return its id."""
         self._query_id += 1
-        self._queries[self._query_id] = bank
-        self._query_statement_numbers[self._query_id] = self._accounts.get_covering_number(bank)
+        self._queries[self._query_id] = query
+        self._query_statement_numbers[self._query_id] = self._accounts.get_covering_number(query.bank)
         return self._query_id
 
     def get_bank_state(self, query_id: int) -> BankState | None:
@@ -171,40 +183,35 @@ class AggregatorCore:
 
     # Towards the banks
 
-    def set_candidate(self, bank: str, highest_round: int, work_seconds: float) -> None:
-        """Offer `bank` to the leader until `remove_candidate`, once the head has reached `highest_round`."""
-        self._candidates.set_bank(bank, highest_round, work_seconds)
+    def set_candidate(self, run: str, bank: str, highest_round: int, work_seconds: float) -> None:
+        """Offer `bank` for `run` until `remove_candidate`, once the head has reached `highest_round`."""
+        if collector := self.collectors.get(run):
+            collector.candidates.set_bank(bank, highest_round, work_seconds)
 
-    def list_banks_ahead(self) -> dict[str, int]:
-        """Return the highest round of each candidate that has seen a later one than the head."""
-        return self._candidates.list_banks_ahead()
+    def remove_candidate(self, run: str, bank: str, refusal: str | None = None) -> None:
+        """Stop offering `bank` for `run`, and close its unused grant. The leader is told of `refusal`."""
+        if collector := self.collectors.get(run):
+            collector.candidates.remove_bank(bank, refusal)
+        self._close_unused_grant(bank, run)
 
-    def list_declined_banks(self) -> list[str]:
-        """Return the candidates that have no usable update for the open attempt."""
-        return self._candidates.list_declined_banks()
+    def decline(self, run: str, bank: str) -> None:
+        """Note that `bank` has no update for the open attempt of `run`. That counts towards no quorum."""
+        if collector := self.collectors.get(run):
+            collector.candidates.withhold_bank(bank)
+        self._close_unused_grant(bank, run)
 
-    def remove_candidate(self, bank: str) -> None:
-        """Stop offering `bank` to the leader, and close its unused grant."""
-        self._candidates.remove_bank(bank)
-        self._close_unused_grant(bank)
-
-    def decline(self, bank: str) -> None:
-        """Note that `bank` has no update for the open attempt. That counts towards no quorum."""
-        self._candidates.withhold_bank(bank)
-        self._close_unused_grant(bank)
-
-    def is_upcoming(self, bank: str) -> bool:
-        """Return whether `bank` is in the cohort or is expected to join it within a few rounds."""
-        is_expected = self.directive is not None and bank in self.directive.upcoming_banks
-        return is_expected or self.collector.is_selected(bank)
+    def list_selected_banks(self) -> set[str]:
+        """Return the banks that have a grant here, or are expected to get one within a few rounds."""
+        return set(self._grants).union(*(item.directive.upcoming_banks for item in self.collectors.values()))
 
     def get_grant(self, bank: str, now: float) -> Grant | None:
         """Return the grant under which `bank` may start an upload now."""
         grant = self._grants.get(bank)
-        if grant is None or not self.collector.is_usable(grant, now) or self.collector.is_sealed:
+        if grant is None or not self._is_usable(grant, now):
             return None
-        is_busy = bank in self._uploading or bank in self.collector.contributions
-        return grant if self._candidates.is_offered(bank) and not is_busy else None
+        collector = self.collectors[grant.run]
+        is_busy = collector.is_sealed or bank in self._uploading or bank in collector.contributions
+        return grant if collector.candidates.is_offered(bank) and not is_busy else None
 
     def assign_grant(self, grant: Grant) -> None:
         """Keep `grant` charged in the ledger until `settle_grant`: its bank may send an eager payload."""
@@ -231,8 +238,8 @@ class AggregatorCore:
         if not self._accounts.is_within_budget(bank, payload_size, now):
             raise RefusalError(
                 Reason.BUDGET_EXCEEDED,
-                f"bank {bank!r} may send {self.policy.budget_bytes} bytes "
-                f"in {self.policy.window_seconds:g} seconds",
+                f"bank {bank!r} may send {self._budget.get_limit()} bytes "
+                f"in {self._budget.window_seconds:g} seconds",
             )
 
     def admit_upload(self, bank: str, offer: Offer, now: float, serial: int = 0) -> Admission | Duplicate:
@@ -242,7 +249,7 @@ class AggregatorCore:
                 Reason.IDENTITY_MISMATCH, f"the offer names bank {offer.bank!r}, the certificate {bank!r}"
             )
         self._check_serial(bank, serial)
-        collector = self.collector
+        collector = self._get_collector(offer.run)
         collector.check_base(offer)
         if collector.is_duplicate(offer):
             return Duplicate()
@@ -251,41 +258,77 @@ class AggregatorCore:
         attempt = collector.get_payload_attempt(offer, grant)
         if collector.is_stale(attempt) and not collector.is_stale(offer.attempt):
             # The bank would send this payload again under every further grant of this attempt.
-            self._candidates.withhold_bank(bank)
+            collector.candidates.withhold_bank(bank)
         collector.admit_payload(offer, attempt)
         self._uploading[bank] = self._grants.pop(bank)
         self._accounts.admit_grant(grant)
-        return Admission(offer, grant, serial)
+        return Admission(offer, grant, serial, collector)
 
-    def accept_upload(self, admission: Admission, now: float) -> None:
+    def accept_upload(self, admission: Admission, now: float, evidence: Evidence | None = None) -> None:
         """Hold the valid payload of `admission`, unless the round has moved on while it arrived."""
         self._check_serial(admission.offer.bank, admission.serial)
-        self.collector.accept_payload(admission.offer, admission.serial, now)
+        if self._get_collector(admission.offer.run) is not admission.collector:
+            raise RefusalError(Reason.WRONG_BASE, f"run {admission.offer.run} stopped during the upload")
+        admission.collector.accept_payload(admission.offer, admission.serial, now, evidence)
 
     def finish_upload(self, admission: Admission) -> None:
         """Close the grant of `admission`, accepted or not, once all its bytes are metered."""
         del self._uploading[admission.grant.bank]
         self._accounts.close_grant(admission.grant)
 
+    def _follow_runs(self, directives: Mapping[str, RunDirective], revoked_serials: frozenset[int]) -> None:
+        for run, collector in list(self.collectors.items()):
+            directive, head = directives.get(run), collector.head
+            if directive is None or (head and directive.head and directive.head.run_id != head.run_id):
+                del self.collectors[run]
+                self.revision += 1
+                for bank in list(self._grants):
+                    self._close_unused_grant(bank, run)
+        for run, directive in directives.items():
+            if run not in self.collectors:
+                self._instance_count += 1
+                self.collectors[run] = RoundCollector(self._instance_count, directive)
+            collector = self.collectors[run]
+            if collector.head is None or collector.directive.is_finished != directive.is_finished:
+                self.revision += 1
+            collector.follow_directive(directive, revoked_serials)
+
+    def _get_collector(self, run: str) -> RoundCollector:
+        if self.directive is None:
+            raise RefusalError(Reason.UNAVAILABLE, "this aggregator has not reached the leader yet")
+        if run not in self.collectors:
+            raise RefusalError(Reason.WRONG_BASE, f"run {run} has no open round")
+        return self.collectors[run]
+
+    def _is_usable(self, grant: Grant, now: float) -> bool:
+        return grant.run in self.collectors and self.collectors[grant.run].is_usable(grant, now)
+
     def _add_grant(self, grant: Grant, now: float) -> None:
+        previous = self._grants.get(grant.bank)
+        if previous and previous.run != grant.run and self._is_usable(previous, now):
+            # The bank may be working on the other run's assignment.
+            self._accounts.close_grant(grant)
+            return
         self._close_unused_grant(grant.bank)
         self._grants[grant.bank] = grant
-        if not self.collector.is_usable(grant, now) or not self._candidates.is_offered(grant.bank):
+        if self._is_usable(grant, now) and self.collectors[grant.run].candidates.is_offered(grant.bank):
+            self.collectors[grant.run].await_upload(grant, now)
+        else:
             self._close_unused_grant(grant.bank)
-            return
-        self.collector.await_upload(grant, now)
 
-    def _find_working_banks(self, now: float) -> frozenset[str]:
-        grants = (*self._grants.values(), *self._uploading.values())
+    def _find_working_banks(self, run: str, now: float) -> frozenset[str]:
+        collector = self.collectors[run]
         return frozenset(
             grant.bank
-            for grant in grants
-            if self.collector.is_usable(grant, now) and grant.bank not in self.collector.contributions
+            for grant in (*self._grants.values(), *self._uploading.values())
+            if grant.run == run
+            and collector.is_usable(grant, now)
+            and grant.bank not in collector.contributions
         )
 
-    def _close_unused_grant(self, bank: str) -> None:
-        if grant := self._grants.pop(bank, None):
-            self._accounts.close_grant(grant)
+    def _close_unused_grant(self, bank: str, run: str | None = None) -> None:
+        if (grant := self._grants.get(bank)) and run in (None, grant.run):
+            self._accounts.close_grant(self._grants.pop(bank))
 
     def _check_serial(self, bank: str, serial: int) -> None:
         if self.directive and is_revoked(bank, serial, self.directive.revoked_serials):
@@ -295,8 +338,8 @@ class AggregatorCore:
 
     def _get_valid_grant(self, offer: Offer, now: float) -> Grant:
         grant = self._grants.get(offer.bank)
-        if grant is not None and (grant.sequence, grant.round) == (offer.grant, offer.round):
-            self.collector.check_attempt(grant.attempt)
+        if grant and (grant.run, grant.sequence, grant.round) == (offer.run, offer.grant, offer.round):
+            self.collectors[grant.run].check_attempt(grant.attempt)
             if now < grant.deadline and offer.bank not in self._uploading:
                 return grant
         raise RefusalError(

@@ -1,198 +1,197 @@
-"""An aggregator's decisions for one connected bank: what to push to it, and whether it can be selected."""
+"""An aggregator's decisions for one connected bank: what to push to it, and for which runs it is offered."""
 
-from dataclasses import dataclass
-
-from fallowmere.codec.view_parts import select_parts
+from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol.aggregator import AggregatorCore
-from fallowmere.protocol.bank_messages import Decline, Join, Offer, PendingUpload
-from fallowmere.protocol.messages import BankState, Grant
-from fallowmere.protocol.records import CommitRecord
-
-
-@dataclass(frozen=True)
-class SendCatchUp:
-    """Send a `CatchUp` with `state`, and with the proof of `pending_round` unless that is None."""
-
-    state: BankState
-    pending_round: int | None
-
-
-@dataclass(frozen=True)
-class SendOutcome:
-    """Send the `Outcome` of the committed `round`."""
-
-    round: int
-
-
-@dataclass(frozen=True)
-class SendCancellation:
-    """Send a `Cancellation` of `round`."""
-
-    round: int
-
-
-@dataclass(frozen=True)
-class SendPrefetch:
-    """Send `blobs`, then a `Prefetch` of the committed `round`."""
-
-    round: int
-    blobs: tuple[str, ...]
-
-
-@dataclass(frozen=True)
-class SendAssignment:
-    """Send `blobs`, then an `Assignment` that is based on the committed `round`."""
-
-    round: int
-    blobs: tuple[str, ...]
-    grant: int
-    attempt: int
-    max_seconds: float
-
-
-@dataclass(frozen=True)
-class SendModel:
-    """Send the blob `model`, then `Finished` for the committed `round`."""
-
-    round: int
-    model: str
-
-
-SessionAction = SendCatchUp | SendOutcome | SendCancellation | SendPrefetch | SendAssignment | SendModel
-
-
-def answer_model_request(head: CommitRecord) -> SendModel | SendPrefetch:
-    """Return what gives the model of `head` to a process that has no view."""
-    return (
-        SendModel(head.round, head.model) if head.model else SendPrefetch(head.round, _list_blobs(head, -1))
-    )
-
-
-def _list_blobs(head: CommitRecord, view_round: int) -> tuple[str, ...]:
-    return () if view_round == head.round else (*select_parts(head.view_parts, view_round), head.view)
+from fallowmere.protocol.enrollment import Enrollment
+from fallowmere.protocol.messages import Grant, Query
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.round_collector import RoundCollector
+from fallowmere.protocol.session_actions import SendAssignment, SessionAction
 
 
 class BankSession:
-    """One connection of `bank`, from its `join` until `close`. Call `advance` after every event."""
+    """One connection of `bank`, from its `join` until `close`.
 
-    def __init__(self, core: AggregatorCore, bank: str, join: Join) -> None:
-        self.is_caught_up = join.is_caught_up
+    Call `advance` after each of its requests. After a directive, call it if the session `is_waiting`, if the
+    bank is in `core.list_selected_banks()`, or if `core.revision` has changed.
+    """
+
+    def __init__(self, core: AggregatorCore, bank: str, join: messages.Join) -> None:
         self._core = core
         self._bank = bank
-        self._highest_round = join.highest_round
-        self._view_round = (
-            join.view_round if join.view is None or join.view in core.collector.recent_views else -1
-        )
-        self._pending = join.pending
+        self._catalog = b""
+        self._charges_query_id = None if join.has_charges else core.open_query(Query(bank))
+        self._enrollments: dict[str, Enrollment] = {}
+        self._refusals: dict[str, str] = {}
         self._unanswered_grant: Grant | None = None
+        self._assigning_collector: RoundCollector | None = None
         self._assigned_at = 0.0
-        self._work_seconds = 0.0
-        self._cancelled_round = 0
-        self._awaits_prefetch_ack = False
-        self.is_over = False
+        self._is_cancelled = False
 
     @property
     def is_active(self) -> bool:
         """Whether a round waits for this bank, or soon will."""
-        is_selected = self._unanswered_grant is not None or self._core.is_upcoming(self._bank)
-        return is_selected and not self.is_over
+        collectors = self._core.collectors
+        return self._unanswered_grant is not None or any(
+            run in collectors and collectors[run].is_upcoming(self._bank) for run in self._enrollments
+        )
 
     @property
     def awaits_answer(self) -> bool:
         """Whether the bank must answer an assignment or a prefetch before it gets another."""
-        return self._unanswered_grant is not None or self._awaits_prefetch_ack
+        return self._unanswered_grant is not None or any(
+            enrollment.awaits_prefetch_ack for enrollment in self._enrollments.values()
+        )
 
-    def can_catch_up(self, state: BankState) -> bool:
-        """Return whether `state` rules out a payload for the open round that the bank has forgotten."""
-        held = state.contribution
-        is_known = held is None or self._pending == PendingUpload(state.head_round + 1, held.digest)
-        return is_known and state.unresolved_attempt is None
+    @property
+    def is_waiting(self) -> bool:
+        """Whether any directive can make something due, even if it does not select the bank."""
+        is_open = self._charges_query_id is not None or self._unanswered_grant is not None
+        return is_open or any(enrollment.is_waiting for enrollment in self._enrollments.values())
 
-    def accept_bank_state(self, state: BankState) -> SendCatchUp | None:
-        """Return the catch-up with `state`, which was asked for after the join, or None for a later one."""
-        if not self.can_catch_up(state):
-            return None
-        pending = self._pending
-        self.is_caught_up = True
-        if state.head_round < self._highest_round:
-            return SendCatchUp(state, state.head_round)
-        self._highest_round = max(self._highest_round, state.head_round)
-        if pending is None or pending.round > state.head_round:
-            return SendCatchUp(state, None)
-        self._pending = None
-        return SendCatchUp(state, pending.round)
+    def enroll(self, enroll: messages.Enroll) -> None:
+        """Offer the bank for a run once it has caught up. Raise `RefusalError` if it has too many runs."""
+        self._replace_run(enroll.run)
+        self._enrollments[enroll.run] = Enrollment(self._core, self._bank, enroll)
 
-    def receive_answer(self, answer: Offer | Decline, now: float, is_complete: bool = True) -> None:
+    def refuse_run(self, refusal: messages.RefuseRun) -> None:
+        """Tell the leader why the bank takes no part in a run, or raise as `enroll` does."""
+        self._replace_run(refusal.run)
+        detail = "".join(character if character.isprintable() else " " for character in refusal.detail)
+        self._refusals[refusal.run] = f"{refusal.cause.replace('_', ' ')}: {detail}"
+
+    def receive_answer(
+        self, answer: messages.Offer | messages.Decline, now: float, is_complete: bool = True
+    ) -> None:
         """Note that the bank has declined its assignment, or that its upload was accepted or refused.
 
         An upload `is_complete` if no byte of it can still be on its way, or have been lost there.
         """
-        grant = self._unanswered_grant
-        if grant is None or (isinstance(answer, Offer) and answer.grant != grant.sequence):
+        grant, is_offer = self._unanswered_grant, isinstance(answer, messages.Offer)
+        if grant is None or answer.run != grant.run:
             return
-        self._unanswered_grant, self._work_seconds = None, now - self._assigned_at
+        if isinstance(answer, messages.Offer) and answer.grant != grant.sequence:
+            return
+        self._unanswered_grant = None
         self._core.settle_grant(grant, is_answered=is_complete)
-        if isinstance(answer, Offer):
-            self._pending = PendingUpload(grant.round, answer.digest)
-            return
-        # A bank without budget declines with a stored payload. One without a payload ignores the outcome.
-        self._pending = self._pending or PendingUpload(grant.round, "")
-        if grant.round > self._cancelled_round:
-            self._core.decline(self._bank)
+        if not is_offer and not self._is_cancelled:
+            self._core.decline(grant.run, self._bank)
+        if enrollment := self._enrollments.get(grant.run):
+            enrollment.work_seconds = now - self._assigned_at
+            if isinstance(answer, messages.Offer):
+                enrollment.pending = messages.PendingUpload(grant.round, answer.digest)
+            # A bank without budget declines with a stored payload. One without a payload ignores the outcome.
+            enrollment.pending = enrollment.pending or messages.PendingUpload(grant.round, "")
 
-    def confirm_prefetch(self) -> None:
-        """Note that the bank has applied the latest `SendPrefetch`."""
-        self._awaits_prefetch_ack = False
+    def confirm_prefetch(self, run: str) -> None:
+        """Note that the bank has applied the latest `SendPrefetch` of `run`."""
+        if enrollment := self._enrollments.get(run):
+            enrollment.awaits_prefetch_ack = False
+
+    def discard_view(self, run: str) -> None:
+        """Note that the blobs of the latest `SendPrefetch` or `SendAssignment` of `run` were not sent."""
+        if enrollment := self._enrollments.get(run):
+            enrollment.discard_view()
+
+    def has_other_runs(self, run: str) -> bool:
+        """Return whether the bank is enrolled in another run than `run`."""
+        return bool(self._enrollments.keys() - {run})
 
     def close(self, is_assignment_sent: bool = True) -> None:
         """Withdraw the bank. A later session of the bank may begin only after this.
 
         Unless `is_assignment_sent`, the latest `SendAssignment` has not left this process, and costs nothing.
         """
-        self.is_over = True
         if grant := self._unanswered_grant:
             self._unanswered_grant = None
             self._core.settle_grant(grant, is_answered=not is_assignment_sent)
-        self._core.remove_candidate(self._bank)
+        self._close_charges_query()
+        for run in [*self._enrollments, *self._refusals]:
+            self._remove_run(run)
 
     def advance(self, now: float) -> list[SessionAction]:
         """Return what must be sent at `now`, in order."""
-        head, directive = self._core.head, self._core.directive
-        if self.is_over or not self.is_caught_up or head is None or directive is None:
-            return []
-        actions: list[SessionAction] = []
-        if grant := self._unanswered_grant:
-            if self._cancelled_round < grant.round <= head.round:
-                self._cancelled_round = grant.round
-                actions.append(SendCancellation(grant.round))
-        elif head.round >= self._highest_round:
-            if self._pending and self._pending.round <= head.round:
-                actions.append(SendOutcome(self._pending.round))
-                self._pending = None
-            if directive.is_finished and head.model:
-                self.is_over = True
-                actions.append(SendModel(head.round, head.model))
-            elif grant := self._core.get_grant(self._bank, now):
-                self._unanswered_grant, self._assigned_at = grant, now
-                self._core.assign_grant(grant)
-                blobs = self._take_missing_blobs(head)
-                # The aggregator dates a payload no later than its grant, and the bank must agree with it.
-                actions.append(
-                    SendAssignment(head.round, blobs, grant.sequence, grant.attempt, directive.work_seconds)
-                )
-            elif self._view_round < head.round and not self._awaits_prefetch_ack and self.is_active:
-                self._awaits_prefetch_ack = True
-                actions.append(SendPrefetch(head.round, self._take_missing_blobs(head)))
-        self._update_candidacy(head)
+        actions = self._list_deployment_notices()
+        if self._charges_query_id is not None:
+            return actions
+        if (grant := self._unanswered_grant) and not self._is_cancelled and self._is_obsolete(grant):
+            self._is_cancelled = True
+            actions.append(messages.Cancellation(grant.run, grant.round))
+        for enrollment in list(self._enrollments.values()):
+            if catch_up := enrollment.confirm_position():
+                actions.append(catch_up)
+            if enrollment.is_confirmed and not (grant and grant.run == enrollment.run):
+                actions += enrollment.list_notices()
+            if enrollment.is_over:
+                self._remove_run(enrollment.run)
+        self._update_candidacies()
+        if grant is None:
+            actions += self._list_work(now)
         return actions
 
-    def _take_missing_blobs(self, head: CommitRecord) -> tuple[str, ...]:
-        view_round, self._view_round = self._view_round, head.round
-        return _list_blobs(head, view_round)
-
-    def _update_candidacy(self, head: CommitRecord) -> None:
-        is_late = self._unanswered_grant is not None and self._unanswered_grant.round <= head.round
-        if is_late:
-            self._core.remove_candidate(self._bank)
+    def _list_deployment_notices(self) -> list[SessionAction]:
+        actions: list[SessionAction] = []
+        if self._catalog != self._core.catalog:
+            self._catalog = self._core.catalog
+            actions.append(messages.CatalogUpdate(self._catalog))
+        if self._charges_query_id is None:
+            return actions
+        if state := self._core.get_bank_state(self._charges_query_id):
+            self._close_charges_query()
+            actions.append(messages.Charges(state.charges))
         else:
-            self._core.set_candidate(self._bank, self._highest_round, self._work_seconds)
+            # The same write then answers all queries of a starting bank.
+            for enrollment in self._enrollments.values():
+                enrollment.open_query()
+        return actions
+
+    def _list_work(self, now: float) -> list[SessionAction]:
+        grant = self._core.get_grant(self._bank, now)
+        enrollment = self._enrollments.get(grant.run) if grant else None
+        if grant is None or enrollment is None or not enrollment.is_confirmed:
+            confirmed = (item for item in self._enrollments.values() if item.is_confirmed)
+            return [prefetch for item in confirmed if (prefetch := item.create_prefetch())]
+        collector = self._assigning_collector = self._core.collectors[grant.run]
+        assert collector.head is not None
+        self._unanswered_grant, self._assigned_at, self._is_cancelled = grant, now, False
+        self._core.assign_grant(grant)
+        blobs, max_seconds = enrollment.take_missing_blobs(collector.head), collector.directive.work_seconds
+        # The aggregator dates a payload no later than its grant, and the bank must agree with it.
+        return [SendAssignment(grant.run, grant.round - 1, blobs, grant.sequence, grant.attempt, max_seconds)]
+
+    def _is_obsolete(self, grant: Grant) -> bool:
+        collector = self._core.collectors.get(grant.run)
+        if collector is None or collector is not self._assigning_collector:
+            return True
+        return collector.head is not None and grant.round <= collector.head.round
+
+    def _update_candidacies(self) -> None:
+        is_late = self._unanswered_grant is not None and self._is_cancelled
+        for run, enrollment in self._enrollments.items():
+            if is_late or not enrollment.is_confirmed:
+                self._core.remove_candidate(run, self._bank)
+            else:
+                self._core.set_candidate(run, self._bank, enrollment.highest_round, enrollment.work_seconds)
+        for run, reason in self._refusals.items():
+            self._core.remove_candidate(run, self._bank, reason)
+
+    def _replace_run(self, run: str) -> None:
+        self._remove_run(run)
+        for ended_run in [item for item in self._refusals if self._core.get_run_end(item)]:
+            del self._refusals[ended_run]
+        if len(self._enrollments) + len(self._refusals) >= messages.MAX_RUNS_PER_CONNECTION:
+            raise RefusalError(
+                Reason.OVERSIZED, f"a connection may name at most {messages.MAX_RUNS_PER_CONNECTION} runs"
+            )
+
+    def _remove_run(self, run: str) -> None:
+        is_refused = self._refusals.pop(run, None) is not None
+        if enrollment := self._enrollments.pop(run, None):
+            enrollment.close()
+        if enrollment or is_refused:
+            self._core.remove_candidate(run, self._bank)
+
+    def _close_charges_query(self) -> None:
+        if self._charges_query_id is not None:
+            self._core.close_query(self._charges_query_id)
+            self._charges_query_id = None

@@ -1,4 +1,4 @@
-"""The banks that one aggregator offers to the leader. Reports carry only what changed."""
+"""The banks that one aggregator offers to the leader for one run. Reports carry only what changed."""
 
 from itertools import takewhile
 from typing import NamedTuple
@@ -14,7 +14,7 @@ class _Bank(NamedTuple):
 class _Change(NamedTuple):
     version: int
     bank: str
-    candidate: Candidate | None
+    candidate: Candidate | str | None
 
 
 class CandidateTable:
@@ -40,10 +40,10 @@ class CandidateTable:
             self._banks[bank] = _Bank(highest_round, work_seconds)
             self._dirty_banks.add(bank)
 
-    def remove_bank(self, bank: str) -> None:
-        """Stop offering `bank`."""
+    def remove_bank(self, bank: str, refusal: str | None = None) -> None:
+        """Stop offering `bank`. `refusal` says why it takes no part, though it is connected."""
         self._banks.pop(bank, None)
-        self._record_change(bank, None)
+        self._record_change(bank, refusal)
 
     def withhold_bank(self, bank: str) -> None:
         """Stop offering `bank` until the next attempt or round."""
@@ -77,10 +77,10 @@ class CandidateTable:
 
     def get_changes(self, base_version: int, now: float) -> CandidateChanges:
         """Return what a leader lacks that knows the table up to `base_version`."""
-        for bank in sorted(self._dirty_banks):
+        for bank in sorted(self._dirty_banks & self._banks.keys()):
             if self.is_offered(bank):
                 previous = self._get_candidate(bank)
-                connected_at = previous.connected_at if previous else now
+                connected_at = previous.connected_at if isinstance(previous, Candidate) else now
                 self._record_change(bank, Candidate(self._banks[bank].work_seconds, connected_at))
             else:
                 self._withheld_banks.add(bank)
@@ -89,10 +89,10 @@ class CandidateTable:
         changes = takewhile(lambda change: change.version > base_version, reversed(self._changes.values()))
         return CandidateChanges(base_version, self._version, {bank: value for _, bank, value in changes})
 
-    def _get_candidate(self, bank: str) -> Candidate | None:
+    def _get_candidate(self, bank: str) -> Candidate | str | None:
         return self._changes[bank].candidate if bank in self._changes else None
 
-    def _record_change(self, bank: str, candidate: Candidate | None) -> None:
+    def _record_change(self, bank: str, candidate: Candidate | str | None) -> None:
         if candidate != self._get_candidate(bank):
             self._version += 1
             self._changes.pop(bank, None)

@@ -21,6 +21,7 @@ class Reason(StrEnum):
     TRUNCATED = "truncated"
     NON_FINITE = "non_finite"
     NORM_EXCEEDED = "norm_exceeded"
+    REJECTED = "rejected"
     WRONG_BASE = "wrong_base"
     STALE = "stale"
     ROUND_SEALED = "round_sealed"
@@ -49,6 +50,7 @@ _HTTP_STATUSES = {
     Reason.TRUNCATED: 400,
     Reason.NON_FINITE: 422,
     Reason.NORM_EXCEEDED: 422,
+    Reason.REJECTED: 422,
     Reason.WRONG_BASE: 409,
     Reason.STALE: 409,
     Reason.ROUND_SEALED: 409,

@@ -5,11 +5,11 @@ from collections import deque
 from collections.abc import Collection
 
 from fallowmere.protocol.bank_messages import Offer
+from fallowmere.protocol.candidates import CandidateTable
 from fallowmere.protocol.deadlines import CollectionTimer
-from fallowmere.protocol.messages import Directive, Grant
+from fallowmere.protocol.messages import Evidence, Grant, RunDirective, RunReport
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.protocol.settings import Policy
 from fallowmere.serial_numbers import is_revoked
 
 RECENT_VIEW_COUNT = 1024
@@ -19,56 +19,90 @@ class RoundCollector:
     """The contributions to one run. It knows nothing of the budget, the connections or other runs.
 
     Attributes:
-        is_sealed: The leader merges the open round, so no further upload is admitted.
+        instance: Tells this collector from an earlier one of the run, which a pause has discarded.
+        directive: The latest that it has followed.
         batch: The contributions that it held when it stopped waiting for more.
         recent_views: The view digests of its latest heads, which are all of one history.
         serials: The serial number of the certificate under which each contribution was uploaded.
     """
 
-    def __init__(self, policy: Policy) -> None:
+    def __init__(self, instance: int, directive: RunDirective) -> None:
+        self.instance = instance
+        self.directive = directive
         self.head: CommitRecord | None = None
-        self.is_sealed = False
+        self.candidates = CandidateTable()
         self.batch: tuple[Contribution, ...] | None = None
         self.recent_views: deque[str] = deque(maxlen=RECENT_VIEW_COUNT)
         self.contributions: dict[str, Contribution] = {}
         self.serials: dict[str, int] = {}
-        self._policy = policy
-        self._attempt = 0
-        self._is_closing = False
-        self._quorum_share = 0.0
+        self._evidence: dict[str, Evidence] = {}
+        self._unreported_evidence: set[str] = set()
         self._payload_attempts: dict[tuple[str, str], int] = {}
         self._wait_deadlines: dict[str, float] = {}
         self._timer: CollectionTimer | None = None
 
-    def follow_directive(self, directive: Directive) -> None:
-        """Move to the round and the attempt of `directive`, and drop stale or revoked contributions."""
+    @property
+    def is_sealed(self) -> bool:
+        """Whether the leader merges the open round, so that no further upload is admitted."""
+        return self.directive.is_sealed
+
+    def follow_directive(self, directive: RunDirective, revoked_serials: frozenset[int]) -> None:
+        """Move to the round and attempt of `directive`, and drop stale, rejected or revoked contributions."""
         if directive.head and (self.head is None or directive.head.round > self.head.round):
             self._open_round(directive.head)
         is_unsealed = self.is_sealed and not directive.is_sealed
-        self._attempt, self._quorum_share = directive.attempt, directive.quorum_share
-        self.is_sealed, self._is_closing = directive.is_sealed, directive.is_closing
+        self.directive = directive
+        if self.head:
+            self.candidates.open_attempt(self.head.round, directive.attempt)
+        for bank in directive.rejections:
+            self.candidates.withhold_bank(bank)
         for bank, contribution in list(self.contributions.items()):
-            has_revoked_serial = is_revoked(bank, self.serials[bank], directive.revoked_serials)
-            if has_revoked_serial or self.is_stale(contribution.attempt):
+            is_excluded = bank in directive.rejections or is_revoked(
+                bank, self.serials[bank], revoked_serials
+            )
+            if is_excluded or self.is_stale(contribution.attempt):
                 del self.contributions[bank], self.serials[bank]
                 self.batch = None
+        self._unreported_evidence |= directive.missing_evidence
         if is_unsealed and self.batch != self.list_contributions():
             # The leader may have failed to pull the contributions that arrived after the batch.
             self.batch = None
 
+    def create_report(self, working_banks: frozenset[str], now: float) -> RunReport:
+        """Return this run's part of a report. It has each `Evidence` once, until `repeat_evidence`."""
+        head, directive = self.head, self.directive
+        base_version = directive.candidate_version if directive.instance == self.instance else 0
+        banks = sorted(self._unreported_evidence & self.contributions.keys() & self._evidence.keys())
+        self._unreported_evidence.clear()
+        return RunReport(
+            instance=self.instance,
+            head_round=head.round if head else -1,
+            head_state=head.state if head else None,
+            candidate_changes=self.candidates.get_changes(base_version, now),
+            working_banks=working_banks,
+            contributions=self.list_contributions(),
+            serials=dict(self.serials),
+            evidence=tuple(self._evidence[bank] for bank in banks),
+            batch=self.batch,
+        )
+
+    def repeat_evidence(self) -> None:
+        """Put the evidence of every contribution into the next report."""
+        self._unreported_evidence.update(self._evidence)
+
     def await_upload(self, grant: Grant, now: float) -> None:
         """Keep the batch open for the upload under `grant`."""
         self._wait_deadlines[grant.bank] = now + grant.wait_seconds
-        self._timer = self._timer or CollectionTimer(now, self._policy.has_spare_banks)
+        self._timer = self._timer or CollectionTimer(now, self.directive.policy.has_spare_banks)
         self.batch = None
 
-    def is_selected(self, bank: str) -> bool:
-        """Return whether `bank` has had a grant for the open round here."""
-        return bank in self._wait_deadlines
+    def is_upcoming(self, bank: str) -> bool:
+        """Return whether `bank` has had a grant for the open round here, or is expected to get one soon."""
+        return bank in self._wait_deadlines or bank in self.directive.upcoming_banks
 
     def is_stale(self, attempt: int) -> bool:
         """Return whether a payload that was computed in `attempt` is past the staleness limit."""
-        return self._policy.is_stale(attempt, self._attempt)
+        return self.directive.policy.is_stale(attempt, self.directive.attempt)
 
     def is_usable(self, grant: Grant, now: float) -> bool:
         """Return whether an upload under `grant` could be merged into the open round."""
@@ -88,6 +122,8 @@ class RoundCollector:
                 f"the payload is for round {offer.round} on state {offer.base}; "
                 f"round {head.round + 1} on state {head.state} is open",
             )
+        if reason := self.directive.rejections.get(offer.bank):
+            raise RefusalError(Reason.REJECTED, f"bank {offer.bank!r} is left out of this round: {reason}")
         if offer.size != (expected_size := head.layout.payload_size):
             reason = Reason.OVERSIZED if offer.size > expected_size else Reason.TRUNCATED
             raise RefusalError(reason, f"the payload has {offer.size} bytes instead of {expected_size}")
@@ -96,7 +132,8 @@ class RoundCollector:
         """Refuse a payload or a grant of `attempt` if that is stale."""
         if self.is_stale(attempt):
             raise RefusalError(
-                Reason.STALE, f"attempt {attempt} is more than {self._policy.staleness_limit} attempts old"
+                Reason.STALE,
+                f"attempt {attempt} is more than {self.directive.policy.staleness_limit} attempts old",
             )
 
     def is_duplicate(self, offer: Offer) -> bool:
@@ -120,15 +157,18 @@ class RoundCollector:
             raise RefusalError(Reason.ROUND_SEALED, f"round {offer.round} is being merged")
         self._payload_attempts[offer.bank, offer.digest] = attempt
 
-    def accept_payload(self, offer: Offer, serial: int, now: float) -> None:
+    def accept_payload(self, offer: Offer, serial: int, now: float, evidence: Evidence | None) -> None:
         """Hold the admitted payload of `offer`, unless the round has moved on while it arrived."""
         self.check_base(offer)
         attempt = self._payload_attempts[offer.bank, offer.digest]
         self.check_attempt(attempt)
         self.contributions[offer.bank] = Contribution(offer.bank, offer.digest, attempt)
         self.serials[offer.bank] = serial
+        if evidence is not None:
+            self._evidence[offer.bank] = evidence
+            self._unreported_evidence.add(offer.bank)
         assert self._timer is not None
-        local_quorum = math.ceil(self._quorum_share * len(self._wait_deadlines))
+        local_quorum = math.ceil(self.directive.quorum_share * len(self._wait_deadlines))
         self._timer.observe_count(len(self.contributions), local_quorum, now)
 
     # The batch
@@ -144,7 +184,7 @@ class RoundCollector:
     def get_batch_deadline(self, working_banks: Collection[str], now: float) -> float:
         """Return when the open batch stops waiting for `working_banks`."""
         assert self._timer is not None
-        if self._is_closing or not working_banks:
+        if self.directive.is_closing or not working_banks:
             return now
         return max(
             self._timer.get_cutoff(len(working_banks)),
@@ -160,4 +200,4 @@ class RoundCollector:
         self.head, self.batch, self._timer = head, None, None
         self.recent_views.append(head.view)
         self.contributions, self.serials = {}, {}
-        self._payload_attempts, self._wait_deadlines = {}, {}
+        self._payload_attempts, self._wait_deadlines, self._evidence = {}, {}, {}

@@ -1,7 +1,9 @@
 """Serves an aiohttp application over mutual TLS."""
 
 import asyncio
+import fcntl
 import socket
+import termios
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -25,6 +27,7 @@ from fallowmere.transport.wire import IDLE_TIMEOUT_SECONDS, WRITE_CHUNK_BYTES
 
 LISTEN_BACKLOG = 4096
 BODY_STALL_SECONDS = 60.0
+DELIVERY_CHECK_SECONDS = 0.02
 
 _TRANSFER_QUEUE_KEY = web.AppKey("transfer_queue", TransferQueue)
 _REFUSAL_OBSERVER_KEY: web.AppKey[Callable[[Identity, RefusalError], None]] = web.AppKey("on_refusal")
@@ -102,6 +105,18 @@ def record_refusal(request: web.Request, error: RefusalError) -> None:
 def start_transfer(request: web.Request, byte_count: int) -> Callable[[], Awaitable[None]]:
     """Return the function that a transfer awaits before each chunk, to take turns with the others."""
     return request.app[_TRANSFER_QUEUE_KEY].start_transfer(byte_count)
+
+
+async def wait_for_delivery(request: web.Request) -> None:
+    """Return once the peer of `request` has acknowledged all that was written to it, or has left."""
+    while (transport := request.transport) is not None and not transport.is_closing():
+        connection = transport.get_extra_info("socket")
+        if connection is None or connection.fileno() < 0:
+            return
+        unacknowledged_count = fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4))
+        if not any(unacknowledged_count) and not transport.get_write_buffer_size():
+            return
+        await asyncio.sleep(DELIVERY_CHECK_SECONDS)
 
 
 async def read_body(

@@ -1,0 +1,193 @@
+"""Sends the notices of one bank, each after the blobs that it needs."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from typing import Any
+
+from aiohttp import web
+
+from fallowmere.aggregator.proofs import ProofCache
+from fallowmere.aggregator.state import AggregatorState
+from fallowmere.concurrency import open_task_group
+from fallowmere.hashing import Buffer
+from fallowmere.protocol import bank_messages as messages
+from fallowmere.protocol import session_actions as actions
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.session_actions import SessionAction
+from fallowmere.transport.frames import split_chunks
+from fallowmere.transport.server import start_transfer, wait_for_delivery
+from fallowmere.transport.wire import WRITE_CHUNK_BYTES
+
+# Enough transfers of a model to fill the link, and so few that heartbeats do not queue behind them.
+CONCURRENT_MODEL_COUNT = 32
+# A bank that is slower than this continues its download outside that count.
+MODEL_GRACE_SECONDS = 0.5
+MIN_MODEL_BYTES_PER_SECOND = 4e6
+# An honest bank has at most a few unsent notices for each run.
+MAX_UNSENT_COUNT = 4 * messages.MAX_RUNS_PER_CONNECTION
+
+Task = SessionAction | messages.BlobRequest | messages.OutcomeRequest
+ViewAction = actions.SendPrefetch | actions.SendAssignment
+
+
+class NoticeSender:
+    """Keeps the order of each run's notices. One that waits for a model's turn delays no other run.
+
+    Args:
+        model_transfers: Shared by all connections, with `CONCURRENT_MODEL_COUNT` permits.
+        skip_action: Is told of an action whose blobs are unavailable, and returns whether the connection
+            goes on without it.
+
+    Attributes:
+        is_assignment_sent: No `SendAssignment` waits in this process.
+        model_count: The models that are waiting for their turn or on their way.
+    """
+
+    def __init__(
+        self,
+        state: AggregatorState,
+        proofs: ProofCache,
+        model_transfers: asyncio.Semaphore,
+        request: web.Request,
+        send_frame: Callable[[messages.Response], Awaitable[None]],
+        skip_action: Callable[[ViewAction | actions.SendModel], bool],
+    ) -> None:
+        self.is_assignment_sent = True
+        self.model_count = 0
+        self._state = state
+        self._proofs = proofs
+        self._model_transfers = model_transfers
+        self._request = request
+        self._send_frame = send_frame
+        self._skip_action = skip_action
+        self._tasks: asyncio.Queue[Task] = asyncio.Queue()
+        self._background_count = 0
+        # A notice directly follows its blobs.
+        self._notice_lock = asyncio.Lock()
+
+    def add_tasks(self, tasks: Sequence[Task]) -> None:
+        """Queue `tasks`. An outcome is left out if the assignment after it carries the same proof."""
+        for index, task in enumerate(tasks):
+            is_repeated = isinstance(task, actions.SendOutcome) and any(
+                isinstance(later, actions.SendAssignment)
+                and (later.run, later.round) == (task.run, task.round)
+                for later in tasks[index + 1 :]
+            )
+            if not is_repeated:
+                self.is_assignment_sent &= not isinstance(task, actions.SendAssignment)
+                self._tasks.put_nowait(task)
+
+    def check_backlog(self) -> None:
+        """Refuse a bank that sends requests faster than it reads the answers."""
+        if self._tasks.qsize() + self._background_count > MAX_UNSENT_COUNT:
+            raise RefusalError(Reason.OVERSIZED, f"more than {MAX_UNSENT_COUNT} answers have not been read")
+
+    async def send_notices(self) -> None:
+        """Send until cancelled. Raise `RefusalError` if the bank should use another aggregator."""
+        async with open_task_group() as group:
+            while True:
+                match task := await self._tasks.get():
+                    case actions.SendModel():
+                        self._start_background_task(group, self._send_final_model(task))
+                    case messages.BlobRequest(digest):
+                        self._start_background_task(group, self._answer_blob_request(digest))
+                    case messages.OutcomeRequest():
+                        self._start_background_task(group, self._answer_outcome_request(task))
+                    case actions.SendPrefetch() | actions.SendAssignment():
+                        await self._send_view(task)
+                    case actions.SendCatchUp():
+                        await self._send_catch_up(task)
+                    case actions.SendOutcome(run, round_number):
+                        proof = await self._proofs.get_proof(run, round_number)
+                        await self._send_notice(messages.Outcome(run, proof))
+                    case messages.Cancellation():
+                        await self._send_frame(task)
+                    case _:
+                        await self._send_notice(task)
+
+    def _start_background_task(self, group: asyncio.TaskGroup, coroutine: Coroutine[Any, Any, None]) -> None:
+        def finish_task(_: object) -> None:
+            self._background_count -= 1
+
+        self._background_count += 1
+        group.create_task(coroutine).add_done_callback(finish_task)
+
+    async def _send_catch_up(self, action: actions.SendCatchUp) -> None:
+        run, state, pending_round = action.run, action.state, action.pending_round
+        pending_proof = None if pending_round is None else await self._proofs.get_proof(run, pending_round)
+        last_round = state.head_round + 1 if state.contribution else state.last_merged_round
+        head_proof = await self._proofs.get_proof(run, state.head_round)
+        await self._send_notice(
+            messages.CatchUp(run, state.head_round, head_proof, pending_proof, last_round)
+        )
+
+    async def _send_view(self, action: ViewAction) -> None:
+        if isinstance(action, actions.SendPrefetch):
+            await asyncio.sleep(self._state.prefetch_times.get(action.run, 0.0) - time.monotonic())
+        proof = await self._proofs.get_proof(action.run, action.round)
+        try:
+            blobs = [await self._state.upstream.get_blob(digest) for digest in action.blobs]
+        except RefusalError:
+            if not self._skip_action(action):
+                raise
+            self.is_assignment_sent |= isinstance(action, actions.SendAssignment)
+            return await self._send_notice(messages.Outcome(action.run, proof))
+        if isinstance(action, actions.SendPrefetch):
+            return await self._send_notice(messages.Prefetch(action.run, proof), *blobs)
+        assignment = messages.Assignment(action.run, proof, action.grant, action.attempt, action.max_seconds)
+        return await self._send_notice(assignment, *blobs)
+
+    async def _send_final_model(self, action: actions.SendModel) -> None:
+        proof = await self._proofs.get_proof(action.run, action.round)
+        try:
+            await self._send_blob(action.model, messages.Finished(action.run, proof))
+        except RefusalError as error:
+            if not self._skip_action(action):
+                raise
+            await self._send_notice(messages.RunUnavailable(action.run, error.detail))
+
+    async def _answer_blob_request(self, digest: str) -> None:
+        try:
+            if digest not in self._state.catalog_blobs:
+                raise RefusalError(Reason.NOT_FOUND, f"the catalog names no blob {digest}")
+            await self._send_blob(digest, messages.BlobAnswer(digest))
+        except RefusalError as error:
+            await self._send_notice(messages.BlobAnswer(digest, str(error)))
+
+    async def _answer_outcome_request(self, request: messages.OutcomeRequest) -> None:
+        try:
+            proof = await self._proofs.get_proof(request.run, request.round)
+        except RefusalError as error:
+            if error.reason is not Reason.NOT_FOUND:
+                raise
+            proof = None
+        await self._send_notice(messages.OutcomeAnswer(request.run, request.round, proof))
+
+    async def _send_blob(self, digest: str, notice: messages.Notice) -> None:
+        blob = await self._state.upstream.get_blob(digest)
+        if len(blob) <= WRITE_CHUNK_BYTES:
+            return await self._send_notice(notice, blob)
+
+        async def deliver_blob() -> None:
+            await self._send_notice(notice, blob)
+            await wait_for_delivery(self._request)
+
+        self.model_count += 1
+        try:
+            async with open_task_group() as group, self._model_transfers:
+                timeout_seconds = MODEL_GRACE_SECONDS + len(blob) / MIN_MODEL_BYTES_PER_SECOND
+                await asyncio.wait([group.create_task(deliver_blob())], timeout=timeout_seconds)
+        finally:
+            self.model_count -= 1
+        return None
+
+    async def _send_notice(self, notice: messages.Notice, *blobs: Buffer) -> None:
+        async with self._notice_lock:
+            wait_for_turn = start_transfer(self._request, sum(map(len, blobs)))
+            for blob in blobs:
+                for chunk in split_chunks(blob):
+                    await wait_for_turn()
+                    await self._send_frame(chunk)
+            self.is_assignment_sent |= isinstance(notice, messages.Assignment)
+            await self._send_frame(notice)
