@@ -50,7 +50,6 @@ class Channel:
 
     Attributes:
         error: Why the channel has ended. Every later call raises it.
-        cancelled_round: The latest round for which an upload has become useless.
         unanswered_bytes: The size of the payload whose upload has begun and has no answer, or 0.
         has_receipt: Whether any upload has been accepted.
     """
@@ -60,7 +59,6 @@ class Channel:
     ) -> None:
         self.aggregator = aggregator
         self.error: Exception | None = None
-        self.cancelled_round = 0
         self.unanswered_bytes = 0
         self.has_receipt = False
         self._socket = socket
@@ -74,6 +72,10 @@ class Channel:
         self._notices: deque[tuple[messages.Notice, Blobs]] = deque()
         self._answers: deque[messages.Continue | messages.Receipt | messages.Refused] = deque()
         self._is_awaiting_notice = False
+        self._busy_runs: set[str] = set()
+        self._cancellation: messages.Cancellation | None = None
+        # No other request may come between an offer and its chunks.
+        self._send_lock = asyncio.Lock()
         self._request_count = 0
         self._uplink_counts = b""
         self._uplink_progress_at = 0.0
@@ -143,19 +145,32 @@ class Channel:
         """Return once not `is_healthy`, or with `or_idle` as soon as no work is in progress."""
 
         def is_done() -> bool:
-            is_idle = self._is_awaiting_notice and not (self._notices or self._blobs or self._partial_blob)
-            return not self.is_healthy or (or_idle and is_idle)
+            has_work = self._busy_runs or self._notices or self._blobs or self._partial_blob
+            return not self.is_healthy or (or_idle and self._is_awaiting_notice and not has_work)
 
         while not await self._changes.wait_until(is_done, self._get_remaining_seconds()):
             pass
 
-    async def wait_for_cancellation(self, round_number: int, timeout_seconds: float) -> bool:
-        """Return whether the round `round_number` is cancelled within `timeout_seconds`."""
+    def set_busy(self, run: str, is_busy: bool) -> None:
+        """Record whether `run` is working on a notice, which a change of the aggregator would waste."""
+        if is_busy:
+            self._busy_runs.add(run)
+        else:
+            self._busy_runs.discard(run)
+            self._changes.notify()
+
+    def is_cancelled(self, run: str, round_number: int) -> bool:
+        """Return whether an upload for the latest assignment, which is for that round, has become useless."""
+        latest = self._cancellation
+        return latest is not None and latest.run == run and latest.round >= round_number
+
+    async def wait_for_cancellation(self, run: str, round_number: int, timeout_seconds: float) -> bool:
+        """Return whether `is_cancelled` becomes true within `timeout_seconds`."""
         await self._changes.wait_until(
-            lambda: self.error or self.cancelled_round >= round_number, timeout_seconds
+            lambda: self.error or self.is_cancelled(run, round_number), timeout_seconds
         )
         self._check_error()
-        return self.cancelled_round >= round_number
+        return self.is_cancelled(run, round_number)
 
     async def receive_notice(self) -> tuple[messages.Notice, Blobs]:
         """Return the next notice, and the blobs that preceded it by their digests."""
@@ -167,28 +182,40 @@ class Channel:
         return self._notices.popleft()
 
     async def send_request(self, request: messages.Request) -> None:
-        """Send `request`."""
+        """Send `request`, after the upload that is in progress."""
+        async with self._send_lock:
+            await self._send_frame(request)
+
+    async def upload_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
+        """Send `offer` and `payload`. Raise `RefusalError` if the aggregator refuses either."""
+        try:
+            async with self._send_lock:
+                return await self._transfer_payload(offer, payload)
+        except asyncio.CancelledError:
+            self.fail(ConnectionAbortedError(f"run {offer.run} was stopped during its upload"))
+            raise
+
+    async def _send_frame(self, request: messages.Request) -> None:
         self._check_error()
         self._request_count += 1
         await send_frame(self._socket, request)
 
-    async def upload_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
-        """Send `offer` and `payload`. Raise `RefusalError` if the aggregator refuses either."""
+    async def _transfer_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
         self._check_error()
         self.unanswered_bytes = offer.size
         timeout_seconds = ANSWER_TIMEOUT_SECONDS + offer.size / MIN_UPLOAD_BYTES_PER_SECOND
         async with asyncio.timeout(timeout_seconds), open_task_group() as group:
             # A write to a paused aggregator blocks, so the end of the channel must interrupt it.
             watcher = group.create_task(self._raise_error())
-            await self.send_request(offer)
+            await self._send_frame(offer)
             answer = messages.Continue() if offer.is_eager else await self._receive_answer()
             if isinstance(answer, messages.Continue):
                 content, middle = memoryview(payload), len(payload) // 2
                 for chunk in split_chunks(content[:middle], is_last=False):
-                    await self.send_request(chunk)
+                    await self._send_frame(chunk)
                 await evaluate_failpoint(ClientPhase.TRANSFER, offer.round)
                 for chunk in split_chunks(content[middle:]):
-                    await self.send_request(chunk)
+                    await self._send_frame(chunk)
                 answer = await self._receive_answer()
             watcher.cancel()
         if isinstance(answer, messages.Continue):
@@ -231,12 +258,15 @@ class Channel:
                     return None
                 self._heartbeat = message
             case messages.Cancellation():
-                self.cancelled_round = message.round
+                self._cancellation = message
             case messages.Refused(is_upload=False):
                 raise RefusalError(message.reason, message.detail)
             case messages.Continue() | messages.Receipt() | messages.Refused():
                 self._answers.append(message)
             case _:
+                if isinstance(message, messages.Assignment):
+                    # A run that was paused and resumed assigns the cancelled round again.
+                    self._cancellation = None
                 self._notices.append((message, self._blobs))
                 self._blobs = {}
         return self._changes.notify()

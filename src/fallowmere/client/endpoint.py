@@ -57,12 +57,7 @@ class Endpoint:
     """
 
     def __init__(
-        self,
-        node: NodeConfig,
-        aggregator: AggregatorConfig,
-        job: str,
-        gate: ConnectionGate,
-        silences: SilenceEstimator,
+        self, node: NodeConfig, aggregator: AggregatorConfig, gate: ConnectionGate, silences: SilenceEstimator
     ) -> None:
         self.name = aggregator.name
         self.channel: Channel | None = None
@@ -71,7 +66,7 @@ class Endpoint:
         self.uplink_failed_at = 0.0
         self._node = node
         self._aggregator = aggregator
-        self._url = f"{aggregator.url}{SESSION_PATH}?job={job}"
+        self._url = f"{aggregator.url}{SESSION_PATH}"
         self._gate = gate
         self._silences = silences
         # At a later time, the credentials might be half copied.
@@ -108,7 +103,7 @@ class Endpoint:
         await asyncio.sleep(self.retry_at - time.monotonic())
         self._sent_bytes = 0
         # Repeated requests to an aggregator that is still starting would use up the start reserve.
-        url = f"{self._url}&{WAIT_PARAMETER}" if self._logged_code == Reason.UNAVAILABLE else self._url
+        url = f"{self._url}?{WAIT_PARAMETER}" if self._logged_code == Reason.UNAVAILABLE else self._url
         try:
             async with self._gate.admit_connection(self.name):
                 websocket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES, autoping=False)

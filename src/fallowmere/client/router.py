@@ -28,11 +28,11 @@ MAX_FAILBACK_SECONDS = 300.0
 
 
 @asynccontextmanager
-async def open_router(node: NodeConfig, job: str, meter: Meter) -> AsyncIterator["Router"]:
+async def open_router(node: NodeConfig, meter: Meter) -> AsyncIterator["Router"]:
     """Yield a router that is connecting. On exit, all its connections are closed."""
     silences = SilenceEstimator(random.uniform(0, MAX_JITTER))
     gate = ConnectionGate(meter, node.credentials)
-    endpoints = [Endpoint(node, aggregator, job, gate, silences) for aggregator in node.run.aggregators]
+    endpoints = [Endpoint(node, aggregator, gate, silences) for aggregator in node.run.aggregators]
     async with AsyncExitStack() as stack:
         for endpoint in endpoints:
             stack.push_async_callback(endpoint.close)

@@ -1,24 +1,28 @@
 """A bank's decision on which runs it takes part in. It needs only the spec: nothing is imported or read."""
 
+from typing import Annotated
+
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from fallowmere.data.schema import Schema
 from fallowmere.runs.spec import RunSpec
 
 BUILTIN_MODELS = frozenset({"small", "full"})
+# From a sum of two uploads, either bank can compute the other's.
+DEFAULT_MIN_BANK_COUNT = 3
 
 
 def list_columns_by_role(schema: Schema) -> dict[str, frozenset[str]]:
-    """Return the columns that a run with `schema` reads, by the field of `schema` that names them."""
+    """Return the columns that a run with `schema` reads, by the field of `schema` that gives their role."""
     return {
         role: frozenset(value if isinstance(value, tuple) else (value,))
         for role, value in msgspec.structs.asdict(schema).items()
-        if isinstance(value, str | tuple)
+        if isinstance(value, str | tuple) and role != "optional"
     }
 
 
-class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """What a bank accepts without being asked.
 
     Attributes:
@@ -26,24 +30,64 @@ class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             column, so approving a column as `id` does not approve it as one.
         models: Values of `training.model`. Any but the built-in ones names code that the bank imports.
         unmasked_stages: The stages whose uploads an aggregator may read.
+        min_bank_count: No key holder unmasks the bank's upload in a sum of fewer banks.
     """
 
     columns: dict[str, frozenset[str]] = {}
     models: frozenset[str] = BUILTIN_MODELS
     unmasked_stages: frozenset[str] = frozenset()
+    min_bank_count: Annotated[int, Meta(ge=1)] | None = None
 
     def list_objections(self, spec: RunSpec) -> list[str]:
         """Return all that `spec` needs and this policy does not allow. The run may begin if there is none."""
+        objections = self.list_scoring_objections(spec.schema, spec.training.model)
+        objections += [
+            f"the uploads of its stage {name!r} are not masked"
+            for name in list_unmasked_stages(spec)
+            if name not in self.unmasked_stages
+        ]
+        if (bank_count := spec.rounds.cohort_size) and bank_count < (self.min_bank_count or 1):
+            objections.append(f"its cohort_size is {bank_count}, and min_bank_count is {self.min_bank_count}")
+        return objections
+
+    def list_scoring_objections(self, schema: Schema, model: str) -> list[str]:
+        """Return the objections to fitting a head to a finished model, which uploads nothing."""
         objections = [
             f"it reads the column {column!r} as {role}"
-            for role, columns in list_columns_by_role(spec.schema).items()
+            for role, columns in list_columns_by_role(schema).items()
             for column in sorted(columns.difference(self.columns.get(role, ())))
         ]
-        if spec.training.model not in self.models:
-            objections.append(f"it uses the model {spec.training.model!r}")
-        unmasked_stages = [
-            stage.name
-            for stage in spec.stages
-            if stage.aggregation != "masked" and stage.name not in self.unmasked_stages
-        ]
-        return objections + [f"the uploads of its stage {name!r} are not masked" for name in unmasked_stages]
+        return objections + ([] if model in self.models else [f"it uses the model {model!r}"])
+
+    def combine(self, other: "ApprovalPolicy") -> "ApprovalPolicy":
+        """Return the policy that allows whatever this one or `other` allows."""
+        no_columns = frozenset[str]()
+        return ApprovalPolicy(
+            columns={
+                role: self.columns.get(role, no_columns) | other.columns.get(role, no_columns)
+                for role in self.columns | other.columns
+            },
+            models=self.models | other.models,
+            unmasked_stages=self.unmasked_stages | other.unmasked_stages,
+            min_bank_count=min(filter(None, (self.min_bank_count, other.min_bank_count)), default=None),
+        )
+
+    def create_exemption(self, spec: RunSpec) -> "ApprovalPolicy":
+        """Return the least policy that removes all objections to `spec` when it is combined with this one."""
+        new_columns = {
+            role: columns.difference(self.columns.get(role, ()))
+            for role, columns in list_columns_by_role(spec.schema).items()
+        }
+        bank_count = spec.rounds.cohort_size
+        is_small = bank_count is not None and bank_count < (self.min_bank_count or 1)
+        return ApprovalPolicy(
+            columns={role: columns for role, columns in new_columns.items() if columns},
+            models=frozenset({spec.training.model}) - self.models,
+            unmasked_stages=frozenset(list_unmasked_stages(spec)) - self.unmasked_stages,
+            min_bank_count=(spec.rounds.quorum or bank_count) if is_small else None,
+        )
+
+
+def list_unmasked_stages(spec: RunSpec) -> list[str]:
+    """Return the names of the stages of `spec` whose uploads an aggregator can read."""
+    return [stage.name for stage in spec.stages if stage.aggregation != "masked"]

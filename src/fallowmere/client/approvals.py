@@ -1,0 +1,80 @@
+"""The policy that applies to a run at a bank: `[approval]` in `node.toml`, and `approvals.toml`."""
+
+from pathlib import Path
+
+import msgspec
+import tomli_w
+from msgspec.structs import replace
+
+from fallowmere.config import NODE_FILE_NAME, NodeConfig, NodeSettings
+from fallowmere.files import wait_for_lock, write_atomically
+from fallowmere.runs.approval import DEFAULT_MIN_BANK_COUNT, ApprovalPolicy, list_columns_by_role
+from fallowmere.runs.spec import RunSpec
+from fallowmere.toml_files import convert_table, read_toml
+
+APPROVALS_FILE_NAME = "approvals.toml"
+
+
+class _Exemptions(msgspec.Struct, frozen=True, kw_only=True):
+    """The content of `approvals.toml`: what the bank has approved in addition, by the name of the model."""
+
+    format_version: int = 1
+    names: dict[str, ApprovalPolicy] = {}
+
+
+class Approvals:
+    """The approvals of the bank `node`, as its files have them at the construction.
+
+    Raises:
+        InputError: One of the files is invalid.
+    """
+
+    def __init__(self, node: NodeConfig) -> None:
+        node_path = node.bundle_directory / NODE_FILE_NAME
+        self._table = convert_table(read_toml(node_path), NodeSettings, node_path).approval
+        self._bundle_spec = node.run.get_spec()
+        self._exemptions = _read_exemptions(get_approvals_path(node)).names
+        policy = self._table or ApprovalPolicy()
+        self._policy = replace(
+            policy,
+            columns=list_columns_by_role(node.run.schema) | policy.columns,
+            min_bank_count=policy.min_bank_count or min(DEFAULT_MIN_BANK_COUNT, node.run.get_policy().quorum),
+        )
+        for exemption in self._exemptions.values():
+            self._policy = self._policy.combine(ApprovalPolicy(columns=exemption.columns, models=frozenset()))
+
+    def get_policy(self, run_id: str, name: str) -> ApprovalPolicy:
+        """Return the policy for the run `run_id` of the model `name`.
+
+        Without an `[approval]` table, starting the client with a bundle approves that bundle's run.
+        """
+        policy = self._policy.combine(self._exemptions[name]) if name in self._exemptions else self._policy
+        if self._table is None and run_id == self._bundle_spec.id:
+            return policy.combine(policy.create_exemption(self._bundle_spec))
+        return policy
+
+    def list_objections(self, spec: RunSpec) -> list[str]:
+        """Return why the bank does not take part in the run of `spec`."""
+        return self.get_policy(spec.id, spec.name).list_objections(spec)
+
+
+def get_approvals_path(node: NodeConfig) -> Path:
+    """Return the file that `approve_run` writes. It is not in the bundle, which may be read-only."""
+    return node.state_directory / APPROVALS_FILE_NAME
+
+
+def approve_run(node: NodeConfig, spec: RunSpec) -> list[str]:
+    """Allow what `spec` needs, also in later runs of its name, and return the objections that it had."""
+    path = get_approvals_path(node)
+    with wait_for_lock(path.with_suffix(".lock")):
+        policy, names = Approvals(node).get_policy(spec.id, spec.name), _read_exemptions(path).names
+        if objections := policy.list_objections(spec):
+            exemption = policy.create_exemption(spec)
+            names[spec.name] = names[spec.name].combine(exemption) if spec.name in names else exemption
+            table = msgspec.to_builtins(_Exemptions(names=names), order="deterministic")
+            write_atomically(path, tomli_w.dumps(table).encode(), is_private=False)
+    return objections
+
+
+def _read_exemptions(path: Path) -> _Exemptions:
+    return convert_table(read_toml(path), _Exemptions, path) if path.exists() else _Exemptions()

@@ -1,0 +1,208 @@
+"""A bank's session with the deployment: one connection at a time, which all its runs share."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+from typing import NoReturn, TypeVar
+
+from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel, get_signed_blob
+from fallowmere.client.meter import Meter
+from fallowmere.client.router import Router
+from fallowmere.concurrency import Signal
+from fallowmere.errors import FallowmereError
+from fallowmere.events import log_event
+from fallowmere.hashing import Buffer
+from fallowmere.protocol import bank_messages as messages
+from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
+from fallowmere.runs.catalog import Catalog
+
+# An aggregator that sends no byte of a blob or a proof for this long is left.
+REQUEST_TIMEOUT_SECONDS = 120.0
+
+_Answer = TypeVar("_Answer", messages.BlobAnswer, messages.OutcomeAnswer)
+_AnswerKey = str | tuple[str, int]
+
+
+class Enrollment:
+    """The notices of one run on one `channel`.
+
+    Attributes:
+        has_open_assignment: An `Assignment` has arrived, and neither an upload nor a `Decline` was begun.
+    """
+
+    def __init__(self, run: str, channel: Channel, changes: Signal) -> None:
+        self.channel = channel
+        self.has_open_assignment = False
+        self._run = run
+        self._changes = changes
+        self._notices: deque[tuple[messages.RunNotice, Blobs]] = deque()
+
+    def add_notice(self, notice: messages.RunNotice, blobs: Blobs) -> None:
+        """Queue `notice`. The channel is busy until the run asks for a notice after that one."""
+        self.has_open_assignment |= isinstance(notice, messages.Assignment)
+        self._notices.append((notice, blobs))
+        self.channel.set_busy(self._run, True)
+
+    async def receive_notice(self) -> tuple[messages.RunNotice, Blobs]:
+        """Return the next notice, and the blobs that preceded it by their digests."""
+        self.channel.set_busy(self._run, bool(self._notices))
+        await self._changes.wait_until(lambda: self.channel.error or self._notices)
+        if self.channel.error:
+            raise self.channel.error
+        return self._notices.popleft()
+
+    async def decline_assignment(self, budget_wait_seconds: float = 0.0) -> None:
+        """Free the bank for other assignments."""
+        self.has_open_assignment = False
+        await self.channel.send_request(messages.Decline(self._run, budget_wait_seconds))
+
+    async def upload_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
+        """Answer the assignment as `Channel.upload_payload` does."""
+        self.has_open_assignment = False
+        return await self.channel.upload_payload(offer, payload)
+
+
+class Session:
+    """Joins each channel of `router`, and passes every notice to the run or the request that it is for.
+
+    Attributes:
+        catalog: The signed catalog with the highest revision, once an aggregator has sent one.
+        conflict_count: How often another process of this bank has taken over. That one sends bytes and
+            payloads which this one does not know of, so every run must catch up again.
+        changes: Announces each notice and each change of the channel.
+    """
+
+    def __init__(
+        self,
+        router: Router,
+        meter: Meter,
+        verify_catalog: Callable[[bytes], Catalog],
+        stored_catalog: Catalog | None = None,
+    ) -> None:
+        self.catalog: Catalog | None = None
+        self.conflict_count = 0
+        self.changes = Signal()
+        self._router = router
+        self._meter = meter
+        self._verify_catalog = verify_catalog
+        self._stored_catalog = stored_catalog
+        self._channel: Channel | None = None
+        self._has_charges = False
+        self._enrollments: dict[str, Enrollment] = {}
+        self._answers: dict[_AnswerKey, tuple[messages.Notice, Blobs] | None] = {}
+        self._request_lock = asyncio.Lock()
+
+    async def serve(self) -> NoReturn:
+        """Follow the notices, and outlast every failure of the network."""
+        while True:
+            channel = await self._router.wait_for_channel()
+            try:
+                await channel.send_request(messages.Join(self._has_charges))
+                self._channel = channel
+                while True:
+                    self.changes.notify()
+                    await self._handle_notice(channel, *await channel.receive_notice())
+            except CHANNEL_ERRORS as error:
+                channel.fail(error)
+            if isinstance(channel.error, RefusalError) and channel.error.reason is Reason.CONFLICT:
+                self.conflict_count += 1
+                self._has_charges = False
+                self._meter.forget_usage()
+            self.changes.notify()
+
+    async def wait_for_channel(self) -> Channel:
+        """Return the channel that the bank has joined, once there is one without an error."""
+        await self.changes.wait_until(lambda: self._channel and not self._channel.error)
+        assert self._channel is not None
+        return self._channel
+
+    @asynccontextmanager
+    async def enroll(self, channel: Channel, request: messages.Enroll) -> AsyncIterator[Enrollment]:
+        """Send `request`, and yield the notices of its run. An assignment that is left open is declined."""
+        enrollment = self._enrollments[request.run] = Enrollment(request.run, channel, self.changes)
+        try:
+            await channel.send_request(request)
+            yield enrollment
+        except CHANNEL_ERRORS as error:
+            # No `Decline` goes to an aggregator that has broken the protocol.
+            channel.fail(error)
+            raise
+        finally:
+            del self._enrollments[request.run]
+            channel.set_busy(request.run, False)
+            if enrollment.has_open_assignment:
+                with suppress(*CHANNEL_ERRORS):
+                    await enrollment.decline_assignment()
+
+    async def refuse_run(self, refusal: messages.RefuseRun) -> NoReturn:
+        """Send `refusal` on this channel and on each later one."""
+        while True:
+            await self._send_refusal(await self.wait_for_channel(), refusal)
+
+    async def fetch_blob(self, digest: str) -> Buffer:
+        """Return the blob with a `digest` from the catalog, or raise `FallowmereError`."""
+        answer, blobs = await self._request_answer(messages.BlobRequest(digest), digest, messages.BlobAnswer)
+        if answer.error is not None:
+            raise FallowmereError(f"the aggregator has not sent the blob {digest}: {answer.error!r}")
+        return get_signed_blob(blobs, digest)
+
+    async def fetch_proof(self, run: str, round_number: int) -> bytes | None:
+        """Return the proof of a round of `run`, or None if the leader has no such committed round."""
+        request = messages.OutcomeRequest(run, round_number)
+        answer, _ = await self._request_answer(request, (run, round_number), messages.OutcomeAnswer)
+        return answer.proof
+
+    async def _send_refusal(self, channel: Channel, refusal: messages.RefuseRun) -> None:
+        try:
+            await channel.send_request(refusal)
+        except CHANNEL_ERRORS as error:
+            channel.fail(error)
+        await self.changes.wait_until(lambda: channel.error)
+
+    async def _request_answer(
+        self, request: messages.Request, key: _AnswerKey, answer_type: type[_Answer]
+    ) -> tuple[_Answer, Blobs]:
+        """Repeat `request` on each channel until it is answered. Requests take turns."""
+        async with self._request_lock:
+            self._answers[key] = None
+            try:
+                while (answer := self._answers[key]) is None:
+                    await self._try_request(await self.wait_for_channel(), request, key)
+            finally:
+                del self._answers[key]
+        notice, blobs = answer
+        assert isinstance(notice, answer_type)
+        return notice, blobs
+
+    async def _try_request(self, channel: Channel, request: messages.Request, key: _AnswerKey) -> None:
+        try:
+            await channel.send_request(request)
+            while not await self.changes.wait_until(
+                lambda: channel.error or self._answers[key], REQUEST_TIMEOUT_SECONDS
+            ):
+                if not channel.has_partial_notice:
+                    raise TimeoutError(f"no answer to {type(request).__name__}")
+        except CHANNEL_ERRORS as error:
+            channel.fail(error)
+
+    async def _handle_notice(self, channel: Channel, notice: messages.Notice, blobs: Blobs) -> None:
+        match notice:
+            case messages.CatalogUpdate():
+                catalogs = (self._verify_catalog(notice.signed_catalog), self.catalog, self._stored_catalog)
+                self.catalog = max(filter(None, catalogs), key=lambda catalog: catalog.revision)
+            case messages.Charges():
+                self._meter.catch_up(notice.charges)
+                self._has_charges = True
+                usage_bytes = sum(byte_count for _, byte_count in notice.charges)
+                log_event("charges_received", aggregator=channel.aggregator, usage_bytes=usage_bytes)
+            case messages.BlobAnswer() | messages.OutcomeAnswer():
+                key = notice.digest if isinstance(notice, messages.BlobAnswer) else (notice.run, notice.round)
+                if key in self._answers:
+                    self._answers[key] = notice, blobs
+            case _ if not self._has_charges:
+                raise ProtocolViolationError(f"{type(notice).__name__} was sent before Charges")
+            case _ if (enrollment := self._enrollments.get(notice.run)) and enrollment.channel is channel:
+                enrollment.add_notice(notice, blobs)
+            case messages.Assignment():
+                await channel.send_request(messages.Decline(notice.run))
