@@ -8,19 +8,23 @@ import msgspec
 
 from fallowmere.cli._nodes import state_directory_option
 from fallowmere.cli._options import EXISTING_DIRECTORY
+from fallowmere.client.bank_run import BankRun, get_provisioned_run, require_run
 from fallowmere.client.latest_model import load_latest_model
+from fallowmere.client.own_run import decrypt_bank_model
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, NodeConfig, load_node, load_run
 from fallowmere.errors import InputError
-from fallowmere.privacy.keys import CategoryKey, find_category_key
+from fallowmere.privacy.keys import find_category_key
 from fallowmere.provisioning.provision import get_bundle_directory
-from fallowmere.serving.checkpoints import LocalBank, read_committed_model
+from fallowmere.serving.checkpoints import read_committed_model
+from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.blobs import SharedModel
 from fallowmere.transport.identity import Role
 
 _OPTIONS = (
     click.argument("directory", metavar="RUN_DIR|BUNDLE_DIR", type=EXISTING_DIRECTORY),
     click.option("--bank", "bank_name", help="The bank of a RUN_DIR."),
+    click.option("--run", "run_id", metavar="RUN_ID", help="Default: the run in run.toml."),
     click.option("--round", "round_number", type=click.IntRange(min=0), help="Default: the latest round."),
     click.option(
         "--data", "data_directory", type=EXISTING_DIRECTORY, help="The bank's tables, if they have moved."
@@ -34,6 +38,7 @@ class ModelLocation(msgspec.Struct, frozen=True):
 
     directory: Path
     bank_name: str | None
+    run_id: str | None
     round_number: int | None
     data_directory: Path | None
     state_directory: Path | None
@@ -79,13 +84,6 @@ def _load_from_run(directory: RunDirectory, location: ModelLocation) -> tuple[Sh
     )
 
 
-def _find_backup_key(node: NodeConfig, model: SharedModel) -> CategoryKey | None:
-    """Return the copy of the key of `model` that the bank keeps, if there is one."""
-    if (vocabulary := model.scaling.vocabulary) is None or vocabulary.key_fingerprint is None:
-        return None
-    return node.load_backup_keys().get(vocabulary.key_fingerprint)
-
-
 def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedModel, LocalBank | None]:
     description = f"{node.bundle_directory} is the bundle of {node.role} {node.name!r}"
     if location.bank_name not in (None, node.name):
@@ -96,10 +94,18 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
         raise InputError(f"{description}; only banks and coordinators store models")
     if node.data_directory is None:
         raise InputError(f"{description}, and names no data: pass --data")
-    model = load_latest_model(node, location.round_number)
-    model = model.decrypt_vocabulary(_find_backup_key(node, model) or node.load_category_key())
+    run = _find_bank_run(node, location.run_id)
+    model = decrypt_bank_model(node, load_latest_model(run, location.round_number))
     if location.round_number not in (None, model.header.round):
         raise InputError(
             f"a bank has only the latest round, {model.header.round}, not round {location.round_number}"
         )
-    return model, LocalBank(node.name, node.data_directory, node.state_directory)
+    return model, LocalBank.from_run(run)
+
+
+def _find_bank_run(node: NodeConfig, run_id: str | None) -> BankRun:
+    """Return the run `run_id`, whose model the bank must have approved, or by default that of the bundle."""
+    run = get_provisioned_run(node) if run_id is None else require_run(node, run_id)
+    if not run.is_provisioned:
+        run.check_approval(is_scoring_only=True)
+    return run

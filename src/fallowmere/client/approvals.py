@@ -53,9 +53,12 @@ class Approvals:
             return policy.combine(policy.create_exemption(self._bundle_spec))
         return policy
 
-    def list_objections(self, spec: RunSpec) -> list[str]:
-        """Return why the bank does not take part in the run of `spec`."""
-        return self.get_policy(spec.id, spec.name).list_objections(spec)
+    def list_objections(self, spec: RunSpec, is_scoring_only: bool = False) -> list[str]:
+        """Return why the bank refuses the run of `spec` or, with `is_scoring_only`, its finished model."""
+        policy = self.get_policy(spec.id, spec.name)
+        if is_scoring_only:
+            return policy.list_scoring_objections(spec.schema, spec.training.model)
+        return policy.list_objections(spec)
 
 
 def get_approvals_path(node: NodeConfig) -> Path:

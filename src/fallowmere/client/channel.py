@@ -50,6 +50,7 @@ class Channel:
 
     Attributes:
         error: Why the channel has ended. Every later call raises it.
+        faulty_run: The run whose notice or refused upload has caused `error`, if one has.
         unanswered_bytes: The size of the payload whose upload has begun and has no answer, or 0.
         has_receipt: Whether any upload has been accepted.
     """
@@ -59,6 +60,7 @@ class Channel:
     ) -> None:
         self.aggregator = aggregator
         self.error: Exception | None = None
+        self.faulty_run: str | None = None
         self.unanswered_bytes = 0
         self.has_receipt = False
         self._socket = socket
@@ -110,10 +112,10 @@ class Channel:
                 async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
                     await self._socket.close()
 
-    def fail(self, error: Exception) -> None:
+    def fail(self, error: Exception, faulty_run: str | None = None) -> None:
         """End the channel because of `error`, which is one of `CHANNEL_ERRORS`, unless it has ended."""
         if self.error is None:
-            self.error = error
+            self.error, self.faulty_run = error, faulty_run
             self._observe_silence()
             self._changes.notify()
 

@@ -7,26 +7,26 @@ from dataclasses import replace
 from pathlib import Path
 
 from fallowmere.checked_files import DamagedFileError, read_with_digest_file
+from fallowmere.client.bank_run import BankRun, describe_missing_run
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel, get_signed_blob
 from fallowmere.client.meter import open_export_meter
 from fallowmere.client.meter_files import get_copy_directory
 from fallowmere.client.model_origin import get_model_origin, read_model_origin
-from fallowmere.client.own_run import check_approval, find_run_conflict, read_own_progress
 from fallowmere.client.router import open_router
-from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
+from fallowmere.client.storage import MODEL_FILE_NAME
 from fallowmere.codec.container import ContainerError
 from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.bank_messages import Finished, ModelRequest, Prefetch
+from fallowmere.protocol.bank_messages import CatalogUpdate, Finished, ModelRequest, Prefetch, RunUnavailable
 from fallowmere.protocol.participant import Progress
 from fallowmere.protocol.refusals import ProtocolViolationError
+from fallowmere.runs.catalog import decode_catalog
 from fallowmere.runs.migration import describe_model_differences
 from fallowmere.training.blobs import SharedModel, read_model_blob, read_model_header
-from fallowmere.training.client import ClientTrainer
 from fallowmere.training.origin import ModelOrigin
 from fallowmere.training.views import ViewCache
-from fallowmere.transport.signatures import RoundVerifier
+from fallowmere.transport.signatures import SignatureVerifier
 
 FETCH_TIMEOUT_SECONDS = 30.0
 # For a bank that has a final model to fall back on.
@@ -35,30 +35,30 @@ RECHECK_TIMEOUT_SECONDS = 10.0
 _logger = logging.getLogger(__name__)
 
 
-def load_latest_model(node: NodeConfig, round_number: int | None = None) -> SharedModel:
-    """Download the latest model. If that fails, return the final model that the bank `node` has stored.
+def load_latest_model(run: BankRun, round_number: int | None = None) -> SharedModel:
+    """Download the latest model. If that fails, return the final one that the bank has stored for `run`.
 
     If the stored model has `round_number`, it is returned whatever run the servers and the bundle have now.
     """
-    path = node.state_directory / MODEL_FILE_NAME
+    path = run.directory / MODEL_FILE_NAME
     try:
         blob = _read_stored_model(path)
     except DamagedFileError as error:
-        return _download_damaged_model(node, error)
+        return _download_damaged_model(run, error)
     stored_round = None if blob is None else read_model_header(blob).round
     if blob and stored_round == round_number:
-        return _read_model(blob, read_model_origin(node.state_directory, blob))
-    progress = read_own_progress(node) or Progress(job="")
+        return _read_model(blob, read_model_origin(run.directory, blob))
+    progress = run.read_progress() or Progress(job="")
     if blob is None or progress.highest_round not in (0, stored_round):
-        return asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS))
-    if not progress.spec_id and (differences := describe_model_differences(blob, node.run.get_spec())):
+        return asyncio.run(_fetch_model(run, progress, FETCH_TIMEOUT_SECONDS))
+    if not progress.spec_id and (differences := describe_model_differences(blob, run.spec)):
         raise InputError(
             f"{path} is the model of another run: {differences}. To use it, pass --round {stored_round}"
         )
     # A run that had ended may have been given more rounds since.
     try:
-        asyncio.run(_check_reachable(node))
-        return asyncio.run(_fetch_model(node, progress, RECHECK_TIMEOUT_SECONDS))
+        asyncio.run(_check_reachable(run.node))
+        return asyncio.run(_fetch_model(run, progress, RECHECK_TIMEOUT_SECONDS))
     except InputError:
         raise
     except (FallowmereError, OSError) as error:
@@ -67,7 +67,7 @@ def load_latest_model(node: NodeConfig, round_number: int | None = None) -> Shar
             stored_round,
             error,
         )
-    return _read_model(blob, read_model_origin(node.state_directory, blob))
+    return _read_model(blob, read_model_origin(run.directory, blob))
 
 
 def _read_model(blob: Buffer, origin: ModelOrigin | None) -> SharedModel:
@@ -85,12 +85,12 @@ def _read_stored_model(path: Path) -> bytes | None:
     return blob
 
 
-def _download_damaged_model(node: NodeConfig, damage: DamagedFileError) -> SharedModel:
+def _download_damaged_model(run: BankRun, damage: DamagedFileError) -> SharedModel:
     """Return the servers' latest model. Only the client writes the stored one."""
     try:
-        asyncio.run(_check_reachable(node))
-        progress = read_own_progress(node) or Progress(job="")
-        model = asyncio.run(_fetch_model(node, progress, FETCH_TIMEOUT_SECONDS))
+        asyncio.run(_check_reachable(run.node))
+        progress = run.read_progress() or Progress(job="")
+        model = asyncio.run(_fetch_model(run, progress, FETCH_TIMEOUT_SECONDS))
     except (FallowmereError, OSError) as error:
         raise DamagedFileError(
             damage.path,
@@ -116,12 +116,12 @@ async def _check_reachable(node: NodeConfig) -> None:
         raise FallowmereError("no aggregator accepts a connection")
 
 
-async def _fetch_model(node: NodeConfig, progress: Progress, timeout_seconds: float) -> SharedModel:
-    check_approval(node)
-    policy = node.run.get_policy()
+async def _fetch_model(run: BankRun, progress: Progress, timeout_seconds: float) -> SharedModel:
+    run.check_approval(is_scoring_only=True)
+    node, policy = run.node, run.node.run.get_policy()
     deadline = asyncio.get_running_loop().time() + timeout_seconds
     with open_export_meter(node.state_directory, policy, get_copy_directory(node)) as meter:
-        async with open_router(node, policy.job, meter) as router:
+        async with open_router(node, meter) as router:
             while True:
                 try:
                     async with asyncio.timeout_at(deadline):
@@ -132,22 +132,30 @@ async def _fetch_model(node: NodeConfig, progress: Progress, timeout_seconds: fl
                         f"within {timeout_seconds:g} seconds"
                     ) from None
                 try:
-                    return await _request_model(node, progress, policy.job, channel)
+                    return await _request_model(run, progress, channel)
                 except CHANNEL_ERRORS as error:
                     channel.fail(error)
 
 
-async def _request_model(node: NodeConfig, progress: Progress, job: str, channel: Channel) -> SharedModel:
-    await channel.send_request(ModelRequest())
+async def _request_model(run: BankRun, progress: Progress, channel: Channel) -> SharedModel:
+    verifier = SignatureVerifier(run.node.credentials)
+    await channel.send_request(ModelRequest(run.id))
     notice, blobs = await channel.receive_notice()
+    if isinstance(notice, CatalogUpdate):
+        catalog = decode_catalog(verifier.verify_catalog(notice.signed_catalog))
+        notice, blobs = await channel.receive_notice()
+        if isinstance(notice, RunUnavailable) and catalog.runs and run.is_provisioned:
+            raise FallowmereError(describe_missing_run(run, catalog))
+    if isinstance(notice, RunUnavailable):
+        raise FallowmereError(f"run {run.id} is not available: {notice.detail!r}")
     if not isinstance(notice, Finished | Prefetch):
         raise ProtocolViolationError(f"ModelRequest was answered with {type(notice).__name__}")
-    statement = RoundVerifier(node.credentials, job).verify_proof(notice.proof)
-    if conflict := find_run_conflict(node, node.run.get_spec().id, progress, statement):
+    statement = verifier.verify_proof(notice.proof, run.id)
+    if conflict := run.find_conflict(progress, statement.run_id):
         raise InputError(conflict)
     if statement.round < progress.highest_round:
         raise FallowmereError(
-            f"the coordinators are at round {statement.round}, but bank {node.name!r} has seen "
+            f"the coordinators are at round {statement.round}, but bank {run.node.name!r} has seen "
             f"round {progress.highest_round}; they have lost rounds"
         )
     if isinstance(notice, Finished):
@@ -162,13 +170,4 @@ async def _request_model(node: NodeConfig, progress: Progress, job: str, channel
         )
     if not view.arrays:
         raise InputError(f"the latest committed round, {statement.round}, has no model yet")
-    run, directory = node.run, node.state_directory
-    trainer = ClientTrainer(
-        run.training,
-        run.schema,
-        node.name,
-        directory,
-        directory / CACHE_DIRECTORY_NAME,
-        category_key=node.load_category_key(),
-    )
-    return _read_model(trainer.export_view_model(view), get_model_origin(statement))
+    return _read_model(run.create_trainer().export_view_model(view), get_model_origin(statement))

@@ -22,10 +22,10 @@ class _StoredOrigin(msgspec.Struct, frozen=True):
     format_version: int = 1
 
 
-def get_model_origin(statement: RoundStatement) -> ModelOrigin | None:
-    """Return the origin of the round of `statement`, or None if an earlier release signed it."""
+def get_model_origin(statement: RoundStatement) -> ModelOrigin:
+    """Return the origin of the round of `statement`."""
     spec = statement.spec
-    return None if spec is None else ModelOrigin(spec.id, spec.name, spec.parent_digest, statement.time)
+    return ModelOrigin(spec.id, spec.name, spec.parent_digest, statement.time)
 
 
 def write_model_origin(state_directory: Path, statement: RoundStatement) -> None:

@@ -13,7 +13,6 @@ from fallowmere.errors import InputError
 from fallowmere.files import sync_directory, write_atomically
 from fallowmere.hashing import compute_digest
 
-MODELS_DIRECTORY_NAME = "models"
 CURRENT_LINK_NAME = "current"
 VERSIONS_DIRECTORY_NAME = "versions"
 VERSION_FILE_NAME = "version.json"
@@ -86,7 +85,10 @@ class ModelStore:
     def find_version(self, number: int, model_digest: str) -> StoredVersion | None:
         """Return the latest intact export of a version. After a restore, `number` may be of another model."""
         for version in self.list_versions():
-            if (version.record.number, version.record.model) == (number, model_digest) and version.is_intact():
+            if (version.record.number, version.record.model) == (
+                number,
+                model_digest,
+            ) and version.is_intact():
                 return version
         return None
 

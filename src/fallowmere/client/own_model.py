@@ -47,7 +47,11 @@ class _StoredHead(NamedTuple):
 
 
 def load_own_parameters(
-    model: SharedModel, state_directory: Path, data_directory: Path, fit_parameters: Callable[[], Arrays]
+    model: SharedModel,
+    state_directory: Path,
+    data_directory: Path,
+    fit_parameters: Callable[[], Arrays],
+    cache_directory: Path | None = None,
 ) -> Arrays:
     """Return what `fit_parameters` returned when this was first called for `model`.
 
@@ -64,7 +68,8 @@ def load_own_parameters(
             for name, array in parameters.items()
             if not np.array_equal(array, shared.get(name, ()))
         }
-        schema, cache_directory = model.header.schema, state_directory / CACHE_DIRECTORY_NAME
+        schema = model.header.schema
+        cache_directory = cache_directory or state_directory / CACHE_DIRECTORY_NAME
         version = identify_indexed_data(data_directory, schema, cache_directory)
         id_column = find_id_column(schema, cache_directory, cache_directory / OFFLINE_DIRECTORY_NAME)
         paths[0].parent.mkdir(parents=True, exist_ok=True)
@@ -86,6 +91,14 @@ def read_head_id_column(model: SharedModel, state_directory: Path) -> str | None
     if (head := _find_head(paths, digest)) is None:
         raise InputError(f"{paths[0]} was deleted or damaged during this command; repeat the command")
     return head.header.id_column
+
+
+def is_head_superseded(state_directory: Path, data_directory: Path, round_number: int) -> bool:
+    """Return whether a stored head of that round was fitted to the start of a table that is now complete."""
+    for path in (state_directory / HEADS_DIRECTORY_NAME).glob(f"round-{round_number}.bin"):
+        with suppress(DamagedFileError):
+            return is_superseded(data_directory, _read_head(path).header.data_version)
+    return False
 
 
 def _compute_model_digest(model: SharedModel) -> str:

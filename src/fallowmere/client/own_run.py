@@ -1,56 +1,14 @@
-"""Checks that a bank's state, its bundle and the rounds that it is sent belong to one run."""
+"""Checks that a bank has the category key of a run, and keeps copies of the keys that it has used."""
 
-from fallowmere.client.storage import read_progress
-from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, RUN_FILE_NAME, NodeConfig
+from contextlib import suppress
+from pathlib import Path
+
+from fallowmere.config import CATEGORY_KEY_FILE_NAME, NodeConfig
 from fallowmere.errors import InputError
-from fallowmere.protocol.participant import Progress
-from fallowmere.runs.migration import describe_job_differences
-from fallowmere.transport.signatures import RoundStatement, SignedSpec
-
-
-def check_approval(node: NodeConfig) -> None:
-    """Raise `InputError` if the bank `node` has an `[approval]` table that refuses its bundle's run."""
-    spec = node.run.get_spec()
-    if node.approval and (objections := node.approval.list_objections(spec)):
-        raise InputError(
-            f"[approval] in {node.bundle_directory / NODE_FILE_NAME} does not allow run {spec.id}: "
-            f"{'; '.join(objections)}"
-        )
-
-
-def read_own_progress(node: NodeConfig) -> Progress | None:
-    """Return the stored progress of the bank `node`, which must be of the run of its bundle."""
-    progress, spec = read_progress(node.state_directory), node.run.get_spec()
-    if progress is None or progress.spec_id == spec.id:
-        return progress
-    if progress.spec_id:
-        raise InputError(
-            f"{node.state_directory} belongs to another run, {progress.spec_id}, than {RUN_FILE_NAME}, "
-            f"{spec.id}. For a new run, start with an empty state directory. To export a final model that "
-            f"is stored there, pass --round {progress.highest_round}"
-        )
-    if differences := describe_job_differences(progress.job, spec):
-        raise InputError(
-            f"{node.state_directory} belongs to a run with other training settings or another schema: "
-            f"{differences}. For a new run, start with an empty state directory"
-        )
-    return progress
-
-
-def find_run_conflict(node: NodeConfig, run_id: str, progress: Progress, statement: RoundStatement) -> str:
-    """Return why the bank `node`, whose bundle is for `run_id`, must not follow `statement`, or ``""``."""
-    if statement.spec and statement.spec.id != run_id:
-        return (
-            f"the servers {'have finished' if statement.model else 'have'} another run, {statement.spec.id}, "
-            f"than {node.bundle_directory / RUN_FILE_NAME}, {run_id}: its name or training.warm_start "
-            "differs. Get the current bundle, or start the client once the servers have the bundle's run"
-        )
-    if progress.run_id not in (None, statement.run_id):
-        return (
-            f"{node.state_directory} belongs to another run than the one that the coordinators have. "
-            "To join their run, move that directory away and start the client again"
-        )
-    return ""
+from fallowmere.files import write_atomically
+from fallowmere.privacy.keys import CategoryKey, encode_category_key, get_backup_path, read_backup_keys
+from fallowmere.training.blobs import SharedModel
+from fallowmere.transport.signatures import SignedSpec
 
 
 def check_category_key(node: NodeConfig, spec: SignedSpec) -> bool:
@@ -68,3 +26,28 @@ def check_category_key(node: NodeConfig, spec: SignedSpec) -> bool:
         f"{key.fingerprint:08x}, but run {spec.id} expects {expected:08x}; all banks need the same key. "
         f"{advice}. If the banks have chosen this key, the operator must set category_key_fingerprint"
     )
+
+
+def back_up_category_key(node: NodeConfig) -> None:
+    """Keep the run and its stored model readable after another bundle has replaced the key."""
+    if (key := node.load_category_key()) is None:
+        return
+    _write_backup_key(node.state_directory, key)
+    # A warm start needs the key after the state directory was emptied. The bundle may be read-only.
+    with suppress(OSError):
+        for used_key in (key, *key.backups.values()):
+            _write_backup_key(node.bundle_directory, used_key)
+
+
+def _write_backup_key(directory: Path, key: CategoryKey) -> None:
+    path = directory / CATEGORY_KEY_FILE_NAME
+    if key.fingerprint not in read_backup_keys(path):
+        write_atomically(get_backup_path(path, key.fingerprint), encode_category_key(key))
+
+
+def decrypt_bank_model(node: NodeConfig, model: SharedModel) -> SharedModel:
+    """Return `model` under the bank's copy of that model's key if it has one, or else its present key."""
+    vocabulary = model.scaling.vocabulary
+    fingerprint = vocabulary.key_fingerprint if vocabulary else None
+    backup_key = None if fingerprint is None else node.load_backup_keys().get(fingerprint)
+    return model.decrypt_vocabulary(backup_key or node.load_category_key())

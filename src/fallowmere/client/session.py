@@ -2,20 +2,21 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from typing import NoReturn, TypeVar
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel, get_signed_blob
 from fallowmere.client.meter import Meter
-from fallowmere.client.router import Router
-from fallowmere.concurrency import Signal
+from fallowmere.client.router import Router, open_router
+from fallowmere.concurrency import Signal, open_task_group
+from fallowmere.config import NodeConfig
 from fallowmere.errors import FallowmereError
-from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
-from fallowmere.runs.catalog import Catalog
+from fallowmere.runs.catalog import Catalog, decode_catalog
+from fallowmere.transport.signatures import SignatureVerifier
 
 # An aggregator that sends no byte of a blob or a proof for this long is left.
 REQUEST_TIMEOUT_SECONDS = 120.0
@@ -70,22 +71,20 @@ class Session:
         catalog: The signed catalog with the highest revision, once an aggregator has sent one.
         conflict_count: How often another process of this bank has taken over. That one sends bytes and
             payloads which this one does not know of, so every run must catch up again.
+        usage_bytes: The bank's usage in the ledger, as of the latest `Charges`.
         changes: Announces each notice and each change of the channel.
     """
 
     def __init__(
-        self,
-        router: Router,
-        meter: Meter,
-        verify_catalog: Callable[[bytes], Catalog],
-        stored_catalog: Catalog | None = None,
+        self, router: Router, meter: Meter, verifier: SignatureVerifier, stored_catalog: Catalog | None = None
     ) -> None:
+        self.meter = meter
+        self.verifier = verifier
         self.catalog: Catalog | None = None
         self.conflict_count = 0
+        self.usage_bytes = 0
         self.changes = Signal()
         self._router = router
-        self._meter = meter
-        self._verify_catalog = verify_catalog
         self._stored_catalog = stored_catalog
         self._channel: Channel | None = None
         self._has_charges = False
@@ -108,7 +107,7 @@ class Session:
             if isinstance(channel.error, RefusalError) and channel.error.reason is Reason.CONFLICT:
                 self.conflict_count += 1
                 self._has_charges = False
-                self._meter.forget_usage()
+                self.meter.forget_usage()
             self.changes.notify()
 
     async def wait_for_channel(self) -> Channel:
@@ -126,7 +125,8 @@ class Session:
             yield enrollment
         except CHANNEL_ERRORS as error:
             # No `Decline` goes to an aggregator that has broken the protocol.
-            channel.fail(error)
+            is_fault_of_run = isinstance(error, ProtocolViolationError | RefusalError)
+            channel.fail(error, request.run if is_fault_of_run else None)
             raise
         finally:
             del self._enrollments[request.run]
@@ -189,13 +189,13 @@ class Session:
     async def _handle_notice(self, channel: Channel, notice: messages.Notice, blobs: Blobs) -> None:
         match notice:
             case messages.CatalogUpdate():
-                catalogs = (self._verify_catalog(notice.signed_catalog), self.catalog, self._stored_catalog)
+                received = decode_catalog(self.verifier.verify_catalog(notice.signed_catalog))
+                catalogs = (received, self.catalog, self._stored_catalog)
                 self.catalog = max(filter(None, catalogs), key=lambda catalog: catalog.revision)
             case messages.Charges():
-                self._meter.catch_up(notice.charges)
+                self.meter.catch_up(notice.charges)
                 self._has_charges = True
-                usage_bytes = sum(byte_count for _, byte_count in notice.charges)
-                log_event("charges_received", aggregator=channel.aggregator, usage_bytes=usage_bytes)
+                self.usage_bytes = sum(byte_count for _, byte_count in notice.charges)
             case messages.BlobAnswer() | messages.OutcomeAnswer():
                 key = notice.digest if isinstance(notice, messages.BlobAnswer) else (notice.run, notice.round)
                 if key in self._answers:
@@ -206,3 +206,15 @@ class Session:
                 enrollment.add_notice(notice, blobs)
             case messages.Assignment():
                 await channel.send_request(messages.Decline(notice.run))
+
+
+@asynccontextmanager
+async def open_session(
+    node: NodeConfig, meter: Meter, stored_catalog: Catalog | None = None
+) -> AsyncIterator[Session]:
+    """Yield a session of the bank `node` that is connecting. On exit, all its connections are closed."""
+    async with open_router(node, meter) as router, open_task_group() as group:
+        session = Session(router, meter, SignatureVerifier(node.credentials), stored_catalog)
+        task = group.create_task(session.serve())
+        yield session
+        task.cancel()

@@ -18,6 +18,8 @@ VERSION_1_DELTA_FILE_NAME = "progress-delta.bin"
 MODEL_FILE_NAME = "model.bin"
 PAYLOADS_DIRECTORY_NAME = "payloads"
 CACHE_DIRECTORY_NAME = "cache"
+RUNS_DIRECTORY_NAME = "runs"
+SCHEMAS_DIRECTORY_NAME = "schemas"
 
 _Record = TypeVar("_Record", bound=msgspec.Struct)
 

@@ -2,23 +2,26 @@
 
 import asyncio
 import logging
+import math
 import time
+from contextlib import closing
 from dataclasses import dataclass
 
 import msgspec
 
+from fallowmere.checked_files import write_with_digest_file
+from fallowmere.client.bank_run import BankRun
 from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel, get_signed_blob
 from fallowmere.client.column_check import ColumnCheck
-from fallowmere.client.meter import Meter
 from fallowmere.client.model_origin import write_model_origin
-from fallowmere.client.own_run import check_category_key, find_run_conflict
-from fallowmere.client.router import Router
-from fallowmere.client.storage import ProgressFile, retain_payload
+from fallowmere.client.own_run import check_category_key
+from fallowmere.client.session import Enrollment, Session
+from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, retain_payload
 from fallowmere.codec.container import ContainerError
 from fallowmere.codec.payload import is_abstention
-from fallowmere.config import NodeConfig
+from fallowmere.concurrency import open_task_group
 from fallowmere.data.vocabulary import Vocabulary
-from fallowmere.errors import InputError
+from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
@@ -27,13 +30,11 @@ from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol import participant
 from fallowmere.protocol.participant import Pending, Progress
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
-from fallowmere.protocol.settings import Policy
-from fallowmere.protocol.window import get_request_bound
 from fallowmere.protocol.work_share import WorkShareEstimator
 from fallowmere.stages.states import EncodingState
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import View, ViewCache, has_all_parts
-from fallowmere.transport.signatures import RoundStatement, RoundVerifier
+from fallowmere.transport.signatures import RoundStatement
 
 # A bank without a notice for this long frees its expanded tables and its idle heap.
 VIEW_RELEASE_SECONDS = 5.0
@@ -43,55 +44,75 @@ _ROUTINE_REFUSALS = frozenset({Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.ST
 _logger = logging.getLogger(__name__)
 
 
+class RunUnavailableError(FallowmereError):
+    """An aggregator says, without a signature, that the run was stopped for good or is unknown."""
+
+
 @dataclass
 class Worker:
-    """Takes part in rounds until the run is finished, and outlasts every failure of the network.
+    """Takes part in the rounds of `run` until it is finished, and outlasts every failure of the network.
 
     Attributes:
         progress: Stored with each new payload and signed round, which restored coordinators may lack.
+        max_fault_count: The run fails once it has ended this many channels in a row, which other runs share.
     """
 
-    node: NodeConfig
-    policy: Policy
+    run: BankRun
+    session: Session
     progress: Progress
-    progress_file: ProgressFile
-    meter: Meter
     trainer: ClientTrainer
     column_check: ColumnCheck
+    max_fault_count: float = math.inf
 
     def __post_init__(self) -> None:
-        self._verifier = RoundVerifier(self.node.credentials, self.policy.job)
-        self._spec_id = self.node.run.get_spec().id
+        self._policy = self.run.get_policy()
         self._views = ViewCache()
         self._view_digest: str | None = None
         self._view_channel: Channel | None = None
         self._work_shares = WorkShareEstimator()
-        self._is_caught_up = False
+        # The `Session.conflict_count` at the latest catch-up.
+        self._caught_up_at: int | None = None
         self._has_confirmed_run = False
+        self._fault_count = 0
         self._last_contribution_round = 0
         # The latest round that merged a payload of this process.
         self._merged_round = 0
         self._stored_round = self.progress.highest_round
 
-    async def run_rounds(self, router: Router) -> Buffer:
-        """Return the blob of the final model."""
-        while True:
-            channel = await router.wait_for_channel()
-            try:
-                return await self._follow_notices(channel)
-            except CHANNEL_ERRORS as error:
-                channel.fail(error)
-            if isinstance(channel.error, RefusalError) and channel.error.reason is Reason.CONFLICT:
-                # Another process of this bank sends bytes and payloads that this one does not know of.
-                self._is_caught_up = False
-                self.meter.forget_usage()
+    @property
+    def _is_caught_up(self) -> bool:
+        return self._caught_up_at == self.session.conflict_count
 
-    async def _follow_notices(self, channel: Channel) -> Buffer:
-        await channel.send_request(
-            participant.create_join(self.progress, self._views.round, self._is_caught_up, self._view_digest)
-        )
+    async def run_rounds(self) -> Buffer:
+        """Store the final model's blob and return it, or raise `RunUnavailableError`."""
+        self._progress_file = ProgressFile(self.run.directory)
+        with closing(self._progress_file):
+            async with open_task_group() as group:
+                checks = group.create_task(self.column_check.check_periodically())
+                model_blob = await self._follow_channels()
+                checks.cancel()
+        return model_blob
+
+    async def _follow_channels(self) -> Buffer:
         while True:
-            notice, blobs = await self._receive_notice(channel)
+            channel = await self.session.wait_for_channel()
+            request = participant.create_enrollment(
+                self.run.id, self.progress, self._views.round, self._is_caught_up, self._view_digest
+            )
+            try:
+                async with self.session.enroll(channel, request) as enrollment:
+                    return await self._follow_notices(enrollment)
+            except CHANNEL_ERRORS as error:
+                self._fault_count += channel.faulty_run == self.run.id
+                if self._fault_count >= self.max_fault_count:
+                    raise FallowmereError(f"{self._fault_count} connections ended with: {error}") from error
+
+    async def _follow_notices(self, enrollment: Enrollment) -> Buffer:
+        channel = enrollment.channel
+        while True:
+            notice, blobs = await self._receive_notice(enrollment)
+            if isinstance(notice, messages.RunUnavailable):
+                raise RunUnavailableError(f"run {self.run.id} is not available: {notice.detail!r}")
             if isinstance(notice, messages.CatchUp):
                 self._catch_up(channel, notice)
                 continue
@@ -104,36 +125,41 @@ class Worker:
                 case messages.Prefetch():
                     self._accept_round("view_prefetched", channel, statement, view=statement.view)
                     self._update_view(channel, statement, blobs)
-                    await channel.send_request(messages.PrefetchAck())
+                    await channel.send_request(messages.PrefetchAck(self.run.id))
                     # This expands the tables before a round waits for it.
                     self._views.get_view()
                 case messages.Assignment():
-                    await self._answer_assignment(channel, notice, statement, blobs)
+                    await self._answer_assignment(enrollment, notice, statement, blobs)
                 case messages.Finished():
                     self._accept_round("work_received", channel, statement, model=statement.model)
-                    # An export has nobody to ask for the last outcome.
-                    self.progress_file.write_progress(self.progress)
-                    model_blob = get_signed_blob(blobs, statement.model)
-                    write_model_origin(self.node.state_directory, statement)
-                    return model_blob
+                    return self._store_model(statement, get_signed_blob(blobs, statement.model))
+
+    def _store_model(self, statement: RoundStatement, model_blob: Buffer) -> Buffer:
+        # An export has nobody to ask for the last outcome.
+        self._progress_file.write_progress(self.progress)
+        write_model_origin(self.run.directory, statement)
+        self._progress_file.flush()
+        write_with_digest_file(self.run.directory / MODEL_FILE_NAME, model_blob)
+        return model_blob
+
+    def _log_event(self, event: str, **fields: object) -> None:
+        log_event(event, **{"run": self.run.id} | fields)
 
     def _verify_proof(self, proof: bytes) -> RoundStatement:
-        """Return the statement of `proof`, which must be of the bundle's run, like every earlier one."""
-        statement = self._verifier.verify_proof(proof)
-        if conflict := find_run_conflict(self.node, self._spec_id, self.progress, statement):
+        """Return the statement of `proof`, which must be of the same execution as every earlier one."""
+        statement = self.session.verifier.verify_proof(proof, self.run.id)
+        if conflict := self.run.find_conflict(self.progress, statement.run_id):
             # Once the run is confirmed, an aggregator that replays an earlier run must not end the client.
             error_type = ProtocolViolationError if self._has_confirmed_run else InputError
             raise error_type(conflict)
-        self.progress = msgspec.structs.replace(
-            self.progress, run_id=statement.run_id, spec_id=statement.spec.id if statement.spec else ""
-        )
+        self.progress = msgspec.structs.replace(self.progress, run_id=statement.run_id, spec_id=self.run.id)
         self._has_confirmed_run = True
         return statement
 
-    async def _receive_notice(self, channel: Channel) -> tuple[messages.Notice, Blobs]:
+    async def _receive_notice(self, enrollment: Enrollment) -> tuple[messages.RunNotice, Blobs]:
         release = asyncio.get_running_loop().call_later(VIEW_RELEASE_SECONDS, self._release_memory)
         try:
-            return await channel.receive_notice()
+            return await enrollment.receive_notice()
         finally:
             release.cancel()
 
@@ -143,23 +169,21 @@ class Worker:
 
     def _catch_up(self, channel: Channel, catch_up: messages.CatchUp) -> None:
         statement = None if catch_up.pending_proof is None else self._verify_proof(catch_up.pending_proof)
-        if catch_up.head_proof and self._verify_proof(catch_up.head_proof).round != catch_up.round:
+        if self._verify_proof(catch_up.head_proof).round != catch_up.round:
             raise ProtocolViolationError(f"the head_proof of CatchUp is not that of round {catch_up.round}")
         if catch_up.round < self.progress.highest_round:
             self._report_lost_rounds(catch_up.round)
         elif statement:
             self._accept_outcome(channel, statement)
-        self.progress = participant.accept_catch_up(self.progress, catch_up.round)
-        if catch_up.head_proof:
-            self._advance_progress(self.progress)
-        self.meter.catch_up(catch_up.charges)
+        self._advance_progress(participant.accept_catch_up(self.progress, catch_up.round))
         self._last_contribution_round = catch_up.last_contribution_round
-        self._is_caught_up = True
-        usage_bytes = sum(byte_count for _, byte_count in catch_up.charges)
-        log_event("caught_up", aggregator=channel.aggregator, round=catch_up.round, usage_bytes=usage_bytes)
+        self._caught_up_at, usage_bytes = self.session.conflict_count, self.session.usage_bytes
+        self._log_event(
+            "caught_up", aggregator=channel.aggregator, round=catch_up.round, usage_bytes=usage_bytes
+        )
 
     def _report_lost_rounds(self, leader_round: int) -> None:
-        log_event("leader_behind", round=leader_round, highest_round=self.progress.highest_round)
+        self._log_event("leader_behind", round=leader_round, highest_round=self.progress.highest_round)
         _logger.warning(
             "the coordinators are at round %d, but this bank has seen round %d: they were restored from an "
             "older backup, or lost rounds in a forced recovery. This bank does not go back, and gets no work "
@@ -170,13 +194,13 @@ class Worker:
 
     def _accept_outcome(self, channel: Channel, statement: RoundStatement) -> None:
         digest = self.progress.pending.digest if self.progress.pending else ""
-        is_merged = statement.includes(self.node.name, digest)
+        is_merged = statement.includes(self.run.node.name, digest)
         if is_merged and self._is_caught_up:
             self._merged_round = statement.round
         try:
             self._advance_progress(participant.accept_outcome(self.progress, statement.round, is_merged))
         finally:
-            log_event(
+            self._log_event(
                 "outcome_received",
                 aggregator=channel.aggregator,
                 round=statement.round,
@@ -193,12 +217,12 @@ class Worker:
             self._advance_progress(participant.accept_round(self.progress, statement.round, statement.state))
         finally:
             # The audit must also see a round that the bank refuses.
-            log_event(event, **committed | fields)
+            self._log_event(event, **committed | fields)
 
     def _advance_progress(self, progress: Progress) -> None:
         self.progress = progress
         if progress.highest_round > self._stored_round:
-            self.progress_file.write_progress(progress)
+            self._progress_file.write_progress(progress)
             self._stored_round = progress.highest_round
 
     def _update_view(self, channel: Channel, statement: RoundStatement, blobs: Blobs) -> None:
@@ -215,24 +239,24 @@ class Worker:
         self._view_channel = channel
 
     async def _answer_assignment(
-        self, channel: Channel, assignment: messages.Assignment, base: RoundStatement, blobs: Blobs
+        self, enrollment: Enrollment, assignment: messages.Assignment, base: RoundStatement, blobs: Blobs
     ) -> None:
+        channel = enrollment.channel
         round_number, grant, attempt = base.round + 1, assignment.grant, assignment.attempt
         fields = {"round": round_number, "base": base.state, "view": base.view}
         self._accept_round("work_received", channel, base, grant=grant, attempt=attempt, **fields)
         await evaluate_failpoint(ClientPhase.DOWNLOAD, round_number)
         self._update_view(channel, base, blobs)
-        pending = participant.get_reusable_payload(self.progress, attempt, self.policy)
+        pending = participant.get_reusable_payload(self.progress, attempt, self._policy)
         pending = pending or await self._compute_payload(channel, base, assignment)
         if pending is None:
-            return await channel.send_request(messages.Decline())
+            return await enrollment.decline_assignment()
         if not await self._wait_for_budget(channel, pending):
-            delay = self.meter.get_delay(get_request_bound(len(pending.payload)))
-            return await channel.send_request(messages.Decline(delay))
+            return await enrollment.decline_assignment(self.session.meter.get_delay(pending.request_bound))
         await evaluate_failpoint(ClientPhase.UPLOAD, round_number)
-        await self._upload_payload(channel, pending, grant)
+        await self._upload_payload(enrollment, pending, grant)
         if await evaluate_failpoint(ClientPhase.UPLOADED, round_number):
-            await self._upload_payload(channel, pending, grant)
+            await self._upload_payload(enrollment, pending, grant)
         return None
 
     async def _compute_payload(
@@ -253,18 +277,20 @@ class Worker:
         if view.arrays:
             self.column_check.scaling_arrays = view.scaling
             self._work_shares.observe_computation(seconds, work_share)
-        if is_abstention(payload) or channel.cancelled_round >= round_number:
+        if is_abstention(payload) or channel.is_cancelled(self.run.id, round_number):
             cause = "no_update" if is_abstention(payload) else "round_committed"
-            log_event("assignment_declined", round=round_number, cause=cause, seconds=seconds)
+            self._log_event("assignment_declined", round=round_number, cause=cause, seconds=seconds)
             return None
         self.progress = participant.add_pending(self.progress, base.state, attempt, payload, private_state)
         pending = self.progress.pending
         assert pending is not None
         fields = {"round": round_number, "attempt": attempt, "base": base.state, "digest": pending.digest}
-        log_event("payload_computed", size=len(payload), seconds=seconds, work_share=work_share, **fields)
-        if self.node.run.retention.payloads:
-            retain_payload(self.node.state_directory, pending)
-        self.progress_file.write_progress(self.progress)
+        self._log_event(
+            "payload_computed", size=len(payload), seconds=seconds, work_share=work_share, **fields
+        )
+        if self.run.node.run.retention.payloads:
+            retain_payload(self.run.directory, pending)
+        self._progress_file.write_progress(self.progress)
         return pending
 
     def _check_category_key(self, view: View, base: RoundStatement) -> None:
@@ -272,7 +298,7 @@ class Worker:
         stage, vocabulary = view.stage, Vocabulary.from_arrays(view.scaling)
         if not isinstance(stage, EncodingState) or (vocabulary and vocabulary.key_fingerprint is not None):
             return
-        if base.spec and check_category_key(self.node, base.spec):
+        if check_category_key(self.run.node, base.spec):
             return
         # Banks with different keys of their own would repeat the census forever.
         if view.header.round == self._merged_round and stage.tied_fingerprints:
@@ -285,26 +311,30 @@ class Worker:
 
     async def _wait_for_budget(self, channel: Channel, pending: Pending) -> bool:
         """Return True once `pending` fits the budget, or False if its round or attempt ends before that."""
-        byte_count = get_request_bound(len(pending.payload))
-        while delay := self.meter.get_delay(byte_count):
-            log_event("budget_wait", byte_count=byte_count, seconds=delay)
-            if delay > self.policy.timeout_seconds or await channel.wait_for_cancellation(
-                pending.round, delay
+        byte_count = pending.request_bound
+        while delay := self.session.meter.get_delay(byte_count):
+            self._log_event("budget_wait", byte_count=byte_count, seconds=delay)
+            if delay > self._policy.timeout_seconds or await channel.wait_for_cancellation(
+                self.run.id, pending.round, delay
             ):
-                log_event("assignment_declined", round=pending.round, cause="no_budget")
+                self._log_event("assignment_declined", round=pending.round, cause="no_budget")
                 return False
         return True
 
-    async def _upload_payload(self, channel: Channel, pending: Pending, grant: int) -> None:
-        offer = participant.create_offer(self.node.name, pending, grant)
-        await self.meter.wait_for_room(get_request_bound(offer.size))
-        fields = {"aggregator": channel.aggregator, **msgspec.structs.asdict(offer)}
-        log_event("upload_started", **fields)
+    async def _upload_payload(self, enrollment: Enrollment, pending: Pending, grant: int) -> None:
+        offer = participant.create_offer(self.run.node.name, self.run.id, pending, grant)
+        await self.session.meter.wait_for_room(pending.request_bound)
+        fields = {"aggregator": enrollment.channel.aggregator, **msgspec.structs.asdict(offer)}
+        del fields["envelope"]
+        self._log_event("upload_started", **fields)
         try:
-            receipt = await channel.upload_payload(offer, pending.payload)
+            receipt = await enrollment.upload_payload(offer, pending.payload)
         except RefusalError as error:
-            log_event("upload_answered", answer=error.reason, **fields)
+            self._log_event("upload_answered", answer=error.reason, **fields)
             if error.reason not in _ROUTINE_REFUSALS:
                 raise
         else:
-            log_event("upload_answered", answer="duplicate" if receipt.is_duplicate else "accepted", **fields)
+            self._fault_count = 0
+            self._log_event(
+                "upload_answered", answer="duplicate" if receipt.is_duplicate else "accepted", **fields
+            )

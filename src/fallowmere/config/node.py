@@ -23,6 +23,7 @@ REVOCATIONS_FILE_NAME = "revoked.json"
 CATEGORY_KEY_FILE_NAME = "category.key"
 ETCD_CA_FILE_NAME = "etcd-ca.pem"
 ETCD_CERTIFICATE_FILE_NAME = "etcd.pem"
+MODELS_DIRECTORY_NAME = "models"
 
 
 class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -36,6 +37,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     etcd_path: str | None = None
     data_directory: str | None = None
     predictions_path: str | None = None
+    models_directory: str | None = None
     category_key_path: str | None = None
     proxy: str | None = None
     approval: ApprovalPolicy | None = None
@@ -53,9 +55,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     etcd_path: Path | None = None
     data_directory: Path | None = None
     predictions_path: Path | None = None
+    models_directory: Path | None = None
     category_key_path: Path | None = None
     proxy: str | None = None
-    approval: ApprovalPolicy | None = None
 
     @cached_property
     def revocations(self) -> Revocations:
@@ -72,6 +74,18 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def credentials(self) -> Credentials:
         """The credentials for connections between nodes. All share `revocations`."""
         return get_credentials(self.bundle_directory, self.revocations)
+
+    def require_data_directory(self) -> Path:
+        """Return `data_directory`, or raise `InputError` if the bank has none."""
+        if self.data_directory is None:
+            raise InputError(
+                f"bank {self.name!r} has no data: pass --data, or set data_directory in node.toml"
+            )
+        return self.data_directory
+
+    def get_models_directory(self) -> Path:
+        """Return the directory in which a following client keeps its exports."""
+        return self.models_directory or self.state_directory / MODELS_DIRECTORY_NAME
 
     def load_category_key(self) -> CategoryKey | None:
         """Return the key at `category_key_path`, or else the bundle's, or None if the bundle has none."""
@@ -141,8 +155,8 @@ def load_node(bundle_directory: Path, **overrides: Any) -> NodeConfig:
         etcd_path=resolve_path(settings.etcd_path),
         data_directory=resolve_path(settings.data_directory),
         predictions_path=resolve_path(settings.predictions_path),
+        models_directory=resolve_path(settings.models_directory),
         category_key_path=resolve_path(settings.category_key_path),
         proxy=settings.proxy,
-        approval=settings.approval,
     )
     return msgspec.structs.replace(node, **{key: item for key, item in overrides.items() if item is not None})

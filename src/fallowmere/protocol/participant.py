@@ -7,9 +7,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.bank_messages import Join, Offer, PendingUpload
+from fallowmere.protocol.bank_messages import Enroll, Offer, PendingUpload
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.window import get_request_bound
 
 PROGRESS_FORMAT_VERSION = 3
 
@@ -20,6 +21,7 @@ class Pending(Struct, frozen=True):
     Attributes:
         payload: Empty if an earlier release computed it, in a format that is no longer accepted.
         attempt: The attempt at `round` in which it was computed.
+        envelope: The `Offer.envelope` of a masked payload.
     """
 
     round: int
@@ -28,10 +30,16 @@ class Pending(Struct, frozen=True):
     payload: bytes
     private_state: bytes
     attempt: int = 0
+    envelope: bytes = b""
+
+    @property
+    def request_bound(self) -> int:
+        """The most bytes that an upload of it sends."""
+        return get_request_bound(len(self.payload) + len(self.envelope))
 
 
 class Progress(Struct, frozen=True, kw_only=True):
-    """What a client keeps across restarts, apart from its meter.
+    """What a client keeps of one run across restarts.
 
     Attributes:
         run_id: That of the first proof that the bank has accepted, or None before that.
@@ -50,10 +58,12 @@ class Progress(Struct, frozen=True, kw_only=True):
     pending: Pending | None = None
 
 
-def create_join(progress: Progress, view_round: int, is_caught_up: bool, view: str | None = None) -> Join:
-    """Return the first message of a connection."""
+def create_enrollment(
+    run: str, progress: Progress, view_round: int, is_caught_up: bool, view: str | None = None
+) -> Enroll:
+    """Return the first message of `run` on a connection."""
     pending = PendingUpload(progress.pending.round, progress.pending.digest) if progress.pending else None
-    return Join(progress.highest_round, view_round, pending, is_caught_up, view)
+    return Enroll(run, progress.highest_round, view_round, view, pending, is_caught_up)
 
 
 def accept_outcome(progress: Progress, round_number: int, is_merged: bool) -> Progress:
@@ -87,18 +97,27 @@ def get_reusable_payload(progress: Progress, attempt: int, policy: Policy) -> Pe
 
 
 def add_pending(
-    progress: Progress, base: str, attempt: int, payload: bytes, private_state: bytes
+    progress: Progress, base: str, attempt: int, payload: bytes, private_state: bytes, envelope: bytes = b""
 ) -> Progress:
     """Keep what was computed against `base`, the state of the highest round, until its outcome is known."""
     digest = compute_digest(payload)
-    pending = Pending(progress.highest_round + 1, base, digest, payload, private_state, attempt)
+    pending = Pending(progress.highest_round + 1, base, digest, payload, private_state, attempt, envelope)
     return replace(progress, pending=pending)
 
 
-def create_offer(bank: str, pending: Pending, grant: int) -> Offer:
+def create_offer(bank: str, run: str, pending: Pending, grant: int) -> Offer:
     """Return the message with which `bank` uploads `pending` under `grant`."""
-    size = len(pending.payload)
-    return Offer(bank, pending.round, pending.base, grant, pending.digest, size, pending.attempt)
+    return Offer(
+        bank,
+        run,
+        pending.round,
+        pending.base,
+        grant,
+        pending.digest,
+        len(pending.payload),
+        pending.attempt,
+        pending.envelope,
+    )
 
 
 def _advance_round(progress: Progress, round_number: int) -> Progress:
