@@ -72,7 +72,7 @@ def _load_from_run(directory: RunDirectory, location: ModelLocation) -> tuple[Sh
     if name is not None and name not in run.banks:
         raise InputError(f"the run has no bank {name!r}; its first banks are {list(run.banks[:5])}")
     replicas = [directory.get_state_directory(Role.COORDINATOR, replica.name) for replica in run.coordinators]
-    model = read_committed_model(run, replicas, location.round_number)
+    model = read_committed_model(run, replicas, location.round_number, location.run_id)
     key_path = get_bundle_directory(directory.path, name or run.banks[0]) / CATEGORY_KEY_FILE_NAME
     model = model.decrypt_vocabulary(find_category_key(key_path))
     if name is None:
@@ -89,7 +89,8 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
     if location.bank_name not in (None, node.name):
         raise InputError(f"{description}, not of bank {location.bank_name!r}")
     if node.role is Role.COORDINATOR:
-        return read_committed_model(node.run, [node.state_directory], location.round_number), None
+        directories = [node.state_directory]
+        return read_committed_model(node.run, directories, location.round_number, location.run_id), None
     if node.role is not Role.CLIENT:
         raise InputError(f"{description}; only banks and coordinators store models")
     if node.data_directory is None:

@@ -6,7 +6,8 @@ from typing import Any
 import click
 
 from fallowmere.cli._nodes import bundle_argument, run_node, state_directory_option
-from fallowmere.cli._options import EXISTING_DIRECTORY, OUTPUT_FILE
+from fallowmere.cli._options import EXISTING_DIRECTORY, OUTPUT_DIRECTORY, OUTPUT_FILE
+from fallowmere.client.follower import follow_runs
 from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.process import run_client
 from fallowmere.config import NodeConfig
@@ -29,9 +30,25 @@ from fallowmere.transport.identity import Role
     help="Where to write the scores of the test table.  [default: in the state directory]",
 )
 @click.option("--proxy", metavar="URL", help="A proxy that tunnels HTTPS, as http://host:port.")
-def command(bundle_directory: Path, **overrides: Any) -> None:
-    """Take part in a run as one bank, until the final model is stored."""
-    run_node(Role.CLIENT, _run_and_report, bundle_directory, **overrides)
+@click.option(
+    "--follow", "is_following", is_flag=True, help="Stay, and join every run that the bank approves."
+)
+@click.option(
+    "--models",
+    "models_directory",
+    type=OUTPUT_DIRECTORY,
+    help="With --follow: where NAME/current is each model's export.  [default: STATE_DIRECTORY/models]",
+)
+def command(bundle_directory: Path, is_following: bool, **overrides: Any) -> None:
+    """Take part in the bundle's run as one bank, until the final model is stored.
+
+    With --follow, take part in every approved run, and keep the current version of each model exported.
+    """
+    if overrides["models_directory"] and not is_following:
+        raise click.UsageError("--models needs --follow; without it, use `fallowmere export` after the run")
+    if overrides["predictions_path"] and is_following:
+        raise click.UsageError("--follow writes no predictions; use `fallowmere predict` on NAME/current")
+    run_node(Role.CLIENT, follow_runs if is_following else _run_and_report, bundle_directory, **overrides)
 
 
 async def _run_and_report(node: NodeConfig) -> None:

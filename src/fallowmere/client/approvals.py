@@ -1,5 +1,7 @@
 """The policy that applies to a run at a bank: `[approval]` in `node.toml`, and `approvals.toml`."""
 
+import logging
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -7,12 +9,15 @@ import tomli_w
 from msgspec.structs import replace
 
 from fallowmere.config import NODE_FILE_NAME, NodeConfig, NodeSettings
+from fallowmere.errors import InputError
 from fallowmere.files import wait_for_lock, write_atomically
 from fallowmere.runs.approval import DEFAULT_MIN_BANK_COUNT, ApprovalPolicy, list_columns_by_role
 from fallowmere.runs.spec import RunSpec
 from fallowmere.toml_files import convert_table, read_toml
 
 APPROVALS_FILE_NAME = "approvals.toml"
+
+_logger = logging.getLogger(__name__)
 
 
 class _Exemptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,6 +64,45 @@ class Approvals:
         if is_scoring_only:
             return policy.list_scoring_objections(spec.schema, spec.training.model)
         return policy.list_objections(spec)
+
+
+class ApprovalWatcher:
+    """Follows the edits of a bank's approvals. While a file is invalid, it objects to every run.
+
+    Raises:
+        InputError: One of the files is invalid at the construction.
+    """
+
+    def __init__(self, node: NodeConfig) -> None:
+        self._node = node
+        self._signature = self._read_signature()
+        self._approvals: Approvals | None = Approvals(node)
+
+    def reload(self) -> bool:
+        """Read the files if they have changed, and return whether they have."""
+        if (signature := self._read_signature()) == self._signature:
+            return False
+        self._signature = signature
+        try:
+            self._approvals = Approvals(self._node)
+        except InputError as error:
+            self._approvals = None
+            _logger.warning("this bank takes part in no run until this is corrected: %s", error)
+        return True
+
+    def list_objections(self, spec: RunSpec, is_scoring_only: bool = False) -> list[str]:
+        """Return `Approvals.list_objections` as of the latest `reload`."""
+        if self._approvals is None:
+            return [f"the bank's {NODE_FILE_NAME} or {APPROVALS_FILE_NAME} is invalid"]
+        return self._approvals.list_objections(spec, is_scoring_only)
+
+    def _read_signature(self) -> list[object]:
+        signature: list[object] = []
+        for path in (self._node.bundle_directory / NODE_FILE_NAME, get_approvals_path(self._node)):
+            with suppress(OSError):
+                status = path.stat()
+                signature.append((path, status.st_ino, status.st_size, status.st_ctime_ns))
+        return signature
 
 
 def get_approvals_path(node: NodeConfig) -> Path:

@@ -35,12 +35,17 @@ class VersionRecord(msgspec.Struct, frozen=True, kw_only=True):
     number: int
     run: str
     model: str
+    bank: str
     files: dict[str, str] = {}
 
     @property
     def label(self) -> str:
         """The number and a digest of the files, which also tells two heads of one version apart."""
         return f"{self.number}-{compute_digest(msgspec.json.encode(self, order='deterministic'))[:8]}"
+
+    def is_version(self, other: "VersionRecord") -> bool:
+        """Return whether both are one bank's of one version. After a restore, a number may be used again."""
+        return (self.number, self.model, self.bank) == (other.number, other.model, other.bank)
 
 
 class StoredVersion(NamedTuple):
@@ -82,15 +87,10 @@ class ModelStore:
         """Return the stored versions, the one that was current most recently first."""
         return list(filter(None, map(read_version, self._list_directories())))
 
-    def find_version(self, number: int, model_digest: str) -> StoredVersion | None:
-        """Return the latest intact export of a version. After a restore, `number` may be of another model."""
-        for version in self.list_versions():
-            if (version.record.number, version.record.model) == (
-                number,
-                model_digest,
-            ) and version.is_intact():
-                return version
-        return None
+    def find_version(self, record: VersionRecord) -> StoredVersion | None:
+        """Return the latest export of the version of `record`, if that is intact."""
+        version = next((item for item in self.list_versions() if item.record.is_version(record)), None)
+        return version if version and version.is_intact() else None
 
     def create_staging_directory(self) -> Path:
         """Return an empty directory for the files that `add_version` takes."""

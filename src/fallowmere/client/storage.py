@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from fallowmere.checked_files import DamagedFileError, add_digest, read_checked
+from fallowmere.checked_files import DamagedFileError, add_digest, get_digest_path, read_checked
 from fallowmere.client.write_behind import WriteBehindFile, read_latest
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
@@ -93,3 +93,9 @@ def retain_payload(state_directory: Path, pending: Pending) -> None:
     directory = state_directory / PAYLOADS_DIRECTORY_NAME
     directory.mkdir(exist_ok=True)
     write_atomically(directory / pending.digest, pending.payload)
+
+
+def delete_model_blob(run_directory: Path) -> None:
+    """Delete a run's final model, which the servers keep for good."""
+    for path in (run_directory / MODEL_FILE_NAME, get_digest_path(run_directory / MODEL_FILE_NAME)):
+        path.unlink(missing_ok=True)

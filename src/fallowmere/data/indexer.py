@@ -12,10 +12,11 @@ from typing import Self, TypeVar
 
 import msgspec
 
+from fallowmere.data import watcher
 from fallowmere.data.cache import is_intact
 from fallowmere.data.index import BankIndex, CacheEntry, find_latest_index, list_entries
 from fallowmere.data.index_loader import IndexLoader
-from fallowmere.data.interruption import interrupt_on
+from fallowmere.data.interruption import check_interruption, interrupt_on
 from fallowmere.data.schema import Schema
 from fallowmere.data.snapshot import TableChangedError
 from fallowmere.errors import FallowmereError, InputError
@@ -25,6 +26,7 @@ from fallowmere.events import log_event
 RETRY_SECONDS, MAX_RETRY_SECONDS = 60.0, 3600.0
 # Listing a table of thousands of files takes at most this share of the time.
 _MAX_LISTING_SHARE = 0.01
+_POLL_SECONDS = 0.2
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -53,6 +55,10 @@ class BankIndexer:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Interrupt every thread that reads a table, and end the background build."""
         self.closed.set()
         with self._lock:
             self._stop_build()
@@ -82,6 +88,29 @@ class BankIndexer:
                 time.monotonic() + (time.thread_time() - started_at) / _MAX_LISTING_SHARE
             )
             return self._update_index(index, entries)
+
+    def get_newest_index(self) -> BankIndex:
+        """Return an index of the present tables, for a run that begins. It may be provisional.
+
+        `get_index` serves earlier rows during a background build. This does so only for tables that are
+        invalid, or still being written after a short wait, during which other threads get their index.
+        """
+        deadline = time.monotonic() + watcher.QUIET_SECONDS + 2 * _POLL_SECONDS
+        with interrupt_on(self.closed):
+            while not self._adopt_complete_tables() and time.monotonic() < deadline:
+                check_interruption(_POLL_SECONDS)
+        return self.get_index()
+
+    def _adopt_complete_tables(self) -> bool:
+        """Index the tables if they have changed, and return False if they are being written."""
+        with self._lock:
+            try:
+                entries = self._loader.poll_entries()
+            except InputError:
+                return True
+            if entries and [entry.snapshot.signature for entry in entries] != self._indexed_signatures:
+                self._open_first_index()
+            return bool(entries) or self._index is None
 
     def use_complete_index(self, use: Callable[[BankIndex], _Result]) -> _Result:
         """Return `use` of the complete index, as `IndexLoader.use_complete_index` does in this thread.

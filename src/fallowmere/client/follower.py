@@ -1,0 +1,244 @@
+"""A client that stays: it joins each approved run of the catalog, and installs each current version."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine, Hashable
+from functools import partial
+from typing import Any, NoReturn
+
+from fallowmere.client.approvals import ApprovalWatcher
+from fallowmere.client.bank_run import BankRun, find_run, get_provisioned_run, store_run
+from fallowmere.client.column_check import ColumnCheck
+from fallowmere.client.follower_state import FollowerStateFile
+from fallowmere.client.indexers import IndexerPool
+from fallowmere.client.model_store import VERSION_FILE_NAME, ModelStore
+from fallowmere.client.own_run import back_up_category_key
+from fallowmere.client.process import open_bank_state
+from fallowmere.client.retention import delete_unused_files
+from fallowmere.client.session import Session, open_session
+from fallowmere.client.versions import VersionInstaller
+from fallowmere.client.worker import RunUnavailableError, Worker
+from fallowmere.concurrency import open_task_group, wait_for_event
+from fallowmere.config import NodeConfig
+from fallowmere.data.output_paths import check_outside_tables
+from fallowmere.errors import FallowmereError
+from fallowmere.events import log_event
+from fallowmere.files import lock_directory
+from fallowmere.memory import trim_heap, tune_client_memory
+from fallowmere.protocol.bank_messages import MAX_DETAIL_LENGTH, RefusalCause, RefuseRun
+from fallowmere.runs.catalog import Catalog, CatalogRun, CatalogVersion
+from fallowmere.runs.status import RunStatus
+from fallowmere.training.warmup import load_codec_kernels
+from fallowmere.transport.backoff import Backoff
+
+APPROVAL_POLL_SECONDS = 0.5
+MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 2.0, 120.0
+MAX_FAULT_COUNT = 3
+# The catalog follows a run's last notice within this time, unless the run goes on.
+CATALOG_DELAY_SECONDS = 10.0
+
+# A custom model may raise anything.
+_RUN_ERRORS = (Exception, SystemExit)
+_Job = Callable[[], Coroutine[Any, Any, object]]
+
+_logger = logging.getLogger(__name__)
+
+
+async def follow_runs(node: NodeConfig) -> None:
+    """Run until the task is cancelled, or the bank's certificate is revoked."""
+    models_directory = node.get_models_directory()
+    check_outside_tables(models_directory / VERSION_FILE_NAME, node.require_data_directory())
+    approvals = ApprovalWatcher(node)
+    with open_bank_state(node) as meter, lock_directory(models_directory / ".lock"):
+        state_file = FollowerStateFile(node)
+        tune_client_memory()
+        async with open_session(node, meter, state_file.state.catalog) as session:
+            await Follower(node, session, approvals, state_file).reconcile_tasks()
+
+
+class Follower:
+    """Derives a set of jobs from the catalog and the approvals, and keeps one task for each."""
+
+    def __init__(
+        self, node: NodeConfig, session: Session, approvals: ApprovalWatcher, state_file: FollowerStateFile
+    ) -> None:
+        self._node = node
+        self._session = session
+        self._approvals = approvals
+        self._state_file = state_file
+        self._indexers = IndexerPool()
+        self._export_lock = asyncio.Lock()
+        self._runs: dict[tuple[str, str], BankRun] = {}
+        self._tasks: dict[Hashable, asyncio.Task[object]] = {}
+        self._obsolete_tasks: list[asyncio.Task[object]] = []
+        self._is_outdated = True
+
+    async def reconcile_tasks(self) -> NoReturn:
+        """Start and cancel tasks after every change."""
+        catalog = None
+        async with open_task_group() as group:
+            while True:
+                next_change = self._session.changes.next_change
+                if self._approvals.reload() or self._is_outdated or catalog is not self._session.catalog:
+                    catalog, self._is_outdated = self._session.catalog, False
+                    await self._update_tasks(group, catalog)
+                await wait_for_event(next_change, APPROVAL_POLL_SECONDS)
+
+    async def _update_tasks(self, group: asyncio.TaskGroup, catalog: Catalog | None) -> None:
+        jobs = self._list_jobs(catalog) if catalog else self._list_first_jobs()
+        for key in [key for key, task in self._tasks.items() if task.done() or key not in jobs]:
+            self._tasks[key].cancel()
+            self._obsolete_tasks.append(self._tasks.pop(key))
+        self._obsolete_tasks = [task for task in self._obsolete_tasks if not task.done()]
+        for key, job in jobs.items():
+            if key not in self._tasks:
+                self._tasks[key] = group.create_task(self._run_job(job, [*self._obsolete_tasks]))
+        if catalog and catalog is not self._state_file.state.catalog:
+            self._state_file.set_catalog(catalog)
+            await asyncio.to_thread(delete_unused_files, self._node, catalog, [*self._runs.values()])
+
+    async def _run_job(self, job: _Job, predecessors: list[asyncio.Task[object]]) -> None:
+        if predecessors:
+            await asyncio.wait(predecessors)
+        await job()
+        self._is_outdated = True
+        self._session.changes.notify()
+
+    def _list_first_jobs(self) -> dict[Hashable, _Job]:
+        """Index the tables for the bundle's run while a new bank waits for its first connection."""
+        run = get_provisioned_run(self._node)
+        is_useful = self._state_file.state.catalog is None and not self._approvals.list_objections(run.spec)
+        return {run.cache_directory: partial(self._indexers.keep_index_current, run)} if is_useful else {}
+
+    def _list_jobs(self, catalog: Catalog) -> dict[Hashable, _Job]:
+        jobs: dict[Hashable, _Job] = {}
+        runs = {}
+
+        def find_loaded_run(run_id: str, digest: str) -> BankRun | None:
+            if run := self._runs.get((run_id, digest)):
+                runs[run_id, digest] = run
+            else:
+                jobs["load", run_id, digest] = partial(self._load_run, run_id, digest)
+            return run
+
+        latest_run = None
+        for entry in catalog.runs:
+            if not (run := find_loaded_run(entry.id, entry.spec_digest)):
+                continue
+            if objections := self._approvals.list_objections(run.spec):
+                if not entry.status.has_ended:
+                    jobs["refuse", run.id, *objections] = partial(self._await_approval, run, objections)
+                continue
+            latest_run = run
+            if not entry.status.has_ended or self._is_finishing(entry):
+                jobs["work", run.id] = partial(self._follow_run, run)
+        if latest_run:
+            jobs[latest_run.cache_directory] = partial(self._indexers.keep_index_current, latest_run)
+        for model in catalog.models:
+            version = model.current_version
+            run = find_loaded_run(version.run, version.spec_digest)
+            if run and not self._approvals.list_objections(run.spec, is_scoring_only=True):
+                jobs["install", version] = partial(self._follow_version, run, version)
+        self._runs = runs
+        return jobs
+
+    def _is_finishing(self, entry: CatalogRun) -> bool:
+        """Return whether the run's worker has yet to receive its last outcome and the model."""
+        task = self._tasks.get(("work", entry.id))
+        return entry.status is RunStatus.FINISHED and task is not None and not task.done()
+
+    def _has_ended(self, run_id: str) -> bool:
+        entry = self._session.catalog and self._session.catalog.find_run(run_id)
+        return not entry or entry.status.has_ended
+
+    async def _load_run(self, run_id: str, digest: str) -> None:
+        backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
+        while True:
+            try:
+                run = find_run(self._node, run_id, digest)
+                run = run or store_run(self._node, run_id, await self._session.fetch_blob(digest))
+                break
+            except (FallowmereError, OSError) as error:
+                self._state_file.set_run_failure(run_id, error)
+                await self._refuse_failed_run(run_id, "it cannot load the spec", backoff.draw_delay())
+        self._state_file.set_run_failure(run_id, None)
+        self._runs[run_id, digest] = run
+
+    async def _await_approval(self, run: BankRun, objections: list[str]) -> NoReturn:
+        detail = "; ".join(objections)
+        log_event("run_awaiting_approval", run=run.id, name=run.spec.name, objections=objections)
+        _logger.warning(
+            "run %s waits for this bank's approval: %s. To allow that: fallowmere approve %s %s",
+            *(run.id, ascii(detail)[1:-1], self._node.bundle_directory, run.id),
+        )
+        await self._session.refuse_run(_create_refusal(run.id, "awaiting_approval", detail))
+
+    async def _refuse_failed_run(self, run_id: str, detail: str, seconds: float) -> None:
+        """Tell the leader `detail`, which names nothing of the bank's data, and wait before a retry."""
+        if self._has_ended(run_id):
+            await asyncio.sleep(seconds)
+            return
+        async with open_task_group() as group:
+            task = group.create_task(self._session.refuse_run(_create_refusal(run_id, "failed", detail)))
+            await self._session.changes.wait_until(partial(self._has_ended, run_id), seconds)
+            task.cancel()
+
+    async def _follow_run(self, run: BankRun) -> None:
+        backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
+        while not self._has_ended(run.id):
+            steps: list[str] = []
+            try:
+                await self._take_part(run, steps.append)
+                delay = CATALOG_DELAY_SECONDS
+            except RunUnavailableError:
+                delay = min(backoff.draw_delay(), CATALOG_DELAY_SECONDS)
+            except _RUN_ERRORS as error:
+                self._state_file.set_run_failure(run.id, error)
+                detail, delay = (
+                    f"{type(error).__name__} while it {steps[-1]}; the bank's log has the cause",
+                    0.0,
+                )
+                if not self._has_ended(run.id):
+                    await self._refuse_failed_run(run.id, detail, backoff.draw_delay())
+            trim_heap()
+            await self._session.changes.wait_until(partial(self._has_ended, run.id), delay)
+
+    async def _take_part(self, run: BankRun, begin_step: Callable[[str], None]) -> None:
+        begin_step("read its stored state")
+        back_up_category_key(self._node)
+        progress = run.load_progress()
+        async with self._indexers.use_indexer(run) as indexer:
+            begin_step("loaded the model")
+            trainer = await asyncio.to_thread(run.create_trainer, indexer.get_index)
+            await asyncio.to_thread(load_codec_kernels, run.spec.training)
+            begin_step("indexed its tables")
+            await asyncio.to_thread(indexer.get_newest_index)
+            begin_step("took part in a round")
+            self._state_file.set_run_failure(run.id, None)
+            log_event("run_joined", run=run.id, name=run.spec.name)
+            column_check = ColumnCheck(indexer.get_index, self._node.load_category_key())
+            worker = Worker(run, self._session, progress, trainer, column_check, MAX_FAULT_COUNT)
+            await worker.run_rounds()
+        log_event("run_finished", run=run.id, round=worker.progress.highest_round)
+
+    async def _follow_version(self, run: BankRun, version: CatalogVersion) -> NoReturn:
+        name, backoff = run.spec.name, Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
+        store = ModelStore(self._node.get_models_directory(), name)
+        installer = VersionInstaller(run, version, self._session, store, self._export_lock)
+        while True:
+            try:
+                if not await installer.restore_version():
+                    if self._has_ended(run.id):
+                        if worker_task := self._tasks.get(("work", run.id)):
+                            await asyncio.wait([worker_task])
+                        await installer.resolve_pending_upload()
+                    await installer.export_version()
+                self._state_file.set_export_failure(name, None)
+                await installer.watch_export()
+            except (FallowmereError, OSError) as error:
+                self._state_file.set_export_failure(name, error)
+                await backoff.wait()
+
+
+def _create_refusal(run_id: str, cause: RefusalCause, detail: str) -> RefuseRun:
+    return RefuseRun(run_id, cause, detail[:MAX_DETAIL_LENGTH])

@@ -1,0 +1,187 @@
+"""Makes a model's `current` export that of the version which the catalog names."""
+
+import asyncio
+import os
+import sys
+from contextlib import closing, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fallowmere.checked_files import DamagedFileError, read_with_digest_file
+from fallowmere.client.bank_run import BankRun
+from fallowmere.client.model_store import ModelStore, StoredVersion, VersionRecord
+from fallowmere.client.own_model import is_head_superseded
+from fallowmere.client.session import Session
+from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, delete_model_blob
+from fallowmere.data.index import INDEXED_TABLES
+from fallowmere.data.watcher import take_bank_snapshot
+from fallowmere.errors import FallowmereError, InputError
+from fallowmere.events import log_event
+from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.protocol import participant
+from fallowmere.replication import exec_child
+from fallowmere.runs.catalog import CatalogVersion
+from fallowmere.training.origin import ModelOrigin
+
+EXPORT_MODULE = "fallowmere.serving.version_export"
+EXPORT_NICENESS = 10
+TABLE_POLL_SECONDS = 2.0
+_MAX_ERROR_LENGTH = 4000
+
+
+class ExportRequest(msgspec.Struct, frozen=True, kw_only=True):
+    """The argument of `EXPORT_MODULE`, which reads the model's blob from its standard input."""
+
+    bundle_directory: str
+    state_directory: str
+    data_directory: str
+    output_directory: str
+    origin: ModelOrigin
+
+
+@dataclass
+class VersionInstaller:
+    """Installs `version`, a model of `run` that the bank has approved.
+
+    Attributes:
+        export_lock: Limits the memory of the exports of all models to that of one.
+    """
+
+    run: BankRun
+    version: CatalogVersion
+    session: Session
+    store: ModelStore
+    export_lock: asyncio.Lock
+
+    async def restore_version(self) -> bool:
+        """Switch to an earlier export of the version, and return False if there is no intact one."""
+        if stored := await asyncio.to_thread(self.store.find_version, self._create_record()):
+            self._switch_current(stored)
+        return stored is not None
+
+    async def resolve_pending_upload(self) -> None:
+        """Store whether the run merged the bank's last upload. No worker of the run may exist."""
+        progress = self.run.read_progress()
+        if progress is None or progress.pending is None or progress.pending.round > self.version.round:
+            return
+        pending = progress.pending
+        if (proof := await self.session.fetch_proof(self.run.id, pending.round)) is None:
+            raise FallowmereError(f"the leader has no round {pending.round} of run {self.run.id}")
+        statement = self.session.verifier.verify_proof(proof, self.run.id)
+        if conflict := self.run.find_conflict(progress, statement.run_id):
+            raise InputError(conflict)
+        if self.run.read_progress() != progress:
+            raise FallowmereError(f"run {self.run.id} has resumed")
+        is_merged = statement.includes(self.run.node.name, pending.digest)
+        with closing(ProgressFile(self.run.directory)) as file:
+            file.write_progress(participant.accept_outcome(progress, statement.round, is_merged))
+        fields = {"round": pending.round, "digest": pending.digest, "is_merged": is_merged}
+        aggregator = (await self.session.wait_for_channel()).aggregator
+        log_event("outcome_received", run=self.run.id, aggregator=aggregator, is_recovered=True, **fields)
+
+    async def export_version(self) -> None:
+        """Fit the bank's head in a process of low priority, and switch to the export."""
+        run, version = self.run, self.version
+        if (progress := run.read_progress()) and (conflict := run.find_conflict(progress, version.stream)):
+            raise InputError(conflict)
+        model_blob = await self._load_model_blob()
+        async with self.export_lock:
+            request = ExportRequest(
+                bundle_directory=str(run.node.bundle_directory),
+                state_directory=str(run.node.state_directory),
+                data_directory=str(run.node.require_data_directory()),
+                output_directory=str(self.store.create_staging_directory()),
+                origin=ModelOrigin(run.id, run.spec.name, run.spec.parent_digest, version.time),
+            )
+            await _run_export(request, model_blob)
+            addition = asyncio.create_task(asyncio.to_thread(self.store.add_version, self._create_record()))
+            try:
+                stored = await asyncio.shield(addition)
+            finally:
+                # The next export empties the staging directory.
+                await asyncio.wait([addition])
+            self._switch_current(stored)
+        if not run.is_provisioned:
+            delete_model_blob(run.directory)
+
+    async def watch_export(self) -> None:
+        """Return if `current` is lost. Export again if the head turns out to be of the start of a table.
+
+        A version that a rollback has restored keeps its head.
+        """
+        data_directory = self.run.node.require_data_directory()
+        is_latest = all(stored.record.number <= self.version.number for stored in self.store.list_versions())
+        signatures: list[str] = []
+        unchanged_count = 0
+        while (current := self.store.read_current()) and current.record.is_version(self._create_record()):
+            await asyncio.sleep(TABLE_POLL_SECONDS)
+            if not is_latest:
+                continue
+            earlier, signatures = signatures, await asyncio.to_thread(_list_signatures, data_directory)
+            unchanged_count = unchanged_count + 1 if signatures == earlier else 0
+            # A check may hash a table, so the checks of one version of the tables become ever rarer.
+            if unchanged_count.bit_count() == 1 and await asyncio.to_thread(
+                is_head_superseded, self.run.directory, data_directory, self.version.round
+            ):
+                await self.export_version()
+
+    def _create_record(self) -> VersionRecord:
+        run, version = self.run, self.version
+        return VersionRecord(
+            name=run.spec.name,
+            number=version.number,
+            run=run.id,
+            model=version.model_digest,
+            bank=run.node.name,
+        )
+
+    async def _load_model_blob(self) -> Buffer:
+        with suppress(FileNotFoundError, DamagedFileError):
+            blob = await asyncio.to_thread(read_with_digest_file, self.run.directory / MODEL_FILE_NAME)
+            if compute_digest(blob) == self.version.model_digest:
+                return blob
+        return await self.session.fetch_blob(self.version.model_digest)
+
+    def _switch_current(self, stored: StoredVersion) -> None:
+        if self.store.read_current() != stored:
+            self.store.switch_current(stored)
+            record = stored.record
+            log_event(
+                "version_installed",
+                run=record.run,
+                name=record.name,
+                number=record.number,
+                label=record.label,
+            )
+
+
+def _list_signatures(data_directory: Path) -> list[str]:
+    try:
+        return [take_bank_snapshot(data_directory, name).signature for name in INDEXED_TABLES]
+    except InputError:
+        return []
+
+
+async def _run_export(request: ExportRequest, model_blob: Buffer) -> None:
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-I", exec_child.__file__, str(os.getpid())),
+        *(sys.executable, "-P", "-m", EXPORT_MODULE, msgspec.json.encode(request)),
+        stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE,
+        # A custom model is imported from where the client found it.
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+    )
+    try:
+        with suppress(ProcessLookupError):
+            niceness = os.getpriority(os.PRIO_PROCESS, 0) + EXPORT_NICENESS
+            os.setpriority(os.PRIO_PROCESS, process.pid, niceness)
+        output, _ = await process.communicate(bytes(model_blob))
+    finally:
+        with suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+    if process.returncode:
+        message = output.decode(errors="replace")[-_MAX_ERROR_LENGTH:].strip()
+        raise FallowmereError(message or f"the export process ended with exit code {process.returncode}")
