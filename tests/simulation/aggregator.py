@@ -1,4 +1,4 @@
-"""One run of an aggregator: the real state, link and bank sessions around a sum of integers."""
+"""One aggregator process: the real state, link and bank sessions around a sum of integers."""
 
 import asyncio
 from contextlib import suppress
@@ -12,15 +12,21 @@ from fallowmere.protocol.aggregator import AggregatorCore, Duplicate
 from fallowmere.protocol.bank_messages import (
     Continue,
     Decline,
+    Enroll,
     Heartbeat,
     Offer,
     PrefetchAck,
     Receipt,
     Refused,
+    RefuseRun,
 )
-from fallowmere.protocol.bank_session import BankSession, SendAssignment
+from fallowmere.protocol.bank_session import BankSession
+from fallowmere.protocol.messages import Evidence
 from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.session_actions import SendAssignment
+from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.protocol.tree import check_partial_sum, compute_contributions_digest, list_contributions
+from fallowmere.runs.catalog import decode_catalog
 from fallowmere.transport.sums import SumUnavailableError
 from tests.simulation.clocks import get_process_time
 from tests.simulation.history import Acceptance, Upload, decode_value, get_serial
@@ -74,13 +80,18 @@ class Aggregator(AggregatorState):
     """It reports to every coordinator that leads, so that it hears deposed leaders too."""
 
     def __init__(self, world, name):
-        super().__init__(world.scenario.policy, SimpleNamespace(publish=self._publish_head), None)
-        self.core = _Core(world.scenario.policy, f"{name}/{world.rng.getrandbits(64):x}")
+        policy = world.scenario.policy
+        budget = BudgetSettings(limit_bytes=policy.budget_bytes, window_seconds=policy.window_seconds)
+        super().__init__(
+            budget, SimpleNamespace(publish=self._publish_head, discard_run=lambda _: None), None
+        )
+        self.core = _Core(budget, f"{name}/{world.rng.getrandbits(64):x}")
         self.directive_listeners.append(self._advance_sessions)
         self._world = world
         self._name = name
         self._values = {}
         self._sessions = {}
+        self._revision = 0
 
     async def serve(self):
         self._world.network.listen("banks", self._serve_bank)
@@ -91,10 +102,16 @@ class Aggregator(AggregatorState):
             for coordinator in self._world.coordinator_names:
                 group.create_task(self._follow_coordinator(coordinator))
 
-    def _publish_head(self, head, blobs):
-        self._world.published_records[head.round] = head
+    def receive_directive(self, coordinator, directive):
+        # The simulation signs nothing.
+        if directive.catalog and self.core.is_latest(directive):
+            self.receive_catalog(directive.catalog, decode_catalog(directive.catalog))
+        super().receive_directive(coordinator, directive)
 
-    def _create_accumulator(self, head):
+    def _publish_head(self, run, head, blobs):
+        self._world.published_records[run, head.round] = head
+
+    def _create_accumulator(self, run, head, directive):
         return _Accumulator(self._values, self._world.scenario.sum_bytes)
 
     async def _follow_coordinator(self, coordinator):
@@ -143,19 +160,10 @@ class Aggregator(AggregatorState):
         session = BankSession(self.core, bank, join)
         self._sessions[bank] = session, socket
         try:
-            async with open_task_group() as group:
-                group.create_task(self._catch_up(bank, session, socket))
-                await self._receive_requests(bank, session, socket)
+            await self._receive_requests(bank, session, socket)
         finally:
             if self._sessions.get(bank) == (session, socket):
                 self._close_session(bank)
-
-    async def _catch_up(self, bank, session, socket):
-        while not session.is_caught_up:
-            with suppress(RefusalError):
-                state = await self.fetch_bank_state(bank, session.can_catch_up)
-                socket.send_message(session.accept_bank_state(state))
-                self._advance_session(session, socket)
 
     async def _receive_requests(self, bank, session, socket):
         while True:
@@ -168,7 +176,11 @@ class Aggregator(AggregatorState):
                 case Decline():
                     session.receive_answer(request, get_process_time())
                 case PrefetchAck():
-                    session.confirm_prefetch()
+                    session.confirm_prefetch(request.run)
+                case Enroll():
+                    session.enroll(request)
+                case RefuseRun():
+                    session.refuse_run(request)
 
     def _close_session(self, bank):
         if bank in self._sessions:
@@ -178,8 +190,11 @@ class Aggregator(AggregatorState):
             self.changes.notify()
 
     def _advance_sessions(self):
-        for session, socket in self._sessions.values():
-            self._advance_session(session, socket)
+        is_for_all, self._revision = self._revision != self.core.revision, self.core.revision
+        selected_banks = self.core.list_selected_banks()
+        for bank, (session, socket) in self._sessions.items():
+            if is_for_all or bank in selected_banks or session.is_waiting:
+                self._advance_session(session, socket)
 
     def _advance_session(self, session, socket):
         for action in session.advance(get_process_time()):
@@ -218,6 +233,7 @@ class Aggregator(AggregatorState):
         )
         if byte_count < offer.size:
             raise RefusalError(Reason.TRUNCATED, "the payload ended early")
-        self.core.accept_upload(admission, now)
+        evidence = Evidence(offer.bank, offer.digest, offer.envelope, b"") if offer.envelope else None
+        self.core.accept_upload(admission, now, evidence)
         self._values[offer.digest] = decode_value(payload)
         history.acceptances.append(Acceptance(get_loop_time(), self._name, offer.digest))
