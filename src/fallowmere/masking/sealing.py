@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from fallowmere.codec.layout import PayloadError
 from fallowmere.masking.envelopes import Envelope
+from fallowmere.masking.keys import AnnouncedKey
 from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.masking.seals import (
     Release,
@@ -21,6 +22,7 @@ from fallowmere.masking.seals import (
     Seal,
     find_cohort_violation,
 )
+from fallowmere.protocol.records import Contribution
 
 
 class Phase(enum.Enum):
@@ -44,6 +46,9 @@ class SealProposed(Struct, frozen=True):
 
     envelopes: tuple[Envelope, ...]
     total: MaskedSum
+    bank_keys: tuple[AnnouncedKey, ...] = ()
+    attempt: int = 0
+    contributions: tuple[Contribution, ...] = ()
 
 
 class SealAcknowledged(Struct, frozen=True):
@@ -124,6 +129,8 @@ class Sealer:
             return self._skip_round("the round began before a restore or an override")
         if event.stored_seal is not None:
             return self._write_seal(event.stored_seal)
+        if self._quorum < self._secret.quorum:
+            return self._skip_round(f"the round began with a quorum of {self._secret.quorum}")
         self.phase = Phase.COLLECTING
         return None
 
@@ -131,7 +138,14 @@ class Sealer:
         if violation := find_cohort_violation(event.envelopes, self._quorum):
             raise ValueError(violation)
         event.total.check_counts(len(event.envelopes))
-        return Seal(self._secret.context.digest, event.envelopes, event.total.to_bytes())
+        return Seal(
+            self._secret.context.digest,
+            event.envelopes,
+            event.total.to_bytes(),
+            event.bank_keys,
+            event.attempt,
+            event.contributions,
+        )
 
     def _write_seal(self, seal: Seal) -> WriteSeal:
         self.phase, self._seal = Phase.WRITING, seal

@@ -6,7 +6,9 @@ from functools import cached_property
 import msgspec
 
 from fallowmere.masking.envelopes import Envelope, RoundContext
+from fallowmere.masking.keys import AnnouncedKey
 from fallowmere.masking.streams import hash_fields
+from fallowmere.protocol.records import Contribution
 
 
 class RoundSecret(msgspec.Struct, frozen=True):
@@ -15,11 +17,13 @@ class RoundSecret(msgspec.Struct, frozen=True):
     Attributes:
         history_id: Changes with each restore or override. Either may have lost a seal whose masks are
             released, so a round that began under another id is skipped.
+        quorum: No replica releases the masks of fewer banks.
     """
 
     context: RoundContext
     challenge: bytes
     history_id: str
+    quorum: int = 1
 
 
 class Seal(msgspec.Struct, frozen=True, dict=True):
@@ -27,11 +31,16 @@ class Seal(msgspec.Struct, frozen=True, dict=True):
 
     Attributes:
         masked_total: The `MaskedSum.to_bytes` of the payloads of `envelopes`.
+        bank_keys: The key that has signed each of `envelopes`.
+        attempt, contributions: The values for the round's commit record.
     """
 
     context_digest: bytes
     envelopes: tuple[Envelope, ...]
     masked_total: bytes
+    bank_keys: tuple[AnnouncedKey, ...] = ()
+    attempt: int = 0
+    contributions: tuple[Contribution, ...] = ()
 
     @cached_property
     def digest(self) -> bytes:
@@ -47,14 +56,14 @@ class ReleaseRequest(msgspec.Struct, frozen=True):
     acknowledgers: frozenset[int]
 
 
-class Release(msgspec.Struct, frozen=True):
+class Release(msgspec.Struct, frozen=True, tag=True):
     """A replica's sum of the sealed masks, for each of its seeds that the leader needs."""
 
     seal_digest: bytes
     mask_sums: dict[int, bytes]
 
 
-class ReleaseRefusal(msgspec.Struct, frozen=True):
+class ReleaseRefusal(msgspec.Struct, frozen=True, tag=True):
     """A replica will never release the masks of this seal."""
 
     seal_digest: bytes

@@ -12,6 +12,8 @@ from fallowmere.hashing import compute_digest
 
 COMMIT_FORMAT_VERSION = 5
 MAX_PERMANENT_SNAPSHOT_BYTES = 4 << 20
+# With five key holders and a certificate for RSA-4096, an envelope has about 4 kB.
+MAX_ENVELOPE_BYTES = 6144
 
 
 class Contribution(Struct, frozen=True, order=True, array_like=True):
@@ -34,32 +36,6 @@ class RunIdentity(Struct, frozen=True):
     run_id: str = ""
     spec_id: str = ""
     spec: str = ""
-
-
-class AnnouncedKey(Struct, frozen=True, array_like=True):
-    """A node's raw public masking key, with its DER `certificate` and a `signature` by that certificate.
-
-    All but `name` are empty for a coordinator that has never announced a key.
-    """
-
-    name: str
-    public_key: bytes = b""
-    certificate: bytes = b""
-    signature: bytes = b""
-
-
-class RoundMasking(Struct, frozen=True, array_like=True):
-    """The public parameters of a masked round. `masking.keys.create_context` decodes them.
-
-    Attributes:
-        layout: The `MaskedLayout`, as MessagePack.
-        challenge_digest: The commitment to the secret of the checks, which only servers get.
-        holders: The key of each coordinator, ordered by name.
-    """
-
-    layout: bytes
-    challenge_digest: bytes
-    holders: tuple[AnnouncedKey, ...]
 
 
 class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -88,7 +64,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         view_parts: The blobs that complete `view` for a client that lacks the previous view.
         model: The digest of the exact model, stored when this round ends the run.
         layout: The format of the next round's uploads.
-        masking: How the next round's uploads are masked, or None if they are plain.
+        masking: The encoded `masking.keys.RoundMasking` of the next round; empty unless `layout` is masked.
         seal: If this round was masked and sealed, the hexadecimal digest of its seal.
         mask_sums: With `retention.payloads`, the digest of the blob with the released mask sums.
         quorum: The quorum that was in force.
@@ -119,7 +95,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     view_parts: tuple[ViewPart, ...] = ()
     model: str | None
     layout: UploadLayout
-    masking: RoundMasking | None = None
+    masking: bytes = b""
     seal: str | None = None
     mask_sums: str | None = None
     quorum: int
@@ -163,6 +139,11 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return not self.is_skipped and any(
             entry.bank == bank and entry.digest == digest for entry in self.contributions
         )
+
+
+def get_upload_size(layout: UploadLayout) -> int:
+    """Return the most bytes of a payload of `layout` and of its envelope."""
+    return layout.payload_size + MAX_ENVELOPE_BYTES * layout.is_masked
 
 
 def group_records(records: Iterable[CommitRecord]) -> dict[str, list[CommitRecord]]:

@@ -77,6 +77,7 @@ class Leadership:
     ) -> None:
         self.epoch = history.position.epoch + 1
         self.generation = history.position.watermark.generation
+        self.history_id = history.id
         self.is_established = False
         self.loss_reason: str | None = None
         self.has_aggregator = False
@@ -141,9 +142,9 @@ class Leadership:
         """Return the entries whose keys start with `prefix`, ordered by key."""
         return await self._run_operation(self._read_prefix(prefix))
 
-    async def write(self, puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> None:
-        """Atomically and durably delete the keys `deletes` and store `puts`. Writes apply in call order."""
-        await self._run_operation(self._write_changes(_prefix_keys(puts, deletes)))
+    async def write(self, puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> list[str]:
+        """Atomically delete the keys `deletes` and store `puts`, in call order; return who has fsynced it."""
+        return await self._run_operation(self._write_changes(_prefix_keys(puts, deletes)))
 
     async def commit_round(
         self,
@@ -244,8 +245,8 @@ class Leadership:
             await self._history.log_head(head)
             return Commit(head.body, replicas)
 
-    async def _write_changes(self, changes: Changes) -> None:
-        await self._wait_for_majority(*await self._propose_write(changes, {}, None))
+    async def _write_changes(self, changes: Changes) -> list[str]:
+        return await self._wait_for_majority(*await self._propose_write(changes, {}, None))
 
     async def _propose_write(
         self, changes: Changes, blobs: dict[str, memoryview], round_number: int | None

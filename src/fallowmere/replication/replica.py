@@ -1,8 +1,8 @@
 """One coordinator's share of the replicated state."""
 
 from collections.abc import Callable, Iterator
-from contextlib import AbstractAsyncContextManager, contextmanager
-from typing import Any
+from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
+from typing import Any, TypeVar
 
 from msgspec import Struct
 
@@ -18,6 +18,9 @@ from fallowmere.replication.ports import Environment
 from fallowmere.replication.recovery.start_rules import check_recovery_quorum
 from fallowmere.replication.reports import ReplicaReport
 from fallowmere.replication.service import PeerService
+from fallowmere.replication.writes import Entries
+
+_Value = TypeVar("_Value")
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -165,6 +168,29 @@ class Replica:
         """Return this replica's copy of the entries under `prefix`. It may lag, or have a pending write."""
         with self._open_read() as components:
             return await components.history.read_prefix(prefix)
+
+    async def wait_for_value(self, prefix: str, find_value: Callable[[Entries], _Value | None]) -> _Value:
+        """Return what `find_value` finds in this disk's entries under `prefix`, as soon as it finds anything.
+
+        It may get only the entries of the latest write, which may never be acknowledged.
+        """
+        with self._open_read() as components:
+            return await components.history.wait_for_value(prefix, find_value)
+
+    def watch_peer(self, name: str) -> AbstractAsyncContextManager[object]:
+        """Return a context that raises `PeerError` when the replica `name` becomes unreachable."""
+        return nullcontext() if name == self._name else self._get_components().peers.open_transfer(name)
+
+    def get_history_id(self) -> str:
+        """Return the id that changes whenever acknowledged writes may have been lost, as in a restore."""
+        with self._open_read() as components:
+            return components.history.id
+
+    def is_serving(self, name: str) -> bool:
+        """Return whether `name` is this replica, or a peer that is reachable and has caught up."""
+        return name == self._name or (
+            self._components is not None and self._components.peers.is_serving(name)
+        )
 
     def get_status(self) -> ReplicaStatus:
         """Return this replica's health."""

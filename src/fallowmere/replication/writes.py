@@ -15,6 +15,7 @@ ANCESTRY_KEY = "ancestry"
 EPOCH_KEY = "epoch"
 TOKEN_KEY = "token"
 HEAD_KEY = "head"
+HISTORY_KEY = "history"
 BARRIER_KEY = "barrier"
 DATA_PREFIX = "data/"
 REVOKED_PREFIX = "revoked/"
@@ -22,6 +23,7 @@ REVOKED_PREFIX = "revoked/"
 CHUNK_BYTES = 256 << 10
 _HEADER_SIZE = DIGEST_LENGTH + 8
 
+Entries = dict[str, bytes]
 Changes = Mapping[str, bytes | None]
 """New values by key. None deletes the key."""
 

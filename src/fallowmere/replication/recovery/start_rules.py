@@ -163,6 +163,16 @@ def is_overridden(reports: Sequence[ReplicaReport], names: Sequence[str]) -> boo
     return any(report.is_forced and report.name not in foreign_names for report in reports)
 
 
+def is_continuous(reports: Sequence[ReplicaReport], names: Sequence[str]) -> bool:
+    """Return whether a generation from `reports` has every acknowledged write, whatever was restored.
+
+    A restore of all disks looks like a reboot of all machines, so only running or witnessed replicas count.
+    """
+    reports = _discount_disks(reports, list_foreign_names(reports, len(names)), len(names))
+    current_count = sum(_has_current_disk(report, reports, len(names)) for report in reports)
+    return current_count >= get_majority(len(names)) and not any(report.is_forced for report in reports)
+
+
 def check_recovery_quorum(
     own: ReplicaReport, peers: Sequence[ReplicaReport], names: Sequence[str]
 ) -> Wait | None:

@@ -31,6 +31,7 @@ from fallowmere.replication.recovery.start_rules import (
     check_recovery_quorum,
     confirm_seed,
     decide_start,
+    is_continuous,
     is_overridden,
 )
 from fallowmere.replication.reports import Phase, ReplicaReport
@@ -250,7 +251,10 @@ class Supervisor:
             reports = await self._collect_promises(seed)
             await _retry_until_started(self._client.get_status)
             await self._history.export_mirror(
-                self._client, seed.generation, is_overridden(reports, self._names)
+                self._client,
+                seed.generation,
+                is_overridden(reports, self._names),
+                is_continuous(reports, self._names),
             )
             await self._serve_generation(seed.generation)
 

@@ -7,9 +7,9 @@ A verified record leaves the log only under the operator's override, and after t
 """
 
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -28,8 +28,10 @@ from fallowmere.replication.writes import (
     EPOCH_KEY,
     GENERATION_KEY,
     HEAD_KEY,
+    HISTORY_KEY,
     REVOKED_PREFIX,
     Changes,
+    Entries,
     StagedWrite,
     parse_revoked_serials,
 )
@@ -38,6 +40,8 @@ EXPORT_BATCH_BYTES = 1 << 20
 CONCURRENT_EXPORT_COUNT = 3
 EXPORT_TIMEOUT_SECONDS = 10.0
 RECORD_PAGE_COUNT = 128
+
+_Value = TypeVar("_Value")
 
 
 class Position(NamedTuple):
@@ -53,12 +57,14 @@ class History:
 
     Attributes:
         is_forced: The operator's override applies, until the replica serves.
+        id: Changes with each generation that may lack acknowledged writes. Set when the replica catches up.
     """
 
     def __init__(self, environment: Environment, peers: Peers, signal: Signal) -> None:
         self.storage = environment.storage
         self.position = Position(Watermark(), 0, None)
         self.is_forced = False
+        self.id = ""
         self._unverified_digest: str | None = None
         self._is_archived = False
         self._revocations = environment.revocations
@@ -121,6 +127,25 @@ class History:
         entries = await self.storage.read_entries(DATA_PREFIX + prefix)
         return {key.removeprefix(DATA_PREFIX): value for key, value in entries.items()}
 
+    async def wait_for_value(self, prefix: str, find_value: Callable[[Entries], _Value | None]) -> _Value:
+        """Return the first result of `find_value` for the entries under `prefix`, including staged ones."""
+        while True:
+            state, staged = self.storage.state, self.storage.staged_write
+            changes = {
+                key.removeprefix(DATA_PREFIX): value
+                for key, value in (staged.changes if staged else {}).items()
+                if key.startswith(DATA_PREFIX + prefix)
+            }
+            # The staged write alone needs no read, which would queue behind the mirror's fsync.
+            if (result := find_value(_omit_deleted(changes))) is not None:
+                return result
+            if (
+                result := find_value(_omit_deleted({**await self.read_prefix(prefix), **changes}))
+            ) is not None:
+                return result
+            while self.storage.state == state:
+                await self._signal.next_change.wait()
+
     async def read_mirrored_head(self) -> LogEntry | None:
         """Return the head in the mirror, which `position` lacks until the replica has caught up."""
         encoded = (await self.storage.read_entries(HEAD_KEY)).get(HEAD_KEY)
@@ -148,7 +173,9 @@ class History:
         count = min(last_index + 1 - first_index, RECORD_PAGE_COUNT)
         return await self.storage.read_records(first_index, count)
 
-    async def export_mirror(self, client: EtcdApi, generation: int, is_forced: bool) -> None:
+    async def export_mirror(
+        self, client: EtcdApi, generation: int, is_forced: bool, is_continuous: bool
+    ) -> None:
         """Copy the mirror and its staged write, which may have been acknowledged, into an empty cluster."""
         await self.storage.verify_entries()
         entries: dict[str, bytes | None] = {EPOCH_KEY: b"0", **await self.storage.read_entries("")}
@@ -158,6 +185,8 @@ class History:
         summary = self.storage.state.summary
         ancestor = Ancestor(generation, secrets.token_hex(8), summary.epoch, is_forced)
         entries[ANCESTRY_KEY] = msgspec.json.encode(extend_ancestry(summary.ancestry, ancestor))
+        if not is_continuous:
+            entries[HISTORY_KEY] = ancestor.id.encode()
         batches = _split_entries(entries)
 
         async def write_batches() -> None:
@@ -173,13 +202,16 @@ class History:
     async def stage_write(self, write: StagedWrite, encoded: Buffer) -> bool:
         """Fsync `write` if it directly follows the mirror, and return whether it does."""
         self._revocations.add(parse_revoked_serials(write.changes))
-        return await self.storage.stage_write(write, encoded)
+        is_staged = await self.storage.stage_write(write, encoded)
+        self._signal.notify()
+        return is_staged
 
     async def replace_entries(self, position: Position, entries: dict[str, bytes]) -> None:
         """Replace the mirror by `entries`, the content of etcd at `position`, after `log_ancestors`."""
         self._revocations.add(parse_revoked_serials(entries))
         await self.storage.replace_entries(position.watermark, entries)
         self._unverified_digest, self._is_archived = None, False
+        self.id = entries.get(HISTORY_KEY, b"").decode()
         self.position = position
         self._signal.notify()
 
@@ -287,6 +319,10 @@ class History:
                 async with self._peers.open_transfer(name) as peer:
                     return await peer.read_records(first_index, last_index, digest)
         raise DataUnavailableError(f"no reachable replica has the commit record of round {last_index}")
+
+
+def _omit_deleted(changes: Changes) -> Entries:
+    return {key: value for key, value in changes.items() if value is not None}
 
 
 def _split_entries(entries: Changes) -> Iterator[Changes]:

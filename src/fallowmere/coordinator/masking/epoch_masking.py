@@ -1,0 +1,109 @@
+"""The masking of all runs during one leader epoch: the interface that the epoch runner calls."""
+
+import asyncio
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fallowmere.concurrency import open_task_group
+from fallowmere.coordinator.masking import store
+from fallowmere.coordinator.masking.directory import HolderDirectory, HolderKeyVerifier
+from fallowmere.coordinator.masking.masked_round import AnswerHandler, MaskedRound
+from fallowmere.coordinator.masking.messages import HolderApi
+from fallowmere.masking.envelopes import hash_challenge
+from fallowmere.masking.keys import RoundMasking, create_context, decode_masking, encode_masking
+from fallowmere.masking.sealing import Started
+from fallowmere.masking.seals import RoundSecret, Seal
+from fallowmere.masking.streams import generate_seed
+from fallowmere.protocol.records import CommitRecord
+from fallowmere.replication.leadership import Leadership
+from fallowmere.replication.replica import Replica
+from fallowmere.replication.writes import Entries
+
+
+class PreparedCommit(NamedTuple):
+    """A record with its `masking`, and the changes that must be in the write that commits it."""
+
+    record: CommitRecord
+    puts: Entries
+    deletes: list[str]
+
+
+class EpochMasking:
+    """Draws each round's secret, and opens the round. `entries` are the stored ones of `store.PREFIX`."""
+
+    def __init__(self, leadership: Leadership, directory: HolderDirectory, entries: Entries) -> None:
+        self._leadership = leadership
+        self._directory = directory
+        self._entries = entries
+        # By run, the latest prepared round and its entries. The caller may never commit it.
+        self._prepared: dict[str, tuple[int, Entries]] = {}
+
+    async def prepare_commit(self, record: CommitRecord) -> PreparedCommit:
+        """Prepare `record`, masked or not. Its commit deletes the secret and the envelopes of its round."""
+        self._confirm_commit(record.run_id, record.round - 1)
+        puts: Entries = {}
+        if record.layout.is_masked and record.model is None:
+            challenge = generate_seed()
+            masking = RoundMasking(hash_challenge(challenge), await self._directory.select_holders())
+            record = replace(record, masking=encode_masking(masking))
+            context = create_context(record.run_id, record.round + 1, record.layout, record.masking)
+            secret = RoundSecret(context, challenge, self._leadership.history_id, record.quorum)
+            puts = store.encode_secret(secret)
+        deletes = self._list_keys(record.run_id)
+        self._prepared[record.run_id] = record.round, puts
+        return PreparedCommit(record, puts | self._directory.take_key_entries(), deletes)
+
+    def discard_run(self, run_id: str) -> list[str]:
+        """Forget a run that has ended. Return the keys to delete, unless it has a final record."""
+        keys = {*self._list_keys(run_id), *self._prepared.pop(run_id, (0, {}))[1]}
+        self._entries = {key: value for key, value in self._entries.items() if key not in keys}
+        return sorted(keys)
+
+    def create_round(
+        self, run: str, head: CommitRecord, quorum: int, on_answer: AnswerHandler
+    ) -> MaskedRound:
+        """Return the round after the committed `head`, which has `masking`. The caller must `run` it."""
+        self._confirm_commit(head.run_id, head.round)
+        context = create_context(head.run_id, head.round + 1, head.layout, head.masking)
+        secret = store.decode_secret(self._entries, head.run_id)
+        if secret is None or secret.context.digest != context.digest:
+            raise ValueError(f"round {context.round} of run {run} has no stored secret")
+        started = Started(self._leadership.history_id, store.decode_seal(self._entries, head.run_id))
+        holders, write_seal = decode_masking(head.masking).holders, partial(self._write_seal, head.run_id)
+        return MaskedRound(run, secret, holders, started, quorum, self._directory, write_seal, on_answer)
+
+    def _list_keys(self, run_id: str) -> list[str]:
+        return [key for key in self._entries if key.startswith(store.get_run_prefix(run_id))]
+
+    def _confirm_commit(self, run_id: str, head_round: int) -> None:
+        if (prepared := self._prepared.get(run_id)) and prepared[0] == head_round:
+            self.discard_run(run_id)
+            self._entries.update(prepared[1])
+
+    async def _write_seal(self, run_id: str, seal: Seal) -> list[str]:
+        writes = store.encode_seal(seal, run_id)
+        # Recorded first: a cancelled caller's writes go on, and the round must not get another seal.
+        for puts in writes:
+            self._entries.update(puts)
+        return (await asyncio.shield(asyncio.gather(*map(self._leadership.write, writes))))[-1]
+
+
+@asynccontextmanager
+async def open_epoch_masking(
+    name: str,
+    replica: Replica,
+    leadership: Leadership,
+    holders: Mapping[str, HolderApi],
+    verifier: HolderKeyVerifier,
+) -> AsyncIterator[EpochMasking]:
+    """Yield the masking of the epoch of `leadership`, which the replica `name` holds."""
+    entries = await leadership.read_prefix(store.PREFIX)
+    directory = HolderDirectory(name, replica, holders, verifier, store.decode_keys(entries))
+    async with open_task_group() as tasks:
+        task = tasks.create_task(directory.poll_keys())
+        yield EpochMasking(leadership, directory, entries)
+        task.cancel()

@@ -1,0 +1,204 @@
+"""The leader's side of one masked round: streams envelopes to the holders, seals, and collects the masks."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from itertools import islice
+
+from fallowmere.concurrency import Signal, get_loop_time, open_task_group
+from fallowmere.coordinator.masking.directory import HolderDirectory
+from fallowmere.coordinator.masking.messages import MaskRequest, OpeningRequest, RoundReference
+from fallowmere.events import log_event
+from fallowmere.masking.keys import AnnouncedKey, decode_envelope
+from fallowmere.masking.masked_sum import MaskedSum
+from fallowmere.masking.sealing import (
+    MergeTotal,
+    ReleaseTimedOut,
+    SealAcknowledged,
+    Sealer,
+    SealProposed,
+    SkipRound,
+    Started,
+    WriteSeal,
+)
+from fallowmere.masking.seals import Release, ReleaseRefusal, ReleaseRequest, RoundSecret, Seal
+from fallowmere.masking.verification import Opening, Rejection
+from fallowmere.protocol.records import Contribution
+from fallowmere.replication.reports import get_majority
+
+# Requests overlap, so that an envelope does not wait for the round trip of the previous one.
+MAX_OPEN_REQUEST_COUNT = 8
+MAX_BATCH_ENVELOPE_COUNT = 32
+HOLDER_POLL_SECONDS = 0.25
+# How long too few holders may be reachable, among a majority of the replicas, before the round is skipped.
+HOLDER_TIMEOUT_SECONDS = 3.0
+NO_HOLDER_INDEX = -1
+
+AnswerHandler = Callable[[Opening | Rejection], None]
+
+
+class MaskedRound:
+    """One round during one epoch. `write_seal` replicates a seal, and returns who has fsynced it.
+
+    Attributes:
+        stored_seal: The seal of an earlier leader. The round takes no uploads then; call `complete_seal`.
+        skip_reason: Why the round can get no sum, once that is known.
+    """
+
+    def __init__(
+        self,
+        run: str,
+        secret: RoundSecret,
+        holders: Sequence[AnnouncedKey],
+        started: Started,
+        quorum: int,
+        directory: HolderDirectory,
+        write_seal: Callable[[Seal], Awaitable[list[str]]],
+        on_answer: AnswerHandler,
+    ) -> None:
+        self.context, self.challenge = secret.context, secret.challenge
+        self._reference = RoundReference(run, self.context.run_id, self.context.digest)
+        self._holders = holders
+        self._names = [holder.name for holder in holders]
+        self._directory = directory
+        self._write_seal = write_seal
+        self._on_answer = on_answer
+        capable_names = directory.list_capable_names(holders)
+        is_holder = directory.own_name in capable_names
+        self._leader_index = self._names.index(directory.own_name) if is_holder else NO_HOLDER_INDEX
+        self._sealer = Sealer(secret, self._leader_index, quorum)
+        action = self._sealer.handle_event(started)
+        self.stored_seal = action.seal if isinstance(action, WriteSeal) else None
+        self.skip_reason = action.reason if isinstance(action, SkipRound) else self._describe_lost_keys()
+        self._queues: dict[str, dict[bytes, None]] = {name: {} for name in capable_names}
+        self._is_collecting = action is None
+        self._changes = Signal()
+
+    async def run(self) -> None:
+        """Stream the envelopes and watch the holders, until cancelled."""
+        async with open_task_group() as tasks:
+            tasks.create_task(self._watch_holders())
+            for name in self._queues:
+                tasks.create_task(self._stream_envelopes(name, tasks))
+
+    def check_envelope(self, encoded: bytes) -> None:
+        """Ask every holder to open `encoded`, which `decode_envelope` accepts. Answers go to `on_answer`."""
+        for queue in self._queues.values():
+            queue[encoded] = None
+        self._changes.notify()
+
+    async def wait_for_skip(self) -> str:
+        """Return `skip_reason` as soon as there is one."""
+        while self.skip_reason is None:
+            await self._changes.next_change.wait()
+        return self.skip_reason
+
+    async def seal_round(
+        self,
+        attempt: int,
+        contributions: Sequence[Contribution],
+        envelopes: Sequence[bytes],
+        total: MaskedSum,
+    ) -> MergeTotal | SkipRound:
+        """Replicate the round's one seal, and return its readable sum. `total` is that of `envelopes`."""
+        if self.skip_reason is not None:
+            return SkipRound(self.skip_reason)
+        certified = list(map(decode_envelope, envelopes))
+        signed_envelopes, keys = (
+            tuple(item.envelope for item in certified),
+            tuple(item.key for item in certified),
+        )
+        action = self._sealer.handle_event(
+            SealProposed(signed_envelopes, total, keys, attempt, tuple(contributions))
+        )
+        if not isinstance(action, WriteSeal):
+            raise ValueError(f"round {self.context.round} of run {self._reference.run} already has a seal")
+        return await self._unmask_seal(action.seal)
+
+    async def complete_seal(self) -> MergeTotal | SkipRound:
+        """Return the readable sum of `stored_seal`."""
+        if self.skip_reason is not None:
+            return SkipRound(self.skip_reason)
+        assert self.stored_seal is not None
+        return await self._unmask_seal(self.stored_seal)
+
+    async def _unmask_seal(self, seal: Seal) -> MergeTotal | SkipRound:
+        self._is_collecting = False
+        names = await self._write_seal(seal)
+        fields = {"run": self._reference.run, "round": self.context.round}
+        log_event("seal_stored", **fields, seal_digest=seal.digest.hex(), replicas=names)
+        indices = frozenset(index for index, name in enumerate(self._names) if name in names)
+        request = self._sealer.handle_event(SealAcknowledged(indices))
+        assert isinstance(request, ReleaseRequest)
+        result = await self._collect_masks(MaskRequest(self._reference, request))
+        if isinstance(result, MergeTotal):
+            log_event("round_unmasked", **fields)
+        return result
+
+    async def _collect_masks(self, request: MaskRequest) -> MergeTotal | SkipRound:
+        answers: list[Release | ReleaseRefusal] = []
+        pending_names = set(self._queues)
+
+        async def request_masks(name: str) -> None:
+            answers.append(await self._directory.call_holder(name, lambda item: item.release_masks(request)))
+            pending_names.remove(name)
+            self._changes.notify()
+
+        async with open_task_group() as group:
+            tasks = [group.create_task(request_masks(name)) for name in self._queues]
+            action = None
+            while not isinstance(action, MergeTotal | SkipRound):
+                await self._changes.wait_until(lambda: answers or self.skip_reason, HOLDER_TIMEOUT_SECONDS)
+                if answers:
+                    action = self._sealer.handle_event(answers.pop())
+                elif self.skip_reason is not None:
+                    action = SkipRound(self.skip_reason)
+                elif pending_names.isdisjoint(self._list_available_names()):
+                    action = self._sealer.handle_event(ReleaseTimedOut())
+            for task in tasks:
+                task.cancel()
+        return action
+
+    async def _stream_envelopes(self, name: str, tasks: asyncio.TaskGroup) -> None:
+        queue, slots = self._queues[name], asyncio.Semaphore(MAX_OPEN_REQUEST_COUNT)
+
+        async def request_openings(request: OpeningRequest) -> None:
+            answer = await self._directory.call_holder(name, lambda holder: holder.open_envelopes(request))
+            slots.release()
+            results: list[Opening | Rejection] = [*answer.rejections, *answer.openings]
+            for result in results if self._is_collecting else ():
+                self._on_answer(result)
+
+        while True:
+            await slots.acquire()
+            await self._changes.wait_until(lambda: queue and self._is_collecting)
+            batch = tuple(islice(queue, MAX_BATCH_ENVELOPE_COUNT))
+            for encoded in batch:
+                del queue[encoded]
+            tasks.create_task(request_openings(OpeningRequest(self._reference, self._leader_index, batch)))
+
+    def _list_available_names(self) -> list[str]:
+        capable_names = self._directory.list_capable_names(self._holders)
+        return [name for name in capable_names if name in self._queues and self._directory.is_serving(name)]
+
+    def _describe_lost_keys(self) -> str | None:
+        capable_names = self._directory.list_capable_names(self._holders)
+        has_own_seeds = self._leader_index == NO_HOLDER_INDEX or self._directory.own_name in capable_names
+        if has_own_seeds and len(capable_names) >= get_majority(len(self._names)):
+            return None
+        lost_names = [name for name in self._names if name not in capable_names]
+        return f"the round's keys of {', '.join(lost_names)} are lost or invalid"
+
+    async def _watch_holders(self) -> None:
+        directory, available_at = self._directory, get_loop_time()
+        while self.skip_reason is None:
+            await asyncio.sleep(HOLDER_POLL_SECONDS)
+            available_names = self._list_available_names()
+            has_replicas = sum(map(directory.is_serving, directory.names)) >= get_majority(
+                len(directory.names)
+            )
+            if len(available_names) >= get_majority(len(self._names)) or not has_replicas:
+                available_at = get_loop_time()
+            self.skip_reason = self._describe_lost_keys()
+            if get_loop_time() - available_at > HOLDER_TIMEOUT_SECONDS:
+                self.skip_reason = f"of the round's key holders, only {available_names} can answer"
+        self._changes.notify()

@@ -1,0 +1,91 @@
+"""Connects a coordinator's key holder to its bundle, and to the other holders over HTTPS."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+from functools import partial
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from fallowmere.config import NodeConfig
+from fallowmere.coordinator.masking.epoch_masking import EpochMasking, open_epoch_masking
+from fallowmere.coordinator.masking.holder import LocalHolder
+from fallowmere.coordinator.masking.messages import (
+    HolderApi,
+    HolderKeys,
+    MaskRequest,
+    OpeningAnswer,
+    OpeningRequest,
+)
+from fallowmere.masking.seals import Release, ReleaseRefusal
+from fallowmere.replication.errors import PeerError
+from fallowmere.replication.leadership import Leadership
+from fallowmere.replication.replica import Replica
+from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
+from fallowmere.transport.identity import CredentialLoader, Role
+from fallowmere.transport.masking_keys import KeyVerifier, load_holder_key, read_pinned_keys
+from fallowmere.transport.server import get_peer
+
+PATH_PREFIX = "/v1/holder"
+
+
+class _RemoteHolder:
+    def __init__(self, url: str, session: aiohttp.ClientSession) -> None:
+        self._url = url
+        self._session = session
+
+    async def get_keys(self) -> HolderKeys:
+        return msgspec.msgpack.decode(await self._post_request("keys", None), type=HolderKeys)
+
+    async def open_envelopes(self, request: OpeningRequest) -> OpeningAnswer:
+        return msgspec.msgpack.decode(await self._post_request("openings", request), type=OpeningAnswer)
+
+    async def release_masks(self, request: MaskRequest) -> Release | ReleaseRefusal:
+        encoded = await self._post_request("releases", request)
+        answer: Release | ReleaseRefusal = msgspec.msgpack.decode(encoded, type=Release | ReleaseRefusal)
+        return answer
+
+    async def _post_request(self, path: str, request: object) -> bytes:
+        url = f"{self._url}{PATH_PREFIX}/{path}"
+        try:
+            async with self._session.post(url, data=msgspec.msgpack.encode(request)) as response:
+                await raise_for_refusal(response)
+                return await response.read()
+        except CONNECTION_ERRORS as error:
+            raise PeerError(f"request {url} failed: {type(error).__name__} {error}") from error
+
+
+class KeyHolderService:
+    """The key holder of the coordinator `node`. `session` connects to the other coordinators."""
+
+    def __init__(self, node: NodeConfig, replica: Replica, session: aiohttp.ClientSession) -> None:
+        self._name = node.name
+        self._replica = replica
+        self._verifier = KeyVerifier(node.credentials, read_pinned_keys(node.bundle_directory))
+        key_loader = CredentialLoader(node.credentials, partial(load_holder_key, node.credentials))
+        self._local = LocalHolder(replica, key_loader.get_current, self._verifier)
+        self._holders: dict[str, HolderApi] = {
+            config.name: self._local if config.name == node.name else _RemoteHolder(config.url, session)
+            for config in node.run.coordinators
+        }
+
+    def add_routes(self, app: web.Application) -> None:
+        """Let the other coordinators, and nobody else, call this holder."""
+
+        def add_route(path: str, request_type: Any, answer: Callable[[Any], Awaitable[object]]) -> None:
+            async def handle_request(request: web.Request) -> web.Response:
+                get_peer(request, Role.COORDINATOR)
+                result = await answer(msgspec.msgpack.decode(await request.read(), type=request_type))
+                return web.Response(body=msgspec.msgpack.encode(result))
+
+            app.router.add_post(f"{PATH_PREFIX}/{path}", handle_request)
+
+        add_route("keys", None, lambda _: self._local.get_keys())
+        add_route("openings", OpeningRequest, self._local.open_envelopes)
+        add_route("releases", MaskRequest, self._local.release_masks)
+
+    def open_epoch(self, leadership: Leadership) -> AbstractAsyncContextManager[EpochMasking]:
+        """Return the context in which this coordinator leads masked rounds under `leadership`."""
+        return open_epoch_masking(self._name, self._replica, leadership, self._holders, self._verifier)
