@@ -8,7 +8,7 @@ from fallowmere.errors import FallowmereError
 
 # Listed here so that `--help` imports no command and none of their libraries.
 COMMAND_SUMMARIES = {
-    "demo": "Generate data, train, audit and compare with a baseline.",
+    "demo": "Generate data, train, retrain, audit and compare with baselines.",
     "generate": "Write the tables of a synthetic consortium.",
     "simulate": "Train with a whole cluster of processes on this machine.",
     "audit": "Check that a local run kept the five promises.",

@@ -10,6 +10,7 @@ import msgspec
 import pyarrow as pa
 
 from fallowmere.aggregator.process import run_aggregator
+from fallowmere.client.follower import follow_runs
 from fallowmere.client.process import run_client
 from fallowmere.cluster.faults.reports import REPEAT_ANSWER, PhaseReport, send_report
 from fallowmere.cluster.forkserver import ForkServer
@@ -89,7 +90,7 @@ async def _run_node(directory: RunDirectory, task: NodeTask) -> None:
     elif task.role is Role.AGGREGATOR:
         await run_aggregator(node)
     else:
-        await run_client(node)
+        await (follow_runs if task.follows_runs else run_client)(node)
 
 
 async def _handle_failpoint(

@@ -3,7 +3,7 @@
 import asyncio
 import signal
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,7 +46,10 @@ class LaunchResult:
 
 
 class Launcher:
-    """One launch of `run`, whose configuration is already in `directory`."""
+    """One launch of `run`, whose configuration is already in `directory`.
+
+    With `operate`, the clients follow every run, and the launch ends when that coroutine returns.
+    """
 
     def __init__(
         self,
@@ -56,7 +59,9 @@ class Launcher:
         etcd_path: Path,
         schedule: FaultSchedule | None,
         listener: ProgressListener,
+        operate: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
+        self._operate = operate
         self._run = run
         self._directory = directory
         self._manifest = manifest
@@ -141,11 +146,14 @@ class Launcher:
                 )
                 for index, (name, node) in enumerate(nodes.items())
             }
-            await self._follow_rounds(nodes)
-            if harness:
-                harness.injector.end_faults()
-            self._listener.report_message("Scoring the banks' test tables")
-            await asyncio.wait([runs[bank] for bank in self._run.banks])
+            if self._operate:
+                await self._operate()
+            else:
+                await self._follow_rounds(nodes)
+                if harness:
+                    harness.injector.end_faults()
+                self._listener.report_message("Scoring the banks' test tables")
+                await asyncio.wait([runs[bank] for bank in self._run.banks])
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._wait_for_replicas(nodes), CATCH_UP_TIMEOUT_SECONDS)
             for task in runs.values():
@@ -159,6 +167,7 @@ class Launcher:
             index=index,
             data_directory=self._manifest.data_directory,
             etcd_path=str(self._etcd_path),
+            follows_runs=self._operate is not None,
         )
         if harness:
             task = msgspec.structs.replace(

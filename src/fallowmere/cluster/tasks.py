@@ -26,6 +26,7 @@ class NodeTask(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     data_directory: str
     etcd_path: str
     is_single_machine: bool = True
+    follows_runs: bool = False
     listen_host: str | None = None
     proxy: str | None = None
     report_address: str = ""

@@ -16,7 +16,7 @@ StartLimitIntervalSec=0
 [Service]
 Type=exec
 User=fallowmere
-ExecStart=/opt/fallowmere/bin/fallowmere {role} /etc/fallowmere/{role} --state-directory ${{STATE_DIRECTORY}}
+ExecStart=/opt/fallowmere/bin/fallowmere {role} /etc/fallowmere/{role} {options}
 StateDirectory=fallowmere/{role}
 StateDirectoryMode=0700
 # Compiled kernels and a downloaded etcd go to $HOME/.cache.
@@ -70,6 +70,7 @@ def format_unit(role: Role, run: RunConfig) -> str:
     has_privileged_port = any(port < MIN_UNPRIVILEGED_PORT for port in ports)
     return _UNIT_TEMPLATE.format(
         role=role,
+        options="--state-directory ${STATE_DIRECTORY}" + (" --follow" if role is Role.CLIENT else ""),
         input_error_exit_code=INPUT_ERROR_EXIT_CODE,
         capabilities="CAP_NET_BIND_SERVICE" if has_privileged_port else "",
     )
