@@ -35,6 +35,8 @@ ECHOED_EVENTS = frozenset(
         "replica_unreachable",
         "revocations_not_stored",
         "round_committed",
+        "run_finished",
+        "run_joined",
         "spool_failed",
         "spool_recovered",
         "stored_run_differs",
@@ -42,6 +44,7 @@ ECHOED_EVENTS = frozenset(
         "term_ended",
         "term_started",
         "update_not_finite",
+        "version_installed",
     }
 )
 _OMITTED_FIELDS = frozenset({"event", "time", "monotonic", "type", "state", "digest"})

@@ -85,11 +85,11 @@ def read_committed_model(
 ) -> SharedModel:
     """Return the model of `round_number`, by default the latest, from any of these coordinators.
 
-    The run is the one whose id starts with `run_prefix`, by default the latest.
+    The run is the one whose id starts with `run_prefix`, by default the provisioned one.
     """
     history = read_stored_history(state_directories)
     streams = name_streams(history.streams.values(), run.get_spec().id)
-    records = streams[choose_run(list(streams), None, run_prefix)] if streams else []
+    records = streams[choose_run(list(streams), None, run_prefix or next(iter(streams)))] if streams else []
     if round_number is None or round_number >= len(records):
         history.check_complete()
     if not records:
