@@ -24,7 +24,9 @@ from fallowmere.transport.identity import Role
 _OPTIONS = (
     click.argument("directory", metavar="RUN_DIR|BUNDLE_DIR", type=EXISTING_DIRECTORY),
     click.option("--bank", "bank_name", help="The bank of a RUN_DIR."),
-    click.option("--run", "run_id", metavar="RUN_ID", help="Default: the run in run.toml."),
+    click.option(
+        "--run", "run_id", metavar="RUN_ID", help="Default: the latest run; at a bank, that of its bundle."
+    ),
     click.option("--round", "round_number", type=click.IntRange(min=0), help="Default: the latest round."),
     click.option(
         "--data", "data_directory", type=EXISTING_DIRECTORY, help="The bank's tables, if they have moved."

@@ -113,6 +113,7 @@ def get_approvals_path(node: NodeConfig) -> Path:
 def approve_run(node: NodeConfig, spec: RunSpec) -> list[str]:
     """Allow what `spec` needs, also in later runs of its name, and return the objections that it had."""
     path = get_approvals_path(node)
+    path.parent.mkdir(parents=True, exist_ok=True)
     with wait_for_lock(path.with_suffix(".lock")):
         policy, names = Approvals(node).get_policy(spec.id, spec.name), _read_exemptions(path).names
         if objections := policy.list_objections(spec):

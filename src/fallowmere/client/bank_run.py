@@ -158,12 +158,15 @@ def find_run(node: NodeConfig, run_id: str, spec_digest: str | None = None) -> B
     )
 
 
-def require_run(node: NodeConfig, run_id: str) -> BankRun:
-    """Return the result of `find_run`, or raise `InputError`."""
-    if not run_id.isalnum() or (run := find_run(node, run_id)) is None:
+def require_run(node: NodeConfig, prefix: str) -> BankRun:
+    """Return the only known run whose id starts with `prefix`, or raise `InputError`."""
+    paths = (node.state_directory / RUNS_DIRECTORY_NAME).glob(f"*/{SPEC_FILE_NAME}")
+    run_ids = {node.run.get_spec().id, *(path.parent.name for path in paths)}
+    matches = [run_id for run_id in run_ids if prefix and run_id.startswith(prefix)]
+    if len(matches) != 1 or (run := find_run(node, matches[0])) is None:
         raise InputError(
-            f"bank {node.name!r} knows no run {run_id!r} in {node.state_directory}. "
-            "`fallowmere status` lists the runs that `client --follow` has received"
+            f"bank {node.name!r} has {'more than one' if matches else 'no'} run whose id starts with "
+            f"{prefix!r} in {node.state_directory}; `fallowmere status` lists the runs that it has received"
         )
     return run
 

@@ -52,7 +52,8 @@ class FollowerStateFile:
         self._path = node.state_directory / FOLLOWER_FILE_NAME
         stored = read_follower_state(node.state_directory)
         self.state = FollowerState(
-            models_directory=str(node.get_models_directory().absolute()), catalog=stored and stored.catalog
+            models_directory=str(node.get_models_directory().absolute()),
+            catalog=stored.catalog if stored else None,
         )
         self._store_state()
 
@@ -78,7 +79,8 @@ class FollowerStateFile:
 
     def _set_failure(self, failures: dict[str, str], key: str, error: BaseException | None) -> str | None:
         """Return the cause if it is new."""
-        cause = error and (str(error) if isinstance(error, FallowmereError | OSError) else repr(error))
+        is_expected = isinstance(error, FallowmereError | OSError)
+        cause = None if error is None else str(error) if is_expected else repr(error)
         if cause == failures.get(key):
             return None
         if cause is None:

@@ -22,7 +22,7 @@ from fallowmere.protocol.window import (
     get_connection_reserve,
 )
 
-__all__ = ["METER_FILE_NAME", "Meter", "open_client_meter", "open_export_meter", "read_meter"]
+__all__ = ["METER_FILE_NAME", "Meter", "open_client_meter", "open_export_meter", "read_meter", "read_usage"]
 
 EXPORT_METER_DIRECTORY_NAME = "export-meter"
 
@@ -182,6 +182,15 @@ def _get_stored_uptime(record: MeterRecord, boot_id: str) -> float:
         return record.uptime
     # Another machine may have been running long before the record was stored.
     return 0.0 if record.host_name == socket.gethostname() else time.monotonic()
+
+
+def read_usage(state_directory: Path, window_seconds: float) -> int:
+    """Return the bytes that the stored meters of a bank count in the window that ends now."""
+    boot_id, usage_bytes = BOOT_ID_PATH.read_text().strip(), 0
+    for record in map(read_meter, (state_directory, state_directory / EXPORT_METER_DIRECTORY_NAME)):
+        now = record.clock + time.monotonic() - _get_stored_uptime(record, boot_id)
+        usage_bytes += SlidingWindow(window_seconds, record.charges).get_total(now) + record.unsettled_bytes
+    return usage_bytes
 
 
 def open_client_meter(

@@ -136,11 +136,5 @@ class ModelStore:
         return sorted(paths, key=lambda path: -path.stat().st_mtime_ns)
 
 
-def list_model_stores(models_directory: Path) -> list[ModelStore]:
-    """Return the store of each model that has an export in `models_directory`."""
-    paths = sorted(models_directory.glob(f"*/{VERSIONS_DIRECTORY_NAME}"))
-    return [ModelStore(models_directory, path.parent.name) for path in paths]
-
-
 def _hash_file(path: Path) -> str:
     return compute_digest(path.read_bytes())

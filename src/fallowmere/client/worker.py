@@ -38,8 +38,10 @@ from fallowmere.transport.signatures import RoundStatement
 
 # A bank without a notice for this long frees its expanded tables and its idle heap.
 VIEW_RELEASE_SECONDS = 5.0
-# These only mean that the round moved on while the bank was working.
-_ROUTINE_REFUSALS = frozenset({Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT})
+# These only mean that the round goes on without the bank.
+_ROUTINE_REFUSALS = frozenset(
+    {Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT, Reason.REJECTED}
+)
 
 _logger = logging.getLogger(__name__)
 

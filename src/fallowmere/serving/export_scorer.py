@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.problem import Vector
+from fallowmere.client.model_store import read_version
 from fallowmere.errors import InputError
 from fallowmere.serving.export import Export, find_export_file, read_export
 from fallowmere.serving.memory_tables import read_memory_batches
@@ -17,15 +18,27 @@ _logger = logging.getLogger(__name__)
 
 
 class ScoredRows(NamedTuple):
-    """The fraud probability of each row, and the `Export.digest` of the model that computed them all."""
+    """The fraud probability of each row, and the one model that computed them all.
+
+    Attributes:
+        version: For an export of `client --follow`, the name of its directory: the version's number, a hyphen
+            and a digest. For any other, its `Export.digest`.
+    """
 
     scores: Vector
     version: str
+
+    @property
+    def version_number(self) -> int | None:
+        """The number that `model list` shows, if the export is one of `client --follow`."""
+        number, hyphen, _ = self.version.partition("-")
+        return int(number) if hyphen else None
 
 
 class _LoadedExport(NamedTuple):
     export: Export
     scorer: Scorer
+    version: str
 
 
 class ExportScorer:
@@ -43,9 +56,9 @@ class ExportScorer:
             InputError: `table` lacks a feature column, or has a value that its column does not allow.
         """
         self._follow_export()
-        export, scorer = self._loaded
+        export, scorer, version = self._loaded
         parts = map(scorer.score_batch, read_memory_batches(table, export.model.header.schema))
-        return ScoredRows(np.concatenate([np.empty(0, np.float32), *parts]), export.digest)
+        return ScoredRows(np.concatenate([np.empty(0, np.float32), *parts]), version)
 
     def _follow_export(self) -> None:
         """Load a changed file once. If it is unusable, the previous model stays in use."""
@@ -55,13 +68,15 @@ class ExportScorer:
         try:
             self._loaded = self._load_export()
         except InputError as error:
-            _logger.warning("still scoring with version %s: %s", self._loaded.export.digest, error)
+            _logger.warning("still scoring with version %s: %s", self._loaded.version, error)
 
     def _load_export(self) -> _LoadedExport:
-        export = read_export(self._path)
+        # `current` may be switched between the two reads.
+        path = self._path.resolve()
+        export, stored = read_export(path), read_version(path.parent)
         if export.bank is None:
             _logger.warning("%r has the uncalibrated shared head; export a bank's model", str(self._path))
-        return _LoadedExport(export, Scorer(export.model))
+        return _LoadedExport(export, Scorer(export.model), stored.record.label if stored else export.digest)
 
     def _read_signature(self) -> tuple[int, ...] | None:
         try:
@@ -72,5 +87,5 @@ class ExportScorer:
 
 
 def load_scorer(model_path: str | os.PathLike[str]) -> ExportScorer:
-    """Return a scorer for the output of `export`, or raise `InputError` if that is missing or damaged."""
+    """Return a scorer for an export or a `current` directory, or raise `InputError` if it is unusable."""
     return ExportScorer(Path(model_path))
