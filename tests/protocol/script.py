@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.actions import Seal, Suspension, Unseal, WriteEntry
+from fallowmere.protocol.actions import Commit, RunFailure, Seal, Suspension, Unseal, VerifyUpload, WriteEntry
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.leader import Leader
+from fallowmere.protocol.messages import Evidence
 from fallowmere.protocol.settings import BudgetSettings, Policy
 from tests.support.records import create_initial_record
 
@@ -27,6 +28,7 @@ POLICY = Policy(
     window_seconds=100.0,
 )
 BUDGET = BudgetSettings(limit_bytes=POLICY.budget_bytes, window_seconds=POLICY.window_seconds)
+RUN = "run"
 STEP_SECONDS = 0.05
 PARENTS = {"left": "root", "right": "root", "root": None}
 
@@ -34,76 +36,129 @@ PARENTS = {"left": "root", "right": "root", "root": None}
 class Script:
     """Banks are single letters; the aggregators are `left`, `right` and `root`. Writes are durable at once.
 
+    It starts with the run `RUN`, to which `head`, `policy`, `seal` and `machine` refer.
+
     Attributes:
         connected: The aggregators that exchange reports and directives with the leader.
-        seal: The seal that awaits `commit`, if any.
+        seals: The seal of each run that awaits `commit`.
+        checks: Each `VerifyUpload` so far.
         upload_log: The bank of every upload so far.
     """
 
-    def __init__(self, layout=LAYOUT, **policy_changes):
-        self.policy = replace(POLICY, **policy_changes)
+    def __init__(self, layout=LAYOUT, masking=None, **policy_changes):
         self.now = 0.0
-        self.head = create_initial_record(self.policy, layout)
-        self.cores = {name: AggregatorCore(self.policy, name) for name in PARENTS}
+        self.policies, self.heads, self.seals, self.failures = {}, {}, {}, {}
+        policy = replace(POLICY, **policy_changes)
+        self.budget = BudgetSettings(limit_bytes=policy.budget_bytes, window_seconds=policy.window_seconds)
+        self.cores = {name: AggregatorCore(self.budget, name) for name in PARENTS}
         self.connected = list(self.cores)
         self.entries = []
         self.suspensions = []
+        self.checks = []
         self.upload_log = ""
         self.leader = None
-        self.seal = None
         self._aggregators = {}
         self.elect_leader()
+        self.add_run(RUN, layout, masking, **policy_changes)
+
+    @property
+    def head(self):
+        return self.heads[RUN]
+
+    @property
+    def policy(self):
+        return self.policies[RUN]
+
+    @property
+    def seal(self):
+        return self.seals.get(RUN)
+
+    @property
+    def machine(self):
+        return self.leader.machines[RUN]
 
     def elect_leader(self):
-        self.seal = None
+        self.seals = {}
+        runs = list(self.leader.machines) if self.leader else []
         self.leader = Leader(
-            self.policy,
+            self.budget,
             epoch=self.leader.epoch + 1 if self.leader else 1,
-            head=self.head,
             entries=self.entries,
             parents=PARENTS,
             rng=random.Random(0),
             now=self.now,
         )
+        for run in runs:
+            self.leader.add_run(run, self.policies[run], self.heads[run], self.now)
 
-    def connect(self, banks, aggregator="left", highest_round=0, work_seconds=0.0, is_silent=False):
+    def add_run(self, run, layout=LAYOUT, masking=None, **policy_changes):
+        policy = self.policies[run] = replace(POLICY, **policy_changes)
+        self.heads[run] = replace(
+            create_initial_record(policy, layout), run_id=f"{run}-stream", masking=masking
+        )
+        self.resume_run(run)
+
+    def pause_run(self, run=RUN):
+        self.leader.remove_run(run)
+        self.seals.pop(run, None)
+
+    def resume_run(self, run=RUN):
+        """Add `run` to the leader and tell the aggregators, so that banks can enroll."""
+        self.leader.add_run(run, self.policies[run], self.heads[run], self.now)
+        for name in self.connected:
+            self.send_report(name)
+            self.send_directive(name)
+
+    def connect(self, banks, aggregator="left", highest_round=0, work_seconds=0.0, is_silent=False, run=RUN):
         """Make each of `banks` a candidate at `aggregator`. If `is_silent`, its previous one is not told."""
         for bank in banks:
             if self._aggregators.get(bank, aggregator) != aggregator and not is_silent:
-                self.get_core(bank).remove_candidate(bank)
+                self.get_core(bank).remove_candidate(run, bank)
             self._aggregators[bank] = aggregator
-            self.get_core(bank).set_candidate(bank, highest_round, work_seconds)
+            self.get_core(bank).set_candidate(run, bank, highest_round, work_seconds)
 
     def get_core(self, bank):
         return self.cores[self._aggregators[bank]]
 
-    def get_assigned_banks(self):
-        return "".join(
-            sorted(bank for bank in self._aggregators if self.get_core(bank).get_grant(bank, self.now))
-        )
+    def get_assigned_banks(self, run=RUN):
+        grants = (self.get_core(bank).get_grant(bank, self.now) for bank in self._aggregators)
+        return "".join(sorted(grant.bank for grant in grants if grant and grant.run == run))
 
     def create_offer(self, bank):
         """Return the offer of a payload that `bank` computes now."""
         core = self.get_core(bank)
-        grant, size = core.get_grant(bank, self.now), core.head.layout.payload_size
-        digest = compute_digest(f"{bank}/{grant.round}/{grant.attempt}".encode())
-        return Offer(bank, grant.round, core.head.state, grant.sequence, digest, size, grant.attempt)
+        grant = core.get_grant(bank, self.now)
+        head = core.collectors[grant.run].head
+        return Offer(
+            bank=bank,
+            run=grant.run,
+            round=grant.round,
+            base=head.state,
+            grant=grant.sequence,
+            digest=compute_digest(f"{bank}/{grant.run}/{grant.round}/{grant.attempt}".encode()),
+            size=head.layout.payload_size,
+            attempt=grant.attempt,
+            envelope=f"envelope of {bank}".encode() if head.masking else b"",
+        )
 
     def admit_offer(self, offer):
         return self.get_core(offer.bank).admit_upload(offer.bank, offer, self.now, get_serial(offer.bank))
 
     def upload(self, banks):
         for bank in banks:
-            core, admission = self.get_core(bank), self.admit_offer(self.create_offer(bank))
-            core.meter_bytes(bank, admission.offer.size, self.now)
-            core.accept_upload(admission, self.now)
+            core, offer = self.get_core(bank), self.create_offer(bank)
+            admission = self.admit_offer(offer)
+            core.meter_bytes(bank, offer.size, self.now)
+            evidence = Evidence(bank, offer.digest, offer.envelope, b"opening") if offer.envelope else None
+            core.accept_upload(admission, self.now, evidence)
             core.finish_upload(admission)
             self.upload_log += bank
 
     def send_report(self, name):
         core = self.cores[name]
-        if self.now >= core.get_batch_deadline(self.now):
-            core.close_batch()
+        for run, collector in core.collectors.items():
+            if self.now >= core.get_batch_deadline(run, self.now):
+                collector.close_batch()
         self.leader.receive_report(name, get_serial(name), core.create_report(self.now), self.now)
 
     def send_directive(self, name):
@@ -120,21 +175,24 @@ class Script:
             for name in self.connected:
                 self.send_directive(name)
 
-    def commit(self, **record_changes):
+    def commit(self, run=RUN, **record_changes):
         """Commit the sealed round, and return its banks."""
-        seal, self.seal = self.seal, None
-        self.leader.machine.begin_merge(self.now)
-        self.head = replace(
-            self.head,
-            round=seal.round,
-            attempt=seal.attempt,
-            state=compute_digest(self.head.state.encode()),
-            contributions=seal.contributions,
-            **record_changes,
-        )
-        self._store_entry(self.leader.machine.begin_commit(self.head.layout, self.now))
-        self.leader.machine.confirm_commit(self.head, self.now)
+        seal = self.seals.pop(run)
+        self.leader.machines[run].begin_merge(self.now)
+        self.commit_merged(run, contributions=seal.contributions, **record_changes)
         return "".join(entry.bank for entry in seal.contributions)
+
+    def commit_merged(self, run=RUN, **record_changes):
+        """Commit the round whose merge has begun."""
+        machine, parent = self.leader.machines[run], self.heads[run]
+        state = compute_digest(parent.state.encode())
+        self.heads[run] = replace(
+            parent, round=machine.round, attempt=machine.attempt, state=state, **record_changes
+        )
+        machine.request_commit(self.heads[run])
+        while machine.head is parent:
+            for action in self.leader.advance(self.now):
+                self._apply_action(action)
 
     def run_round(self):
         """Let every assigned bank upload, and return the banks of the commit."""
@@ -143,18 +201,26 @@ class Script:
         self.advance()
         return self.commit()
 
-    def get_status(self):
-        return self.leader.get_status(self.now)
+    def get_status(self, run=RUN):
+        return self.leader.get_status(run, self.now)
 
     def _apply_action(self, action):
         match action:
             case WriteEntry():
                 self._store_entry(action)
                 self.leader.confirm_entry()
+            case Commit():
+                self._store_entry(action.write)
+                self.leader.machines[action.run].confirm_commit(self.heads[action.run], self.now)
+            case VerifyUpload():
+                self.checks.append(action)
             case Seal():
-                self.seal = action
+                self.seals[action.run] = action
             case Unseal():
-                self.seal = None
+                self.seals.pop(action.run, None)
+            case RunFailure():
+                self.failures[action.run] = action.cause
+                self.leader.remove_run(action.run)
             case Suspension():
                 self.suspensions.append((action.aggregator, action.is_relay_only))
 

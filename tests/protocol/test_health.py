@@ -4,7 +4,7 @@ import pytest
 
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.protocol.cohorts import EXTENDED_ROUND_INTERVAL
-from tests.protocol.script import STEP_SECONDS, start_round
+from tests.protocol.script import RUN, STEP_SECONDS, start_round
 
 DENSE_LAYOUT = UploadLayout((Segment("update", 5_000_000, 1, 1.0),), rotation_seed=0)
 
@@ -21,7 +21,7 @@ def run_timed_rounds(script, work_seconds, round_count):
             script.advance(STEP_SECONDS)
         rounds.append((script.commit(), script.now - started_at))
         for bank in start_times:
-            script.get_core(bank).set_candidate(bank, 0, work_seconds[bank])
+            script.get_core(bank).set_candidate(RUN, bank, 0, work_seconds[bank])
     return rounds
 
 
@@ -47,7 +47,7 @@ def test_slow_bank_is_selected_when_the_quorum_needs_it():
     script, work_seconds = start_round("abs"), {"a": 1, "b": 1, "s": 2}
     run_timed_rounds(script, work_seconds, 3)
     assert script.get_status().banks["s"].is_slow
-    script.get_core("b").remove_candidate("b")
+    script.get_core("b").remove_candidate(RUN, "b")
     assert {banks for banks, _ in run_timed_rounds(script, work_seconds, 2)} == {"as"}
 
 
@@ -65,7 +65,7 @@ def test_suspension_ends_if_the_banks_cannot_move():
     script = start_round("ab", "c")
     script.upload("abc")
     script.advance()
-    script.leader.machine.fail_sum("left", "connection refused", script.now)
+    script.machine.fail_sum("left", "connection refused", script.now)
     script.advance(1)
     assert script.seal is None
     assert script.cores["left"].suspension == "connection refused"
@@ -78,7 +78,7 @@ def test_failed_sum_of_a_leaf_does_not_suspend_the_root():
     script.upload("abc")
     script.advance()
     for failed_name, expected_names in (("root", ["left", "right"]), ("left", ["right"])):
-        script.leader.machine.fail_sum(failed_name, "no sum from left", script.now)
+        script.machine.fail_sum(failed_name, "no sum from left", script.now)
         script.advance()
         assert [request.aggregator for request in script.seal.requests] == expected_names
     assert script.get_status().live_aggregators == ("right", "root")
@@ -148,7 +148,7 @@ def test_failed_sum_of_the_only_aggregator_is_retried_after_a_delay():
     script.connected = ["left"]
     script.upload("abc")
     script.advance(1.8)
-    script.leader.machine.fail_sum("left", "connection refused", script.now)
+    script.machine.fail_sum("left", "connection refused", script.now)
     script.advance(STEP_SECONDS)
     assert script.seal is None
     script.advance()

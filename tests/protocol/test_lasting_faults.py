@@ -5,10 +5,10 @@ from collections import deque
 import pytest
 
 from fallowmere.protocol.actions import Resignation
-from fallowmere.protocol.messages import SumRequest
+from fallowmere.protocol.messages import Query, SumRequest
 from fallowmere.transport.link import LINK_TIMEOUT_SECONDS
 from fallowmere.transport.sums import SumUnavailableError, fetch_total
-from tests.protocol.script import LAYOUT, STEP_SECONDS, Script, start_round
+from tests.protocol.script import LAYOUT, RUN, STEP_SECONDS, Script, start_round
 from tests.protocol.test_health import DENSE_LAYOUT, run_timed_rounds
 
 
@@ -96,18 +96,18 @@ def test_sum_that_is_being_pushed_is_not_pulled_too():
 
 async def test_sum_of_an_unlisted_aggregator_is_unavailable():
     with pytest.raises(SumUnavailableError, match=r"aggregator added: .*run\.toml"):
-        await fetch_total(None, {}, [SumRequest("added", 1, (), ())], LAYOUT)
+        await fetch_total(None, {}, [SumRequest("added", 1, (), (), RUN)], LAYOUT)
 
 
 def test_half_open_session_does_not_keep_a_restarted_bank_from_its_catch_up():
     script = start_round("a", "b", timeout_seconds=120.0)
     script.upload("b")
     core = script.cores["right"]
-    query_id = core.open_query("a")
+    query_id = core.open_query(Query("a", RUN))
     script.advance(7)
     core.discard_bank_state(query_id)
     script.advance()
-    assert core.get_bank_state(query_id).unresolved_attempt is None
+    assert core.get_bank_state(query_id).run.unresolved_attempt is None
 
 
 @pytest.mark.parametrize("layout", [LAYOUT, DENSE_LAYOUT], ids=["pushed", "pulled"])
@@ -129,8 +129,8 @@ def test_invalid_pushed_sum_suspends_its_sender():
     script = start_round("a", "bc")
     script.upload("abc")
     script.advance()
-    script.leader.machine.sums.confirm_pushed_sums(["left", "right"])
-    script.leader.machine.fail_sum("left", "malformed", script.now)
+    script.machine.sums.confirm_pushed_sums(["left", "right"])
+    script.machine.fail_sum("left", "malformed", script.now)
     script.advance()
     assert (script.commit(), script.suspensions) == ("bc", [("left", False)])
 
@@ -139,7 +139,7 @@ def test_aggregator_that_never_answers_a_sum_request_is_suspended():
     script = start_round("a", "bc")
     script.upload("abc")
     script.advance()
-    script.leader.machine.sums.confirm_answer("right")
+    script.machine.sums.confirm_answer("right")
     script.advance(2.2)
     assert (script.commit(), script.suspensions) == ("bc", [("left", False)])
 
@@ -153,10 +153,10 @@ def test_leader_resigns_if_it_gets_no_answer_to_its_sum_requests(outcome):
     while script.now < 20:
         script.advance(STEP_SECONDS)
         if script.seal and outcome == "refused":
-            script.leader.machine.fail_sum("left", "connection refused", script.now)
+            script.machine.fail_sum("left", "connection refused", script.now)
             script.seal = None
         elif script.seal and outcome == "slow":
-            script.leader.machine.sums.confirm_answer("left")
+            script.machine.sums.confirm_answer("left")
     assert bool(script.resignation_times) == bool(script.get_status().sum_failure) == (outcome != "slow")
     assert min(script.resignation_times, default=10) >= 10
 
@@ -181,9 +181,9 @@ def test_batch_takes_in_late_uploads_once_a_pull_has_failed():
     script.upload("ab")
     script.advance(1)
     core.accept_upload(admission, script.now)
-    script.leader.machine.fail_sum("left", "connection refused", script.now)
+    script.machine.fail_sum("left", "connection refused", script.now)
     script.advance()
-    assert [entry.bank for entry in core.collector.batch] == list("abc")
+    assert [entry.bank for entry in core.collectors[RUN].batch] == list("abc")
 
 
 @pytest.mark.parametrize(("process_age_seconds", "expected_banks"), [(0.5, ""), (60.0, "abc")])

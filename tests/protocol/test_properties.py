@@ -63,7 +63,7 @@ def test_successor_derives_the_same_accounts_from_the_pruned_entries(seed):
     rng, ledger, stored, time = random.Random(seed), Ledger(BUDGET), {}, 0.0
     for sequence in range(1, 100):
         time += rng.uniform(0, 20)
-        for obsolete_sequence in ledger.pop_obsolete_entries(time, ""):
+        for obsolete_sequence in ledger.pop_obsolete_entries(time):
             del stored[obsolete_sequence]
         stored[sequence] = draw_entry(rng, sequence, time, ledger.open_grants)
         ledger.apply_entry(stored[sequence])
@@ -80,7 +80,7 @@ def test_unclosed_grant_is_charged_until_its_last_byte_could_leave_the_window(se
     (grant,) = ledger.open_grants
     released_at = issued_at + POLICY.get_grant_lifetime(0) + POLICY.window_seconds
     for time, expected_usage in ((released_at - 0.01, grant.reserved_bytes), (released_at + 0.01, 0)):
-        ledger.pop_obsolete_entries(time, "")
+        ledger.pop_obsolete_entries(time)
         assert ledger.get_usage(grant.bank, time) == expected_usage
 
 
@@ -93,7 +93,7 @@ def draw_requests(rng):
         name: [Contribution(f"{name}/bank-{index}", "digest", 0) for index in range(rng.randrange(3))]
         for name in rng.sample(list(parents), 8)
     }
-    return parents, holdings, build_sum_requests(1, holdings, parents, holdings)
+    return parents, holdings, build_sum_requests("run", 1, holdings, parents, holdings)
 
 
 def test_tree_requests_each_contribution_once_along_live_ancestors(seed):

@@ -10,16 +10,17 @@ from msgspec.structs import replace
 from fallowmere.errors import InputError
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.cohorts import CohortPlanner
+from fallowmere.protocol.messages import Query
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.settings import is_final_round
 from fallowmere.protocol.status import Participation
-from tests.protocol.script import LAYOUT, POLICY, Script, get_serial, start_round
+from tests.protocol.script import LAYOUT, POLICY, RUN, Script, get_serial, start_round
 
 
 def test_no_bank_is_assigned_until_a_quorum_is_possible():
     script = start_round("a")
     script.advance(30)
-    assert (script.get_assigned_banks(), script.leader.attempt) == ("", 0)
+    assert (script.get_assigned_banks(), script.machine.attempt) == ("", 0)
     script.connect("b", "right")
     assert script.run_round() == "ab"
 
@@ -48,7 +49,7 @@ def test_retry_reuses_the_contribution_of_an_aborted_attempt():
     script = start_round("ab")
     script.upload("a")
     script.advance(11)
-    assert (script.leader.attempt, script.seal) == (1, None)
+    assert (script.machine.attempt, script.seal) == (1, None)
     script.upload("b")
     script.advance()
     assert (script.commit(), script.upload_log, script.head.attempt) == ("ab", "ab", 1)
@@ -58,7 +59,7 @@ def test_contribution_past_the_staleness_limit_needs_a_new_upload():
     script = start_round("ab")
     script.upload("a")
     script.advance(21)
-    assert script.leader.attempt == 2
+    assert script.machine.attempt == 2
     script.upload("b")
     script.advance(2)
     assert script.seal is None
@@ -109,18 +110,18 @@ def test_commit_carries_the_grants_of_the_next_round():
 def test_abstentions_do_not_fill_the_quorum():
     script = start_round("abc", "def", cohort_size=6, quorum=4)
     for bank in "bcdef":
-        script.get_core(bank).decline(bank)
+        script.get_core(bank).decline(RUN, bank)
     script.upload("a")
     script.advance(9)
     assert (script.seal, script.get_assigned_banks()) == (None, "")
     script.advance(2)
-    assert (script.leader.attempt, script.get_assigned_banks()) == (1, "bcdef")
+    assert (script.machine.attempt, script.get_assigned_banks()) == (1, "bcdef")
 
 
 def test_round_does_not_wait_for_a_bank_that_abstains():
     script = start_round()
     script.advance(4)
-    script.get_core("c").decline("c")
+    script.get_core("c").decline(RUN, "c")
     script.upload("ab")
     script.advance(0.05)
     assert (script.commit(), script.run_round()) == ("ab", "abc")
@@ -240,7 +241,7 @@ def test_new_leader_continues_the_open_attempt():
     script = start_round()
     script.advance(11)
     script.elect_leader()
-    assert script.leader.attempt == 1
+    assert script.machine.attempt == 1
 
 
 def test_aggregator_lost_after_the_seal_costs_an_upload_but_no_abort():
@@ -259,7 +260,7 @@ def test_restarted_aggregator_unseals_the_round():
     script = start_round("a", "b")
     script.upload("ab")
     script.advance()
-    script.cores["left"] = AggregatorCore(script.policy, "left again")
+    script.cores["left"] = AggregatorCore(script.budget, "left again")
     script.advance()
     assert script.seal is None
 
@@ -273,7 +274,7 @@ def test_budget_paces_rounds_across_aggregators_and_leaders():
     script.elect_leader()
     script.connect("ab", "left")
     script.advance(95)
-    assert (script.get_assigned_banks(), script.leader.attempt) == ("", 0)
+    assert (script.get_assigned_banks(), script.machine.attempt) == ("", 0)
     script.advance(8)
     assert script.get_assigned_banks() == "ab"
 
@@ -315,7 +316,7 @@ def test_failovers_do_not_prolong_a_wait_for_budget():
 def test_status_tells_when_a_wait_for_budget_ends():
     script = exhaust_budget()
     script.advance(30)
-    status = script.leader.get_status(script.now, "abz")
+    status = script.leader.get_status(RUN, script.now, "abz")
     assert status.round_seconds == pytest.approx(30)
     assert [(bank.state, bank.last_merged_round, bank.usage_bytes) for bank in status.banks.values()] == [
         *[(Participation.OVER_BUDGET, 2, 2 * LAYOUT.payload_size)] * 2,
@@ -351,7 +352,7 @@ def test_bank_state_needs_a_write_that_began_after_the_query():
     core, leader = script.cores["right"], script.leader
     script.now += 1.1
     assert leader.advance(script.now) and leader.scheduler.pending_write
-    query_id = core.open_query("a")
+    query_id = core.open_query(Query("a", RUN))
     script.send_report("right")
     for is_answered in (False, True):
         leader.confirm_entry()
@@ -364,7 +365,7 @@ def test_bank_state_shows_whether_a_payload_may_exist():
     script = start_round()
 
     def query_state():
-        query_id = script.cores["right"].open_query("a")
+        query_id = script.cores["right"].open_query(Query("a", RUN))
         script.advance()
         return script.cores["right"].get_bank_state(query_id)
 
@@ -383,9 +384,9 @@ def test_restarted_banks_of_a_lost_aggregator_do_not_wait_for_the_timeout():
     script = start_round("ab", "c", timeout_seconds=120.0)
     script.connected, core = ["right"], script.cores["right"]
     for expected_attempt in (0, None):
-        query_id = core.open_query("a")
+        query_id = core.open_query(Query("a", RUN))
         script.advance(7)
-        assert core.get_bank_state(query_id).unresolved_attempt == expected_attempt
+        assert core.get_bank_state(query_id).run.unresolved_attempt == expected_attempt
 
 
 def test_bank_whose_uploads_keep_failing_does_not_keep_the_others_out():
@@ -400,6 +401,6 @@ def test_bank_whose_uploads_keep_failing_does_not_keep_the_others_out():
 def test_quorum_that_is_slower_than_the_timeout_delivers_in_a_later_attempt():
     script = start_round("ab", staleness_limit=0)
     script.advance(31)
-    assert script.leader.attempt == 2
+    assert script.machine.attempt == 2
     script.advance(35)
     assert (script.run_round(), script.head.attempt) == ("ab", 2)

@@ -2,24 +2,24 @@
 
 from msgspec.structs import replace
 
-from fallowmere.protocol.ledger import Ledger
+from fallowmere.protocol.ledger import Ledger, OpenAttempt
 from fallowmere.protocol.messages import Grant
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.window import get_request_bound
-from tests.protocol.script import BUDGET, LAYOUT, PARENTS, start_round
+from tests.protocol.script import BUDGET, LAYOUT, PARENTS, RUN, start_round
 
 
 def write_entry(scheduler, run_id, round_number, attempt=0, banks="", grant_seconds=10.0, now=0.0):
     sequence = scheduler.ledger.sequence + 1
     grants = tuple(Grant(sequence, bank, "left", round_number, attempt, 1000, now) for bank in banks)
-    scheduler.begin_write(run_id, round_number, attempt, grants, grant_seconds, now)
+    scheduler.begin_write(now, OpenAttempt(run_id, round_number, attempt, {}), grants, grant_seconds)
     return scheduler.confirm_write()
 
 
 def test_shorter_timeout_of_a_new_leader_releases_no_open_grant_early():
     script = start_round()
     script.connected = []
-    script.policy = replace(script.policy, timeout_seconds=1.0)
+    script.policies[RUN] = replace(script.policy, timeout_seconds=1.0)
     script.elect_leader()
     # An upload in the last of the grant's 20 seconds stays in the window for 100 more.
     script.advance(115)
@@ -38,12 +38,12 @@ def test_runs_share_the_usage_but_not_the_round_or_the_attempt():
         write_entry(scheduler, "second", 8),
     ]
     assert [write.is_abort for write in writes] == [False, False, True, False, False]
-    # Entry 3 has the only record of the abort, so no entry of the other run supersedes it.
-    assert [write.obsolete for write in writes] == [(), (), (), (), (4,)]
-    successor = Ledger(BUDGET, [write.entry for write in writes if write.entry.sequence != 4])
-    first, second = map(successor.get_position, ("first", "second"))
-    assert (first.round, first.attempt, [grant.bank for grant in first.grants]) == (7, 1, ["a", "b"])
-    assert (second.round, second.attempt, second.grants) == (8, 0, [])
+    assert [write.obsolete for write in writes] == [(), (), (), (3,), (4,)]
+    # Entry 5 repeats the abort that entry 3 recorded.
+    successor = Ledger(BUDGET, [write.entry for write in writes if write.entry.sequence not in (3, 4)])
+    assert successor.get_open_attempt("first", 7).attempt == 1
+    assert [grant.bank for grant in successor.list_grants("first")] == ["a", "b"]
+    assert (successor.get_open_attempt("second", 8).attempt, successor.list_grants("second")) == (0, [])
     assert successor.get_usages(0.0) == {"a": 2000, "b": 1000}
 
 

@@ -1,0 +1,144 @@
+"""Which masked uploads a round seals. Unless stated: cohort 3, quorum 2."""
+
+from fallowmere.protocol.records import RoundMasking
+from fallowmere.protocol.status import Participation, Phase
+from tests.protocol.script import RUN, start_round
+
+MASKING = RoundMasking(b"layout", b"challenge digest", ())
+
+
+def start_checks(banks="abc", uploaders=None, **changes):
+    script = start_round(banks, masking=MASKING, **changes)
+    script.upload(uploaders or script.get_assigned_banks())
+    script.advance(0.05)
+    return script
+
+
+def accept_uploads(script, banks, min_bank_count=1):
+    for check in script.checks:
+        if check.evidence.bank in banks:
+            script.machine.accept_upload(check.round, check.evidence, min_bank_count)
+    script.advance(0.05)
+
+
+def test_each_upload_is_checked_once_as_soon_as_it_arrives():
+    script = start_checks(uploaders="a")
+    script.advance(1)
+    assert [(check.run, check.round, check.evidence.bank) for check in script.checks] == [(RUN, 1, "a")]
+
+
+def test_only_accepted_uploads_count_towards_the_quorum():
+    script = start_checks()
+    accept_uploads(script, "a")
+    script.advance(5)
+    assert script.seal is None
+    accept_uploads(script, "c")
+    assert script.seal.envelopes == (b"envelope of a", b"envelope of c")
+    assert script.commit() == "ac"
+
+
+def test_seal_waits_for_the_last_verdict():
+    script = start_checks()
+    accept_uploads(script, "ab")
+    assert script.seal is None
+    accept_uploads(script, "c")
+    assert script.commit() == "abc"
+
+
+def test_rejected_bank_is_named_and_replaced_and_takes_part_in_the_next_round():
+    script = start_checks("abc", cohort_size=2)
+    rejected, honest = script.upload_log
+    (spare,) = set("abc") - {rejected, honest}
+    script.machine.reject_upload(1, rejected, "too large")
+    script.advance()
+    status = script.get_status().banks[rejected]
+    assert (status.state, status.reason, script.get_assigned_banks()) == (
+        Participation.REJECTED,
+        "too large",
+        spare,
+    )
+    script.upload(spare)
+    script.advance(0.05)
+    accept_uploads(script, "abc")
+    assert set(script.commit()) == {honest, spare}
+    assert script.get_status().banks[rejected].state is not Participation.REJECTED
+
+
+def test_rejection_is_disclosed_only_once_it_is_durable():
+    script = start_checks()
+    script.machine.reject_upload(1, "a", "too large")
+    script.leader.advance(script.now)
+    assert script.leader.get_directive("left", script.now).runs[RUN].rejections == {}
+    script.leader.confirm_entry()
+    assert script.leader.get_directive("left", script.now).runs[RUN].rejections == {"a": "too large"}
+
+
+def test_rejected_bank_gets_no_second_verdict_after_a_pause_an_abort_or_a_failover():
+    script = start_checks(uploaders="a")
+    script.machine.reject_upload(1, "a", "too large")
+    script.advance()
+    script.pause_run()
+    script.advance(130)
+    script.elect_leader()
+    script.resume_run()
+    script.connect("abc")
+    script.advance(25)
+    assert (script.machine.attempt, script.get_assigned_banks(), len(script.checks)) == (2, "bc", 1)
+
+
+def test_new_leader_checks_the_held_uploads_without_another_upload():
+    script = start_checks()
+    accept_uploads(script, "a")
+    script.checks.clear()
+    script.elect_leader()
+    script.advance()
+    accept_uploads(script, "abc")
+    assert (script.commit(), script.upload_log) == ("abc", "abc")
+
+
+def test_late_rejection_abandons_a_seal_only_before_its_merge():
+    script = start_checks()
+    accept_uploads(script, "abc")
+    script.machine.reject_upload(1, "a", "replica 2 cannot decrypt it")
+    script.advance()
+    assert [entry.bank for entry in script.seal.contributions] == ["b", "c"]
+    script.machine.begin_merge(script.now)
+    script.machine.reject_upload(1, "b", "replica 2 cannot decrypt it")
+    script.advance(30)
+    assert (script.machine.phase, script.machine.attempt) == (Phase.MERGING, 0)
+
+
+def test_bank_that_demands_a_larger_sum_is_left_out():
+    script = start_checks()
+    accept_uploads(script, "a", min_bank_count=4)
+    accept_uploads(script, "bc")
+    assert script.commit() == "bc"
+
+
+def test_round_grows_until_it_meets_the_minimum_of_its_banks():
+    script = start_checks("abcde", cohort_size=2)
+    for _ in range(3):
+        accept_uploads(script, "abcde", min_bank_count=4)
+        script.upload(script.get_assigned_banks())
+        script.advance(0.05)
+    assert len(script.commit()) == 4
+
+
+def test_stored_seal_is_completed_without_any_grant_or_seal():
+    script = start_checks()
+    script.elect_leader()
+    script.machine.bypass_collection(script.now)
+    script.advance(30)
+    assert (script.seal, script.get_assigned_banks(), script.machine.attempt) == (None, "", 0)
+    script.commit_merged(is_applied=False)
+    script.advance()
+    assert (script.machine.round, script.get_assigned_banks()) == (2, "abc")
+
+
+def test_verdict_of_an_earlier_round_has_no_effect():
+    script = start_checks()
+    accept_uploads(script, "abc")
+    script.commit()
+    script.machine.reject_upload(1, "a", "too large")
+    script.advance()
+    assert script.get_assigned_banks() == "abc"
