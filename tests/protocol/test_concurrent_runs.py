@@ -99,7 +99,7 @@ def test_fast_run_leaves_a_slow_one_its_share_of_the_budget():
     run_rounds(script, 200, [RUN])
     script.commit("slow")
     run_rounds(script, 200)
-    assert (script.heads[RUN].round, script.heads["slow"].round) == (10, 10)
+    assert sorted(head.round for head in script.heads.values()) == [10, 11]
 
 
 def test_small_uploads_do_not_starve_large_ones_of_the_budget():

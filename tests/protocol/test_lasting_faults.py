@@ -18,9 +18,9 @@ class DelayedScript(Script):
     delay_seconds = 0.0
 
     def __init__(self, **changes):
-        super().__init__(**changes)
         self.resignation_times = []
         self._directives = deque()
+        super().__init__(**changes)
 
     def send_directive(self, name):
         if name != "left":

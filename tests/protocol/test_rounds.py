@@ -7,14 +7,13 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.errors import InputError
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.cohorts import CohortPlanner
 from fallowmere.protocol.messages import Query
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.settings import is_final_round
 from fallowmere.protocol.status import Participation
-from tests.protocol.script import LAYOUT, POLICY, RUN, Script, get_serial, start_round
+from tests.protocol.script import LAYOUT, POLICY, RUN, get_serial, start_round
 
 
 def test_no_bank_is_assigned_until_a_quorum_is_possible():
@@ -280,8 +279,7 @@ def test_budget_paces_rounds_across_aggregators_and_leaders():
 
 
 def test_budget_below_one_upload_is_an_error():
-    with pytest.raises(InputError, match=r"budget\.limit_bytes is 110000"):
-        Script(budget_bytes=110_000)
+    assert "budget.limit_bytes is 110000" in start_round(budget_bytes=110_000).failures[RUN]
 
 
 @pytest.mark.parametrize("changes", [{"round": 0}, {"state": "another state"}])
@@ -289,7 +287,7 @@ def test_aggregator_on_an_abandoned_history_is_refused(changes):
     script = start_round()
     script.run_round()
     script.advance()
-    script.head = replace(script.head, **changes)
+    script.heads[RUN] = replace(script.head, **changes)
     script.elect_leader()
     with pytest.raises(RefusalError, match="not in this history"):
         script.advance()
@@ -373,11 +371,11 @@ def test_bank_state_shows_whether_a_payload_may_exist():
     digest = script.create_offer("a").digest
     script.upload("a")
     state = query_state()
-    assert (state.contribution, state.unresolved_attempt) == (None, 0)
+    assert (state.run.contribution, state.run.unresolved_attempt) == (None, 0)
     assert sum(byte_count for _, byte_count in state.charges) >= LAYOUT.payload_size
     script.connected = ["left", "right"]
     state = query_state()
-    assert (state.contribution.digest, state.unresolved_attempt) == (digest, None)
+    assert (state.run.contribution.digest, state.run.unresolved_attempt) == (digest, None)
 
 
 def test_restarted_banks_of_a_lost_aggregator_do_not_wait_for_the_timeout():
