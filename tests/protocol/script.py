@@ -45,7 +45,7 @@ class Script:
         upload_log: The bank of every upload so far.
     """
 
-    def __init__(self, layout=LAYOUT, masking=None, **policy_changes):
+    def __init__(self, layout=LAYOUT, masking=b"", **policy_changes):
         self.now = 0.0
         self.policies, self.heads, self.seals, self.failures = {}, {}, {}, {}
         policy = replace(POLICY, **policy_changes)
@@ -91,7 +91,7 @@ class Script:
         for run in runs:
             self.leader.add_run(run, self.policies[run], self.heads[run], self.now)
 
-    def add_run(self, run, layout=LAYOUT, masking=None, **policy_changes):
+    def add_run(self, run, layout=LAYOUT, masking=b"", **policy_changes):
         policy = self.policies[run] = replace(POLICY, **policy_changes)
         self.heads[run] = replace(
             create_initial_record(policy, layout), run_id=f"{run}-stream", masking=masking

@@ -154,7 +154,7 @@ def test_leader_resigns_if_it_gets_no_answer_to_its_sum_requests(outcome):
         script.advance(STEP_SECONDS)
         if script.seal and outcome == "refused":
             script.machine.fail_sum("left", "connection refused", script.now)
-            script.seal = None
+            script.seals.clear()
         elif script.seal and outcome == "slow":
             script.machine.sums.confirm_answer("left")
     assert bool(script.resignation_times) == bool(script.get_status().sum_failure) == (outcome != "slow")

@@ -1,10 +1,9 @@
 """Which masked uploads a round seals. Unless stated: cohort 3, quorum 2."""
 
-from fallowmere.protocol.records import RoundMasking
 from fallowmere.protocol.status import Participation, Phase
 from tests.protocol.script import RUN, start_round
 
-MASKING = RoundMasking(b"layout", b"challenge digest", ())
+MASKING = b"challenge digest and holders"
 
 
 def start_checks(banks="abc", uploaders=None, **changes):

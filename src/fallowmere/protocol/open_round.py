@@ -7,7 +7,7 @@ from fallowmere.protocol.deadlines import CollectionTimer
 from fallowmere.protocol.membership import Member
 from fallowmere.protocol.messages import Grant
 from fallowmere.protocol.participation import LatencyTracker, RoundParticipation, is_unresolved
-from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.records import CommitRecord, get_upload_size
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tree import is_sum_pushed
@@ -52,7 +52,7 @@ class OpenRound:
         self.is_over = False
         self.waiting_since = self.complete_by = self.expected_until = math.inf
         self._scheduler = scheduler
-        self.verdicts = Verdicts(head.masking is not None, self.get_durable_rejections())
+        self.verdicts = Verdicts(bool(head.masking), self.get_durable_rejections())
 
     @property
     def attempt(self) -> int:
@@ -121,4 +121,4 @@ class OpenRound:
 
 def get_upload_bytes(head: CommitRecord) -> int:
     """Return what a grant of the round after `head` reserves."""
-    return get_request_bound(head.layout.payload_size)
+    return get_request_bound(get_upload_size(head.layout))
