@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from typing import Protocol
 
 from fallowmere.arithmetic import describe_arithmetic
 from fallowmere.codec.integer_sum import IntegerSum
@@ -15,7 +16,7 @@ from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol.actions import Seal
 from fallowmere.protocol.records import CommitRecord, Contribution, RunIdentity, compute_record_digest
 from fallowmere.protocol.settings import Policy
-from fallowmere.replication.leadership import Leadership
+from fallowmere.replication.leadership import Commit
 from fallowmere.replication.replica import Replica
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import RoundResult, ServerState
@@ -45,39 +46,61 @@ class MergedRound:
         return {digest: self.blobs[digest] for digest in self.record.client_blobs if digest in self.blobs}
 
 
+class RunLog(Protocol):
+    """The part of `Leadership` that a `Committer` writes through."""
+
+    epoch: int
+
+    async def commit_round(
+        self,
+        body: CommitRecord,
+        blobs: Mapping[str, Buffer],
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str],
+    ) -> Commit:
+        """See `Leadership.commit_round`."""
+
+
 class Committer:
-    """Appends rounds to the history during one epoch, and keeps the latest state in memory."""
+    """Appends the rounds of one run to the log during one epoch, and keeps the latest state in memory."""
 
     def __init__(
         self,
         policy: Policy,
         trainer: ServerTrainer,
         replica: Replica,
-        leadership: Leadership,
+        log: RunLog,
         identity: RunIdentity | None = None,
     ) -> None:
         """The first record of this epoch takes from `identity` what its parent lacks."""
+        self.policy = policy
         self._identity = identity or RunIdentity()
-        self._policy = policy
         self._trainer = trainer
         self._replica = replica
-        self._leadership = leadership
+        self._log = log
         self._state = ServerState()
 
-    async def load_head(self) -> CommitRecord:
-        """Return the latest commit record, after committing round 0 if the run is new."""
-        head: CommitRecord | None = await self._leadership.read_head()
-        if head is None:
-            result = await asyncio.to_thread(self._trainer.create_initial_round, self._policy.budget_bytes)
-            head = await self._commit_record(
-                await asyncio.to_thread(self._create_round, result, None, 0, ()), {}, ()
-            )
+    @property
+    def stage_name(self) -> str:
+        """The stage of the round after the loaded state."""
+        return str(self._state.stage.__struct_config__.tag)
+
+    async def commit_initial_round(self, **models: Buffer | None) -> CommitRecord:
+        """Commit round 0. `models` has the `parent` and the `baseline` of the run, if any."""
+
+        def create_round() -> MergedRound:
+            result = self._trainer.create_initial_round(self.policy.budget_bytes, **models)
+            return self._create_round(result, None, 0, ())
+
+        return await self._commit_record(await asyncio.to_thread(create_round), {}, ())
+
+    async def load_state(self, head: CommitRecord) -> None:
+        """Load the state of the committed `head`. Raise `RefusalError` if no replica can supply it now."""
         self._trainer.check_job(head.job)
-        chain = await self._replica.read_state_chain(head.round)
+        chain = await self._replica.read_state_chain(head.run_id, head.round)
         view = await self._replica.get_blob(head.view)
         parts = {part.digest: await self._replica.get_blob(part.digest) for part in head.view_parts}
         self._state = await asyncio.to_thread(self._trainer.load_state, chain, view, parts)
-        return head
 
     async def merge_round(self, head: CommitRecord, seal: Seal, total: IntegerSum) -> MergedRound:
         """Merge `total`, the sum of the contributions of `seal`, into the state of `head`."""
@@ -88,7 +111,7 @@ class Committer:
             return self._create_round(result, head, seal.attempt, seal.contributions)
 
         merged = await asyncio.to_thread(merge_total)
-        log_event("round_merged", round=seal.round, arithmetic=describe_arithmetic())
+        log_event("round_merged", run=seal.run, round=seal.round, arithmetic=describe_arithmetic())
         return merged
 
     async def commit_merged(
@@ -114,15 +137,15 @@ class Committer:
             blobs[digest := compute_digest(content)] = content
             return digest
 
-        is_final = self._policy.is_final_round(round_number, result.metrics)
+        is_final = self.policy.is_final_round(round_number, result.metrics)
         record = CommitRecord(
-            job=self._policy.job,
+            job=self.policy.job,
             run_id=parent.run_id if parent else self._identity.run_id,
             spec_id=self._identity.spec_id,
             spec="" if parent and parent.spec_id else self._identity.spec,
             round=round_number,
             attempt=attempt,
-            epoch=self._leadership.epoch,
+            epoch=self._log.epoch,
             parent=compute_record_digest(parent) if parent else None,
             state=add_blob(result.state),
             is_snapshot=result.is_snapshot,
@@ -132,7 +155,7 @@ class Committer:
             view_parts=result.view_parts,
             model=add_blob(self._trainer.export_model(self._state, result)) if is_final else None,
             layout=result.layout,
-            quorum=self._policy.quorum,
+            quorum=self.policy.quorum,
             contributions=contributions,
             metrics=result.metrics,
             time=time.time(),
@@ -142,11 +165,12 @@ class Committer:
     async def _commit_record(
         self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]
     ) -> CommitRecord:
-        record = merged.record
+        record: CommitRecord = merged.record
         await evaluate_failpoint(RoundPhase.STORE, record.round)
-        replicas = await self._leadership.commit_round(record, merged.blobs, puts, deletes)
+        record, replicas = await self._log.commit_round(record, merged.blobs, puts, deletes)
         log_event(
             "round_committed",
+            run=record.spec_id,
             round=record.round,
             attempt=record.attempt,
             epoch=record.epoch,

@@ -7,13 +7,19 @@ from aiohttp import web
 
 from fallowmere.coordinator.election import Election
 from fallowmere.coordinator.epoch import EpochRunner
+from fallowmere.coordinator.operator_requests import answer_request
 from fallowmere.coordinator.revocations import RevocationRecovery
+from fallowmere.coordinator.run_index import RunIndex
+from fallowmere.coordinator.run_store import find_spec_text
+from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.protocol.messages import Report
-from fallowmere.protocol.records import encode_record
+from fallowmere.protocol.records import CommitRecord, encode_record
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.replica import Replica
+from fallowmere.runs.requests import MAX_REQUEST_BYTES, OperatorRequest, SubmitRun
+from fallowmere.runs.state import UnknownIdError
 from fallowmere.transport.guard import REVOCATION_WAIT_SECONDS
 from fallowmere.transport.identity import Credentials, Role, load_certificate
 from fallowmere.transport.link import (
@@ -29,7 +35,7 @@ from fallowmere.transport.revocation_requests import Revocation
 from fallowmere.transport.revocations import AUTHORITY_DELEGATE_NAME
 from fallowmere.transport.routes import MAX_SERVER_MESSAGE_BYTES
 from fallowmere.transport.server import get_peer, read_body, send_blob
-from fallowmere.transport.signatures import verify_signer
+from fallowmere.transport.signatures import read_revocations
 
 
 async def handle_link(election: Election, request: web.Request) -> web.StreamResponse:
@@ -71,18 +77,62 @@ async def serve_link(runner: EpochRunner, aggregator: str, serial: int, socket: 
 
 
 async def handle_blob_request(replica: Replica, request: web.Request) -> web.StreamResponse:
-    """Serve a blob of a committed round."""
+    """Serve a blob of a committed round, or the text of a stored spec."""
     get_peer(request, Role.AGGREGATOR, Role.OPERATOR)
     digest = request.match_info["digest"]
-    if not replica.is_committed_blob(digest):
+    if replica.is_committed_blob(digest):
+        return await send_blob(request, await replica.get_blob(digest))
+    if replica.head is None or (text := await find_spec_text(replica, digest)) is None:
         raise RefusalError(Reason.NOT_FOUND, f"no retained, committed round has blob {digest}")
-    return await send_blob(request, await replica.get_blob(digest))
+    return await send_blob(request, text)
 
 
-async def handle_commit_request(replica: Replica, request: web.Request) -> web.Response:
+async def handle_commit_request(index: RunIndex, request: web.Request) -> web.Response:
     """Serve the record of a committed round."""
     get_peer(request, Role.AGGREGATOR, Role.OPERATOR)
-    return web.json_response(body=encode_record(await replica.get_record(int(request.match_info["round"]))))
+    return web.json_response(body=encode_record(await _get_requested_record(index, request)))
+
+
+async def handle_proof_request(index: RunIndex, request: web.Request) -> web.Response:
+    """Sign the record of a committed round."""
+    get_peer(request, Role.AGGREGATOR)
+    record = await _get_requested_record(index, request)
+    sign_record = await index.get_record_signer(request.match_info["run"])
+    return web.Response(body=sign_record(record))
+
+
+async def _get_requested_record(index: RunIndex, request: web.Request) -> CommitRecord:
+    return await index.get_record(request.match_info["run"], int(request.match_info["round"]))
+
+
+async def handle_operator_request(election: Election, replica: Replica, request: web.Request) -> web.Response:
+    """Answer an `OperatorRequest` once it is durable."""
+    peer = get_peer(request, Role.OPERATOR)
+    body = await read_body(request, MAX_REQUEST_BYTES)
+    try:
+        decoded: OperatorRequest = msgspec.json.decode(body, type=OperatorRequest)
+    except (msgspec.DecodeError, UnicodeError, RecursionError, InputError) as error:
+        raise RefusalError(Reason.MALFORMED, f"invalid request: {error}") from error
+    if (service := election.service) is None:
+        leader = replica.leader_name or "not known"
+        raise RefusalError(Reason.NOT_LEADER, f"{election.node.name} does not lead; the leader is {leader}")
+    # A deposed leader would answer from a stale state, and may have missed the revocation of `peer`.
+    if not await replica.wait_for_majority(REVOCATION_WAIT_SECONDS) or election.service is not service:
+        raise RefusalError(Reason.UNAVAILABLE, f"{election.node.name} cannot confirm that it still leads")
+    if peer.serial in election.node.revocations:
+        raise RefusalError(
+            Reason.CERTIFICATE_REVOKED, f"certificate {peer.serial:x} of {peer.name} is revoked"
+        )
+    try:
+        status = await answer_request(service, election.factory, decoded)
+    except LeadershipLostError as error:
+        raise RefusalError(Reason.NOT_LEADER, str(error)) from error
+    except UnknownIdError as error:
+        raise RefusalError(Reason.NOT_FOUND, str(error)) from error
+    except InputError as error:
+        reason = Reason.MALFORMED if isinstance(decoded, SubmitRun) else Reason.CONFLICT
+        raise RefusalError(reason, str(error)) from error
+    return web.json_response(body=msgspec.json.encode(status))
 
 
 async def handle_revocation(
@@ -134,7 +184,7 @@ def _decode_serials(body: bytearray, sender_role: Role, credentials: Credentials
     try:
         if sender_role is Role.AGGREGATOR:
             authority = load_certificate(credentials.ca_path)
-            return verify_signer(bytes(body), authority, credentials.revocations).revoked_serials
+            return read_revocations(bytes(body), authority, credentials.revocations)
         return frozenset(msgspec.json.decode(body, type=Revocation).serials)
     except ProtocolViolationError as error:
         raise RefusalError(Reason.WRONG_ROLE, f"an aggregator cannot revoke certificates: {error}") from error

@@ -14,10 +14,11 @@ from fallowmere.coordinator.handlers import (
     handle_blob_request,
     handle_commit_request,
     handle_link,
+    handle_operator_request,
+    handle_proof_request,
     handle_revocation,
     handle_revocations_request,
 )
-from fallowmere.coordinator.proofs import add_proof_route
 from fallowmere.coordinator.replica_set import ReplicaSetBinding, add_replica_set_route, wait_for_replica_set
 from fallowmere.coordinator.revocations import RevocationRecovery
 from fallowmere.coordinator.status import CoordinatorStatus, list_coordinator_metrics
@@ -26,10 +27,11 @@ from fallowmere.files import lock_directory
 from fallowmere.memory import tune_server_memory
 from fallowmere.replication.environment import create_replica
 from fallowmere.replication.peer_http import add_peer_routes
+from fallowmere.runs.requests import OPERATOR_PATH
 from fallowmere.training.state_deltas import compact_chain
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
-from fallowmere.transport.routes import BLOB_ROUTE, COMMIT_ROUTE, LINK_PATH, REVOCATIONS_PATH
+from fallowmere.transport.routes import BLOB_ROUTE, COMMIT_ROUTE, LINK_PATH, PROOF_ROUTE, REVOCATIONS_PATH
 from fallowmere.transport.server import add_hello_route, serve
 from fallowmere.transport.telemetry import Telemetry
 
@@ -60,7 +62,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         )
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = create_replica(node, compact_chain, force_recovery)
-        election = Election(node, policy, replica, session)
+        election = Election(node, replica, session)
         recovery = RevocationRecovery(node, force_recovery)
         telemetry = Telemetry(partial(_get_status, election, replica_set, recovery), list_coordinator_metrics)
 
@@ -68,11 +70,12 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         add_hello_route(app, node.role, node.name, policy.job)
         add_peer_routes(app, replica)
         add_replica_set_route(app, replica_set)
-        add_proof_route(app, node, replica, election.stored_run)
         telemetry.add_routes(app)
         app.router.add_get(LINK_PATH, partial(handle_link, election))
         app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, replica))
-        app.router.add_get(COMMIT_ROUTE, partial(handle_commit_request, replica))
+        app.router.add_get(COMMIT_ROUTE, partial(handle_commit_request, election.index))
+        app.router.add_get(PROOF_ROUTE, partial(handle_proof_request, election.index))
+        app.router.add_post(OPERATOR_PATH, partial(handle_operator_request, election, replica))
         app.router.add_get(REVOCATIONS_PATH, partial(handle_revocations_request, recovery))
         app.router.add_post(REVOCATIONS_PATH, partial(handle_revocation, election, replica, recovery))
         await stack.enter_async_context(
@@ -89,6 +92,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
             group.create_task(recovery.run_replica(replica))
             group.create_task(election.run())
             group.create_task(election.stored_run.check_when_serving())
+            group.create_task(election.index.watch_log())
             group.create_task(telemetry.watch_event_loop())
 
 

@@ -1,4 +1,4 @@
-"""Checks that the run which the replicas store is the one that this coordinator is configured for."""
+"""Checks that the first run which the replicas store is the one that this coordinator is configured for."""
 
 import asyncio
 import secrets
@@ -16,9 +16,14 @@ from fallowmere.protocol.refusals import RefusalError
 from fallowmere.replication.commit_log import has_records
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.migration import read_parent_digest
-from fallowmere.runs.spec import RunSpec, decode_spec, describe_spec_differences, encode_spec
+from fallowmere.runs.spec import decode_spec, describe_spec_differences, encode_spec
 
 POLL_SECONDS = 0.2
+
+
+def draw_stream() -> str:
+    """Return the `CommitRecord.run_id` of a new execution."""
+    return secrets.token_hex(16)
 
 
 class StoredRunCheck:
@@ -48,6 +53,11 @@ class StoredRunCheck:
             node.state_directory, node.run.training.warm_start, self._had_records
         )
 
+    @property
+    def stream(self) -> str | None:
+        """The stream of the provisioned run, which is the first in the log."""
+        return next(iter(self._replica.list_streams()), None)
+
     async def check_when_serving(self) -> None:
         """Run `check_head` as soon as the replica has a committed round."""
         await self._replica.wait_for_catch_up()
@@ -55,17 +65,22 @@ class StoredRunCheck:
             self._parent_check.record_empty_history()
         while not (self.is_confirmed or self.conflict):
             with suppress(RefusalError):
-                await self.check_head(self._replica.head)
+                await self.check_first_run()
             await asyncio.sleep(POLL_SECONDS)
+
+    async def check_first_run(self) -> None:
+        """Run `check_head` on the latest record of `stream`, if there is one."""
+        if self.stream is not None and not (self.is_confirmed or self.conflict):
+            await self.check_head(await self._replica.read_head(self.stream))
 
     async def check_head(self, head: CommitRecord | None) -> None:
         """Set `conflict`, or raise `InputError`, if the committed `head` belongs to another run."""
         if head is None or self.is_confirmed or self.conflict:
             return
-        first_record = await self._replica.get_record(0)
+        first_record = await self._replica.get_record(head.run_id, 0)
         self.policy = import_policy(self._node.run, first_record)
         if head.spec_id:
-            stored_spec = await self._read_spec(head)
+            stored_spec = decode_spec(await self._read_spec(head))
             differences = describe_spec_differences(stored_spec, self.spec)
             parent_digest, self.committed_key_fingerprint = (
                 stored_spec.parent_digest,
@@ -83,8 +98,9 @@ class StoredRunCheck:
         else:
             self.conflict = (
                 f"the stored run, at round {head.round}, has other settings than {RUN_FILE_NAME}: "
-                f"{cause}. To resume it, restore them. To start the next run, stop all servers, empty "
-                "their state directories, and only then start them"
+                f"{cause}. To resume it, restore them. `fallowmere run submit` then adds a run. To start the "
+                "next run in place of it, stop all servers, empty their state directories, and only then "
+                "start them"
             )
             log_event("stored_run_differs", cause=self.conflict)
             if differences and self._had_records:
@@ -92,19 +108,21 @@ class StoredRunCheck:
 
     async def create_identity(self, head: CommitRecord | None) -> RunIdentity:
         """Return what the next record after `head` stores. Raise `InputError` for another parent model."""
+        if head is not None and head.spec_id:
+            return RunIdentity(head.run_id, head.spec_id, await self._read_spec(head))
         if head is None:
             parent_digest = await asyncio.to_thread(verify_parent_digest, self._node.run.get_spec())
             self.spec = replace(self.spec, parent_digest=parent_digest)
-        return RunIdentity(secrets.token_hex(16), self.spec.id, encode_spec(self.spec))
+        return RunIdentity(head.run_id if head else draw_stream(), self.spec.id, encode_spec(self.spec))
 
-    async def _read_spec(self, head: CommitRecord) -> RunSpec:
+    async def _read_spec(self, head: CommitRecord) -> str:
         """Bisect for the first record with a `spec_id`, which is round 0 unless the run was imported."""
-        first_record = await self._replica.get_record(0)
+        first_record = await self._replica.get_record(head.run_id, 0)
         lowest_round, record = 1, first_record if first_record.spec else head
         while not record.spec:
-            middle = await self._replica.get_record((lowest_round + record.round) // 2)
+            middle = await self._replica.get_record(head.run_id, (lowest_round + record.round) // 2)
             if middle.spec_id:
                 record = middle
             else:
                 lowest_round = middle.round + 1
-        return decode_spec(record.spec)
+        return str(record.spec)

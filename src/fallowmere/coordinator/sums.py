@@ -6,7 +6,7 @@ import aiohttp
 
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import PayloadError, UploadLayout
-from fallowmere.coordinator.epoch import PushedSums
+from fallowmere.coordinator.rounds import PushedSums
 from fallowmere.protocol.messages import SumRequest
 from fallowmere.transport.sums import SumUnavailableError, fetch_total
 

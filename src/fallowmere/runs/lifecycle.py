@@ -40,6 +40,14 @@ def queue_run(
     return state.put_spec(spec_text).put_run(entry)
 
 
+def import_run(spec_text: str, head: CommitRecord, release: str) -> ServiceState:
+    """Return the state of a deployment with only the provisioned run, whose latest record is `head`."""
+    state = queue_run(ServiceState(), spec_text, head.time)
+    (entry,) = state.runs.values()
+    entry = replace(entry, status=RunStatus.RUNNING, start_time=head.time)
+    return record_commit(state.put_run(entry), entry.id, head, release)
+
+
 def select_next_run(state: ServiceState) -> RunEntry | None:
     """Return the oldest queued run that can start now, if fewer than the limit are running."""
     if sum(entry.status is RunStatus.RUNNING for entry in state.runs.values()) >= MAX_RUNNING_RUN_COUNT:
@@ -105,16 +113,20 @@ def start_run(state: ServiceState, run_id: str, now: float, parent_round: int | 
     )
 
 
-def record_commit(
-    state: ServiceState, run_id: str, record: CommitRecord, is_final: bool, release: str
-) -> ServiceState:
+def record_commit(state: ServiceState, run_id: str, record: CommitRecord, release: str) -> ServiceState:
     """Return the state that is written together with `record`, a round of the running run `run_id`."""
     entry = replace(state.runs[run_id], stream=record.run_id)
-    if not is_final:
+    if record.model is None:
         return state.put_run(entry)
     state, number = add_finished_run(state, entry, record, release)
     entry = replace(entry, model_digest=record.model, version=number)
     return _change_status(state, entry, RunEvent.FINISH, record.round, record.time)
+
+
+def restore_finished_run(state: ServiceState, run_id: str, head: CommitRecord, now: float) -> ServiceState:
+    """Undo an extension of `run_id` that was withdrawn before it added a round to `head`."""
+    entry = replace(state.runs[run_id], model_digest=head.model)
+    return _change_status(state, entry, RunEvent.FINISH, head.round, now)
 
 
 def fail_run(

@@ -1,0 +1,113 @@
+"""Answers the requests of `runs.requests` at the leader."""
+
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from fallowmere.coordinator.run_factory import RunFactory
+from fallowmere.coordinator.service import RunService
+from fallowmere.runs.lifecycle import resolve_parent
+from fallowmere.runs.requests import (
+    ControlRun,
+    ListRuns,
+    OperatorRequest,
+    PromoteVersion,
+    RollBackVersion,
+    RunProgress,
+    ServiceStatus,
+    ShowRun,
+    SubmitRun,
+)
+from fallowmere.runs.schedules import control_schedule
+from fallowmere.runs.state import ServiceState, list_published_versions
+from fallowmere.runs.status import RunEvent, RunStatus
+from fallowmere.runs.submissions import inherit_key, is_repeated_submission, submit_run
+from fallowmere.runs.versions import ModelSeries
+
+
+async def answer_request(service: RunService, factory: RunFactory, request: OperatorRequest) -> ServiceStatus:
+    """Carry out `request` and return what it concerns, or raise `InputError` or `LeadershipLostError`."""
+    store = service.store
+    match request:
+        case ListRuns():
+            return describe_service(service)
+        case ShowRun():
+            entry = store.state.schedules.get(request.id) or store.state.get_run(request.id)
+            return replace(_describe_entry(service, request.id), spec=store.state.get_spec(entry))
+        case SubmitRun():
+            await _submit_run(service, factory, request)
+            return _describe_entry(service, request.spec.id)
+        case ControlRun():
+            event = RunEvent(request.action)
+            if request.id in store.state.schedules:
+                await store.update_state(lambda state: control_schedule(state, request.id, event))
+            else:
+                await service.apply_event(request.id, event)
+            return _describe_entry(service, request.id)
+        case PromoteVersion():
+            return await _change_series(
+                service, request.name, lambda series: series.promote_version(request.number)
+            )
+        case RollBackVersion():
+            return await _change_series(
+                service, request.name, lambda series: series.roll_back_version(request.number)
+            )
+
+
+def describe_service(service: RunService) -> ServiceStatus:
+    """Return all stored runs, schedules and models."""
+    state, drivers = service.store.state, service.runner.drivers if service.runner else {}
+    progress = {
+        run: RunProgress(
+            round=driver.machine.head.round, stage=driver.stage_name, metrics=driver.machine.head.metrics
+        )
+        for run, driver in drivers.items()
+        if run in state.runs and state.runs[run].status is RunStatus.RUNNING
+    }
+    return ServiceStatus(
+        runs=tuple(state.runs.values()),
+        schedules=tuple(state.schedules.values()),
+        models=tuple(series for _, series in sorted(state.models.items())),
+        progress=progress,
+    )
+
+
+def summarize_service(service: RunService) -> ServiceStatus:
+    """Return `describe_service` with only the versions in the catalog."""
+    status = describe_service(service)
+    models = (replace(series, versions=list_published_versions(series)) for series in status.models)
+    return replace(status, models=tuple(models))
+
+
+def _describe_entry(service: RunService, entry_id: str) -> ServiceStatus:
+    status = describe_service(service)
+    runs = tuple(entry for entry in status.runs if entry_id in (entry.id, entry.schedule))
+    schedules = tuple(entry for entry in status.schedules if entry.id == entry_id)
+    names = {entry.name for entry in runs} | {entry.name for entry in schedules}
+    return ServiceStatus(
+        runs=runs,
+        schedules=schedules,
+        models=tuple(series for series in status.models if series.name in names),
+        progress={entry.id: status.progress[entry.id] for entry in runs if entry.id in status.progress},
+    )
+
+
+async def _submit_run(service: RunService, factory: RunFactory, request: SubmitRun) -> None:
+    state = service.store.state
+    if not is_repeated_submission(state, request):
+        # The limits and the parent's number are refused before any model is built.
+        submit_run(state, request, time.time())
+        parent_model = resolve_parent(state, request.spec, request.parent)[0].parent_model
+        await factory.check_submission(request.spec, parent_model)
+    request = replace(request, spec=inherit_key(request.spec, factory.stored_run.spec))
+    await service.store.update_state(lambda state: submit_run(state, request, time.time()))
+
+
+async def _change_series(
+    service: RunService, name: str, change: Callable[[ModelSeries], ModelSeries]
+) -> ServiceStatus:
+    def change_state(state: ServiceState) -> ServiceState:
+        return state.put_series(change(state.get_series(name)))
+
+    return ServiceStatus(models=((await service.store.update_state(change_state)).models[name],))

@@ -1,0 +1,241 @@
+"""Carries out the decisions of one run's `RoundMachine`."""
+
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fallowmere.codec.integer_sum import IntegerSum
+from fallowmere.codec.layout import UploadLayout
+from fallowmere.concurrency import Signal, get_loop_time, open_task_group
+from fallowmere.coordinator.committer import Committer, MergedRound
+from fallowmere.coordinator.keys import encode_ledger_write
+from fallowmere.errors import InputError
+from fallowmere.events import log_event
+from fallowmere.failpoints import RoundPhase, evaluate_failpoint
+from fallowmere.hashing import Buffer
+from fallowmere.protocol.actions import Commit, RunFailure, Seal, Unseal, VerifyUpload, WriteEntry
+from fallowmere.protocol.ledger import LedgerEntry
+from fallowmere.protocol.messages import RunDirective, RunReport, SumRequest
+from fallowmere.protocol.records import CommitRecord, Contribution
+from fallowmere.protocol.round_machine import RoundMachine
+from fallowmere.protocol.status import Phase
+from fallowmere.transport.sums import SumUnavailableError
+
+# All directives of a round together carry this many bytes of client blobs. The others pass down the tree.
+MAX_ATTACHED_BLOB_BYTES = 8_000_000
+
+PushedSums = Sequence[tuple[SumRequest, bytes]]
+# Returns the total of the sums that it fetches for the requests, and of the pushed sums. Its last argument
+# gets the name of each aggregator whose answer has begun.
+TotalFetcher = Callable[
+    [Sequence[SumRequest], PushedSums, UploadLayout, Callable[[str], None]], Awaitable[IntegerSum]
+]
+RecordSigner = Callable[[CommitRecord], bytes]
+
+
+@dataclass
+class _LinkState:
+    """What one link has reported and was sent of this run."""
+
+    instance: int = 0
+    reported_round: int = -1
+    sent_round: int | None = None
+    sent_proof: bytes = b""
+
+
+class RoundDriver:
+    """The rounds of one run during one epoch.
+
+    Attributes:
+        is_writing: Whether the ledger waits for this run's commit. No other write can begin until then.
+    """
+
+    def __init__(
+        self,
+        machine: RoundMachine,
+        committer: Committer,
+        sign_record: RecordSigner,
+        fetch_total: TotalFetcher,
+        wake_leader: Callable[[], None],
+        send_directives: Callable[[], None],
+    ) -> None:
+        self.machine = machine
+        self.is_writing = False
+        self._committer: Committer | None = committer
+        self._sign_record = sign_record
+        self._fetch_total = fetch_total
+        self._wake_leader = wake_leader
+        self._send_directives = send_directives
+        self._actions = Signal()
+        self._seal: Seal | None = None
+        self._write: WriteEntry | None = None
+        self._failure: str | None = None
+        self._granted_round = 0
+        self._links: dict[str, _LinkState] = {}
+        self._pushed_sums: dict[str, tuple[frozenset[Contribution], bytes]] = {}
+        self._head_blobs: dict[str, bytes] = {}
+
+    @property
+    def stage_name(self) -> str:
+        """The stage of the open round, or ``""`` after the last one."""
+        return self._committer.stage_name if self._committer else ""
+
+    async def run(self) -> None:
+        """Commit rounds until the run is finished. Raise what makes it fail, or `LeadershipLostError`."""
+        assert self._committer is not None
+        while self.machine.phase is not Phase.FINISHED:
+            seal, total = await self._collect_total()
+            merged = await self._committer.merge_round(self.machine.head, seal, total)
+            await self._commit_round(self._committer, merged)
+        # A finished run stays in the directives, without its state in memory.
+        self._committer = None
+
+    def receive_action(self, action: Commit | VerifyUpload | Seal | Unseal | RunFailure) -> None:
+        """Take in an `action` of `machine`."""
+        match action:
+            case Seal():
+                self._seal = action
+            case Unseal():
+                self._seal = None
+                log_event("round_unsealed", run=action.run, round=self.machine.round, cause=action.cause)
+            case Commit():
+                self._write = action.write
+            case RunFailure():
+                self._failure = action.cause
+        self._actions.notify()
+
+    def reset_link(self, aggregator: str) -> None:
+        """Forget what the previous link of `aggregator` has carried."""
+        self._links.pop(aggregator, None)
+
+    def receive_report(self, aggregator: str, report: RunReport) -> None:
+        """Keep the pushed sum in `report`, which the machine has seen."""
+        link = self._links.setdefault(aggregator, _LinkState())
+        if link.instance not in (0, report.instance):
+            link.sent_proof = b""
+        link.instance, link.reported_round = report.instance, report.head_round
+        if report.batch and report.batch_sum is not None and report.head_round == self.machine.head.round:
+            self._pushed_sums[aggregator] = frozenset(report.batch), report.batch_sum
+
+    def complete_directive(self, aggregator: str, directive: RunDirective) -> RunDirective:
+        """Add the blobs and the proof that `aggregator` lacks to `directive`."""
+        link, head = self._links.setdefault(aggregator, _LinkState()), self.machine.head
+        # Blobs would queue up on the link of an aggregator that is more than one round behind.
+        if link.sent_round == link.reported_round == head.round - 1:
+            directive = replace(directive, blobs=self._head_blobs)
+        if (proof := self._sign_record(head)) != link.sent_proof:
+            directive = replace(directive, proof=proof)
+        link.sent_round, link.sent_proof = head.round, proof
+        return directive
+
+    async def announce_grants(self, entry: LedgerEntry) -> None:
+        """Log the grants of `entry`, which is durable and of this run."""
+        if not entry.grants:
+            return
+        opens_round, self._granted_round = entry.round > self._granted_round, entry.round
+        if opens_round:
+            await evaluate_failpoint(RoundPhase.OPEN, entry.round)
+        log_event(
+            "grants_issued",
+            run=self.machine.run,
+            sequence=entry.sequence,
+            round=entry.round,
+            attempt=entry.attempt,
+            grant_count=len(entry.grants),
+        )
+        if opens_round:
+            await evaluate_failpoint(RoundPhase.COLLECT, entry.round)
+
+    async def _collect_total(self) -> tuple[Seal, IntegerSum]:
+        """Return the first seal whose sums all arrive, and their total. The machine is then merging."""
+        while True:
+            await self._actions.wait_until(lambda: self._seal or self._failure)
+            if self._failure is not None:
+                raise InputError(self._failure)
+            seal = self._seal
+            assert seal is not None
+            async with open_task_group() as group:
+                task = group.create_task(self._sum_seal(seal))
+                task.add_done_callback(lambda _: self._actions.notify())
+                await self._actions.wait_until(lambda: task.done() or self._seal is not seal)  # noqa: B023
+                task.cancel()
+            if self._seal is seal:
+                self._seal = None
+            if not task.cancelled() and (total := task.result()) is not None:
+                return seal, total
+
+    async def _sum_seal(self, seal: Seal) -> IntegerSum | None:
+        machine, pushed_sums = self.machine, self._find_pushed_sums(seal)
+        pushed_names = {request.aggregator for request, _ in pushed_sums}
+        requests = [request for request in seal.requests if request.aggregator not in pushed_names]
+        if not self._is_current(seal):
+            return None
+        machine.sums.confirm_pushed_sums(pushed_names)
+        log_event(
+            "round_sealed",
+            run=seal.run,
+            round=seal.round,
+            contribution_count=len(seal.contributions),
+            pulled_sum_count=len(requests),
+        )
+        await evaluate_failpoint(RoundPhase.SEAL, seal.round)
+        try:
+            total = await self._fetch_total(
+                requests, pushed_sums, machine.head.layout, machine.sums.confirm_answer
+            )
+        except SumUnavailableError as error:
+            if error.aggregator in pushed_names:
+                self._pushed_sums.pop(error.aggregator, None)
+            if self._is_current(seal):
+                machine.fail_sum(error.aggregator, str(error), get_loop_time())
+                self._announce_change()
+            return None
+        if not self._is_current(seal):
+            return None
+        log_event("round_summed", run=seal.run, round=seal.round)
+        machine.begin_merge(get_loop_time())
+        return total
+
+    def _is_current(self, seal: Seal) -> bool:
+        # A revocation unseals the round before the `Unseal` arrives.
+        return self._seal is seal and self.machine.phase is Phase.SUMMING
+
+    def _find_pushed_sums(self, seal: Seal) -> PushedSums:
+        return [
+            (request, pushed_sum[1])
+            for request in seal.requests
+            if (pushed_sum := self._pushed_sums.get(request.aggregator))
+            and pushed_sum[0] == frozenset(request.contributions)
+            and not request.children
+        ]
+
+    async def _commit_round(self, committer: Committer, merged: MergedRound) -> None:
+        self.is_writing = True
+        self.machine.request_commit(merged.record)
+        self._wake_leader()
+        await self._actions.wait_until(lambda: self._write)
+        write, self._write = self._write, None
+        assert write is not None
+        record = await committer.commit_merged(merged, *encode_ledger_write(write.entry, write.obsolete))
+        await evaluate_failpoint(RoundPhase.PUBLISH, record.round)
+        await self.announce_grants(write.entry)
+        self.machine.confirm_commit(record, get_loop_time())
+        self.is_writing = False
+        max_bytes = MAX_ATTACHED_BLOB_BYTES // max(len(self._links), 1)
+        self._head_blobs = _select_small_blobs(merged.client_blobs, max_bytes)
+        self._pushed_sums.clear()
+        self._announce_change()
+
+    def _announce_change(self) -> None:
+        self._wake_leader()
+        self._send_directives()
+
+
+def _select_small_blobs(blobs: Mapping[str, Buffer], max_bytes: int) -> dict[str, bytes]:
+    selected, remaining_bytes = {}, max_bytes
+    for digest, blob in blobs.items():
+        if len(blob) <= remaining_bytes:
+            selected[digest] = bytes(blob)
+            remaining_bytes -= len(blob)
+    return selected

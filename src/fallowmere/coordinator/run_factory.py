@@ -1,0 +1,138 @@
+"""Builds what the leader needs to execute a stored run: its trainer, its committer and its round 0."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from functools import partial
+from importlib.metadata import version
+
+from fallowmere.config import NodeConfig
+from fallowmere.coordinator.committer import Committer
+from fallowmere.coordinator.run_store import RunStore
+from fallowmere.coordinator.stored_run import StoredRunCheck, draw_stream
+from fallowmere.hashing import Buffer
+from fallowmere.protocol.records import CommitRecord, RunIdentity
+from fallowmere.protocol.settings import Policy
+from fallowmere.replication.leadership import Commit, Leadership
+from fallowmere.replication.replica import Replica
+from fallowmere.runs.entries import RunEntry
+from fallowmere.runs.lifecycle import import_run, record_commit
+from fallowmere.runs.spec import RunSpec, resolve_run_policy
+from fallowmere.runs.state import ServiceState
+from fallowmere.runs.submissions import check_spec
+from fallowmere.training.server import ServerTrainer
+from fallowmere.training.warm_start import check_parent_blob
+
+# Read at the start, because an upgrade may replace the files while this process runs.
+RELEASE = version("fallowmere")
+
+
+class _StoreLog:
+    """Commits a run's first and last record in one write with their effect on the `RunStore`."""
+
+    def __init__(self, leadership: Leadership, store: RunStore) -> None:
+        self.epoch = leadership.epoch
+        self._leadership = leadership
+        self._store = store
+
+    async def commit_round(
+        self,
+        body: CommitRecord,
+        blobs: Mapping[str, Buffer],
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str],
+    ) -> Commit:
+        async def write_record(state_puts: Mapping[str, bytes], state_deletes: Sequence[str]) -> Commit:
+            return await self._leadership.commit_round(
+                body, blobs, {**puts, **state_puts}, [*deletes, *state_deletes]
+            )
+
+        if body.round > 0 and body.model is None:
+            return await write_record({}, ())
+        return await self._store.write_change(partial(_apply_record, body), write_record)
+
+
+def _apply_record(record: CommitRecord, state: ServiceState) -> ServiceState:
+    if not state.runs:
+        return import_run(record.spec, record, RELEASE)
+    return record_commit(state, record.spec_id, record, RELEASE)
+
+
+class RunFactory:
+    """Outlives the epochs, so that the provisioned run's trainer is built once, when the process starts."""
+
+    def __init__(self, node: NodeConfig, replica: Replica, stored_run: StoredRunCheck) -> None:
+        self.stored_run = stored_run
+        self._node = node
+        self._replica = replica
+        self._provisioned_trainer = _create_trainer(stored_run.spec, stored_run.policy)
+
+    def get_policy(self, spec: RunSpec) -> Policy:
+        """Return the policy of `spec`. The provisioned run follows the `[rounds]` of the bundle."""
+        if spec.id == self.stored_run.spec.id:
+            return self.stored_run.policy
+        return resolve_run_policy(spec, self._node.run.budget, len(self._node.run.banks))
+
+    async def check_submission(self, spec: RunSpec, parent_model: str | None) -> None:
+        """Raise `InputError` unless `spec` can start, from the blob `parent_model` if that is given."""
+        check_spec(spec, self._node.run.training.model)
+        await asyncio.to_thread(_create_trainer, spec, self.get_policy(spec))
+        if parent_model is not None:
+            blob = await self._replica.get_blob(parent_model)
+            await asyncio.to_thread(check_parent_blob, blob, spec.training, spec.schema)
+
+    async def create_committer(
+        self, spec: RunSpec, identity: RunIdentity, leadership: Leadership, store: RunStore
+    ) -> Committer:
+        """Return a committer of the run `spec`, with no state loaded."""
+        trainer = await self._get_trainer(spec)
+        return Committer(
+            self.get_policy(spec), trainer, self._replica, _StoreLog(leadership, store), identity
+        )
+
+    async def load_run(
+        self, entry: RunEntry, leadership: Leadership, store: RunStore
+    ) -> tuple[Committer, CommitRecord]:
+        """Return the committer and the head of `entry`, after committing its round 0 if it has none.
+
+        Raises:
+            RefusalError: No reachable replica has an intact copy of a blob at the moment.
+        """
+        spec = store.state.get_spec(entry)
+        stream = draw_stream() if entry.stream is None else entry.stream
+        identity = RunIdentity(stream, entry.id, store.state.specs[entry.spec_digest])
+        committer = await self.create_committer(spec, identity, leadership, store)
+        if entry.stream is None:
+            baseline = await self._replica.get_blob(spec.baseline_model) if spec.baseline_model else None
+            head = await committer.commit_initial_round(
+                parent=await self._read_parent(spec, store.state), baseline=baseline
+            )
+        else:
+            head = await leadership.read_head(stream)
+        if head.model is None or not committer.policy.is_final_round(head.round, head.metrics):
+            await committer.load_state(head)
+        return committer, head
+
+    async def _get_trainer(self, spec: RunSpec) -> ServerTrainer:
+        if spec.id == self.stored_run.spec.id:
+            self._provisioned_trainer.key_fingerprint = self.stored_run.committed_key_fingerprint
+            return self._provisioned_trainer
+        return await asyncio.to_thread(_create_trainer, spec, self.get_policy(spec))
+
+    async def _read_parent(self, spec: RunSpec, state: ServiceState) -> Buffer | None:
+        if spec.parent_run is None or spec.parent_round is None:
+            return await self._replica.get_blob(spec.parent_model) if spec.parent_model else None
+        entry = state.get_run(spec.parent_run)
+        assert entry.stream is not None
+        record = await self._replica.get_record(entry.stream, spec.parent_round)
+        if record.model is not None:
+            return await self._replica.get_blob(record.model)
+        trainer = await self._get_trainer(state.get_spec(entry))
+        chain = await self._replica.read_state_chain(entry.stream, spec.parent_round)
+        return await asyncio.to_thread(lambda: trainer.export_model(trainer.load_state(chain)))
+
+
+def _create_trainer(spec: RunSpec, policy: Policy) -> ServerTrainer:
+    trainer = ServerTrainer(spec.training, spec.schema, round_count=policy.round_count)
+    trainer.conversion_budget_bytes = policy.budget_bytes
+    trainer.key_fingerprint = spec.key_fingerprint
+    return trainer

@@ -1,0 +1,279 @@
+"""Keeps the runs that execute during one epoch in line with the stored ones."""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
+from fallowmere.coordinator.committer import Committer
+from fallowmere.coordinator.epoch import EpochRunner
+from fallowmere.coordinator.rounds import RoundDriver
+from fallowmere.coordinator.run_factory import RunFactory
+from fallowmere.coordinator.run_index import RunIndex
+from fallowmere.coordinator.run_store import RunStore
+from fallowmere.errors import FallowmereError, InputError
+from fallowmere.events import log_event
+from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.round_machine import RoundMachine
+from fallowmere.replication.leadership import Leadership, LeadershipLostError
+from fallowmere.replication.replica import Replica
+from fallowmere.runs.catalog import encode_catalog
+from fallowmere.runs.entries import RunEntry
+from fallowmere.runs.lifecycle import (
+    control_run,
+    fail_run,
+    import_run,
+    restore_finished_run,
+    select_next_run,
+    start_run,
+)
+from fallowmere.runs.schedules import PeriodTimers, submit_period
+from fallowmere.runs.state import ServiceState, create_catalog
+from fallowmere.runs.status import RunEvent, RunStatus
+
+TAKEOVER_RETRY_SECONDS = 1.0
+# Aggregators discard the uploads of a run that the first directive lacks, so a new leader waits this long
+# for the other runs once one is loaded.
+TAKEOVER_WAIT_SECONDS = 2.0
+# A run stays in the directives for this long after its end, which bring the banks its last round.
+FINISHED_RUN_SECONDS = 30.0
+IDLE_SECONDS = 5.0
+# A new leader looks for each bank's last merged round in this many latest rounds.
+MAX_SCANNED_ROUND_COUNT = 1000
+
+_logger = logging.getLogger("fallowmere")
+
+
+class RunService:
+    """One task for each running run. The failure of a task is stored, and ends no other.
+
+    Attributes:
+        runner: Set once the aggregators may connect.
+        catalog: The encoded catalog of `store`.
+    """
+
+    def __init__(
+        self, factory: RunFactory, index: RunIndex, replica: Replica, leadership: Leadership
+    ) -> None:
+        self.store = RunStore(leadership, replica)
+        self.runner: EpochRunner | None = None
+        self.catalog = b""
+        self._factory = factory
+        self._index = index
+        self._replica = replica
+        self._leadership = leadership
+        self._timers = PeriodTimers()
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._loading_runs: set[str] = set()
+        self._stopped_runs: Counter[str] = Counter()
+        self._progress = Signal()
+        self._published_revision = -1
+
+    async def open_store(self) -> None:
+        """Load the stored runs. Begin or import the provisioned run, and apply a raised `rounds.count`."""
+        stored_run, store = self._factory.stored_run, self.store
+        await store.load_state()
+        head = None if stored_run.stream is None else await self._leadership.read_head(stored_run.stream)
+        if not store.state.runs:
+            identity = await stored_run.create_identity(head)
+            if head is None:
+                # Nothing is stored before round 0, so a bundle with which that fails can be corrected.
+                committer = await self._factory.create_committer(
+                    stored_run.spec, identity, self._leadership, store
+                )
+                head = await committer.commit_initial_round()
+            else:
+                await store.update_state(lambda _: import_run(identity.spec, head, release=""))
+        assert head is not None
+        run = stored_run.spec.id
+        if store.state.runs[run].status is RunStatus.FINISHED and not stored_run.policy.is_final_round(
+            head.round, head.metrics
+        ):
+            await self.apply_event(run, RunEvent.EXTEND)
+
+    async def run(
+        self, create_runner: Callable[[], Awaitable[EpochRunner]], on_start: Callable[[], None]
+    ) -> None:
+        """Execute the runs until `LeadershipLostError` is raised. Call `on_start` when `runner` is set."""
+        async with open_task_group() as group:
+            group.create_task(self._wait_for_loss())
+            provisioned = self.store.state.runs[self._factory.stored_run.spec.id]
+            if provisioned.status is RunStatus.FINISHED:
+                self._launch_run(provisioned, group)
+            group.create_task(self._reconcile_runs(group))
+            await self._wait_for_loaded_runs()
+            runner = await create_runner()
+            self.runner = runner
+            self._progress.notify()
+            # The tasks of the loaded runs add them now.
+            await asyncio.sleep(0)
+            self._publish_state()
+            on_start()
+            await runner.run()
+
+    async def apply_event(self, run: str, event: RunEvent) -> None:
+        """Pause, resume, extend or cancel `run`. No round is committed after a pause or a cancel returns."""
+        control_run(self.store.state, run, event, None, 0.0)
+        self._stopped_runs[run] += 1
+        try:
+            if event in (RunEvent.PAUSE, RunEvent.CANCEL):
+                await self._stop_run(run)
+            await self.store.update_state(
+                lambda state: control_run(state, run, event, self._find_head_round(state, run), time.time())
+            )
+        finally:
+            self._stopped_runs -= Counter([run])
+            self.store.changes.notify()
+
+    async def _wait_for_loss(self) -> None:
+        await self._leadership.wait_until_lost()
+        raise LeadershipLostError(f"epoch {self._leadership.epoch} has ended")
+
+    async def _wait_for_loaded_runs(self) -> None:
+        await asyncio.sleep(0)
+        await self._progress.wait_until(
+            lambda: not self._loading_runs or self._tasks.keys() - self._loading_runs
+        )
+        await self._progress.wait_until(lambda: not self._loading_runs, TAKEOVER_WAIT_SECONDS)
+
+    async def _reconcile_runs(self, group: asyncio.TaskGroup) -> None:
+        while True:
+            change, state, now = self.store.changes.next_change, self.store.state, get_loop_time()
+            for entry in state.runs.values():
+                is_idle = entry.id not in self._tasks and entry.id not in self._stopped_runs
+                if entry.status is RunStatus.RUNNING and is_idle:
+                    self._launch_run(entry, group)
+            self._publish_state()
+            self._timers.update_deadlines(state, time.time(), now)
+            deadline, _ = self._timers.find_next_deadline(state) or (now + IDLE_SECONDS, None)
+            if deadline <= now or select_next_run(state):
+                await self.store.update_state(self._start_due_run)
+            else:
+                await wait_for_event(change, min(deadline - now, IDLE_SECONDS))
+
+    def _start_due_run(self, state: ServiceState) -> ServiceState:
+        now = time.time()
+        self._timers.update_deadlines(state, now, get_loop_time())
+        if (due := self._timers.find_next_deadline(state)) and due[0] <= get_loop_time():
+            state = submit_period(state, due[1], now)
+        if (entry := select_next_run(state)) is None:
+            return state
+        parent_round = self._find_head_round(state, entry.parent_run) if entry.parent_run else None
+        return start_run(state, entry.id, now, parent_round)
+
+    def _publish_state(self) -> None:
+        state, runner = self.store.state, self.runner
+        if runner is None or state.revision == self._published_revision:
+            return
+        self.catalog, self._published_revision = encode_catalog(create_catalog(state)), state.revision
+        # A paused, failed or provisioned run may continue, with the attempt that it had.
+        open_streams = {
+            entry.stream
+            for entry in state.runs.values()
+            if entry.status not in (RunStatus.FINISHED, RunStatus.CANCELLED) or entry.id in self._tasks
+        }
+        for stream in self._replica.list_streams()[1:]:
+            if stream not in open_streams:
+                runner.leader.forget_stream(stream)
+        runner.changes.notify()
+
+    def _find_head_round(self, state: ServiceState, run: str) -> int | None:
+        stream = state.get_run(run).stream
+        return None if stream is None else self._replica.get_head_round(stream)
+
+    def _launch_run(self, entry: RunEntry, group: asyncio.TaskGroup) -> None:
+        def forget_task(_: asyncio.Task[None]) -> None:
+            del self._tasks[entry.id]
+            self._loading_runs.discard(entry.id)
+            self._progress.notify()
+            self.store.changes.notify()
+
+        self._loading_runs.add(entry.id)
+        task = self._tasks[entry.id] = group.create_task(self._supervise_run(entry.id))
+        task.add_done_callback(forget_task)
+
+    async def _stop_run(self, run: str) -> None:
+        if self.runner is not None:
+            await self.runner.wait_for_merge(run)
+        if run in self._tasks and self.store.state.runs[run].status is RunStatus.RUNNING:
+            self._tasks[run].cancel()
+            if self.runner is not None:
+                self.runner.remove_run(run)
+
+    async def _supervise_run(self, run: str) -> None:
+        driver = None
+        try:
+            driver = await self._add_run(run)
+            await self._drive_run(driver)
+        except LeadershipLostError:
+            raise
+        except Exception as error:
+            if isinstance(error, InputError) and len(self.store.state.runs) == 1:
+                # With no other run to protect, the operator can correct the bundle and start again.
+                raise
+            await self._fail_run(run, error, driver)
+        finally:
+            if self.runner is not None and not (driver and driver.is_writing):
+                self.runner.remove_run(run)
+
+    async def _add_run(self, run: str) -> RoundDriver:
+        committer, head = await self._load_run(run)
+        sign_record = await self._index.get_record_signer(run)
+        self._loading_runs.discard(run)
+        self._progress.notify()
+        await self._progress.wait_until(lambda: self.runner)
+        assert self.runner is not None
+        # Event format 1 calls an epoch a term.
+        log_event("term_started", run=run, epoch=self._leadership.epoch, round=head.round + 1)
+        return self.runner.add_run(run, committer, head, sign_record)
+
+    async def _load_run(self, run: str) -> tuple[Committer, CommitRecord]:
+        while True:
+            try:
+                return await self._factory.load_run(self.store.state.runs[run], self._leadership, self.store)
+            except RefusalError as error:
+                log_event("takeover_failed", run=run, epoch=self._leadership.epoch, cause=str(error))
+                await asyncio.sleep(TAKEOVER_RETRY_SECONDS)
+
+    async def _drive_run(self, driver: RoundDriver) -> None:
+        machine = driver.machine
+        async with open_task_group() as group:
+            group.create_task(self._load_last_merged_rounds(machine))
+            await driver.run()
+        if self.store.state.runs[machine.run].status is RunStatus.RUNNING:
+            await self.store.update_state(
+                partial(restore_finished_run, run_id=machine.run, head=machine.head, now=time.time())
+            )
+        if machine.run == self._factory.stored_run.spec.id:
+            await self._wait_for_loss()
+        await asyncio.sleep(FINISHED_RUN_SECONDS)
+
+    async def _fail_run(self, run: str, error: Exception, driver: RoundDriver | None) -> None:
+        _logger.error("run %s has failed", run, exc_info=error)
+        cause = str(error) if isinstance(error, FallowmereError) else f"{type(error).__name__}: {error}"
+
+        def record_failure(state: ServiceState) -> ServiceState:
+            if run not in state.runs or state.runs[run].status is not RunStatus.RUNNING:
+                return state
+            return fail_run(state, run, cause, self._find_head_round(state, run), time.time())
+
+        await self.store.update_state(record_failure)
+        if driver and driver.is_writing:
+            # Only a new epoch can tell whether the ledger entry of that commit is stored.
+            self._leadership.resign(f"a commit of run {run} has failed")
+
+    async def _load_last_merged_rounds(self, machine: RoundMachine) -> None:
+        """Complete `machine.last_merged_rounds` from earlier epochs' records."""
+        with suppress(RefusalError):
+            for round_number in range(machine.head.round, 0, -1)[:MAX_SCANNED_ROUND_COUNT]:
+                if len(machine.last_merged_rounds) >= machine.policy.bank_count:
+                    return
+                record = await self._replica.get_record(machine.head.run_id, round_number)
+                for contribution in () if record.is_skipped else record.contributions:
+                    machine.last_merged_rounds.setdefault(contribution.bank, round_number)
+                await asyncio.sleep(0)
