@@ -8,7 +8,13 @@ import msgspec
 
 from fallowmere.cli._nodes import state_directory_option
 from fallowmere.cli._options import EXISTING_DIRECTORY
-from fallowmere.client.bank_run import BankRun, get_provisioned_run, require_run
+from fallowmere.client.bank_run import (
+    BankRun,
+    get_cache_directory,
+    get_provisioned_run,
+    get_run_directory,
+    require_run,
+)
 from fallowmere.client.latest_model import load_latest_model
 from fallowmere.client.own_run import decrypt_bank_model
 from fallowmere.cluster.run_directory import RunDirectory
@@ -24,9 +30,7 @@ from fallowmere.transport.identity import Role
 _OPTIONS = (
     click.argument("directory", metavar="RUN_DIR|BUNDLE_DIR", type=EXISTING_DIRECTORY),
     click.option("--bank", "bank_name", help="The bank of a RUN_DIR."),
-    click.option(
-        "--run", "run_id", metavar="RUN_ID", help="Default: the latest run; at a bank, that of its bundle."
-    ),
+    click.option("--run", "run_id", metavar="RUN_ID", help="Default: the run in run.toml."),
     click.option("--round", "round_number", type=click.IntRange(min=0), help="Default: the latest round."),
     click.option(
         "--data", "data_directory", type=EXISTING_DIRECTORY, help="The bank's tables, if they have moved."
@@ -79,10 +83,14 @@ def _load_from_run(directory: RunDirectory, location: ModelLocation) -> tuple[Sh
     model = model.decrypt_vocabulary(find_category_key(key_path))
     if name is None:
         return model, None
+    data_directory = location.data_directory or Path(manifest.data_directory) / name
+    state_directory = location.state_directory or directory.get_state_directory(Role.CLIENT, name)
+    if location.run_id is None or model.origin is None or model.origin.run_id == run.get_spec().id:
+        return model, LocalBank(name, data_directory, state_directory)
+    node = load_node(key_path.parent, state_directory=state_directory, data_directory=data_directory)
+    run_directory = get_run_directory(node, model.origin.run_id)
     return model, LocalBank(
-        name,
-        location.data_directory or Path(manifest.data_directory) / name,
-        location.state_directory or directory.get_state_directory(Role.CLIENT, name),
+        name, data_directory, run_directory, get_cache_directory(node, model.header.schema)
     )
 
 

@@ -3,6 +3,7 @@
 import logging
 from contextlib import suppress
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 import tomli_w
@@ -13,9 +14,12 @@ from fallowmere.errors import InputError
 from fallowmere.files import wait_for_lock, write_atomically
 from fallowmere.runs.approval import DEFAULT_MIN_BANK_COUNT, ApprovalPolicy, list_columns_by_role
 from fallowmere.runs.spec import RunSpec
+from fallowmere.stages.states import StageState
 from fallowmere.toml_files import convert_table, read_toml
 
 APPROVALS_FILE_NAME = "approvals.toml"
+
+_INVALID_FILE_OBJECTION = f"the bank's {NODE_FILE_NAME} or {APPROVALS_FILE_NAME} is invalid"
 
 _logger = logging.getLogger(__name__)
 
@@ -55,7 +59,9 @@ class Approvals:
         """
         policy = self._policy.combine(self._exemptions[name]) if name in self._exemptions else self._policy
         if self._table is None and run_id == self._bundle_spec.id:
-            return policy.combine(policy.create_exemption(self._bundle_spec))
+            # Its committed spec decides what is masked: an earlier release may have begun it.
+            stages = frozenset(state.__struct_config__.tag for state in get_args(StageState))
+            return policy.combine(replace(policy.create_exemption(self._bundle_spec), unmasked_stages=stages))
         return policy
 
     def list_objections(self, spec: RunSpec, is_scoring_only: bool = False) -> list[str]:
@@ -93,8 +99,14 @@ class ApprovalWatcher:
     def list_objections(self, spec: RunSpec, is_scoring_only: bool = False) -> list[str]:
         """Return `Approvals.list_objections` as of the latest `reload`."""
         if self._approvals is None:
-            return [f"the bank's {NODE_FILE_NAME} or {APPROVALS_FILE_NAME} is invalid"]
+            return [_INVALID_FILE_OBJECTION]
         return self._approvals.list_objections(spec, is_scoring_only)
+
+    def get_policy(self, spec: RunSpec) -> ApprovalPolicy:
+        """Return `Approvals.get_policy` as of the latest `reload`, or raise `InputError`."""
+        if (approvals := self._approvals) is None:
+            raise InputError(_INVALID_FILE_OBJECTION)
+        return approvals.get_policy(spec.id, spec.name)
 
     def _read_signature(self) -> list[object]:
         signature: list[object] = []

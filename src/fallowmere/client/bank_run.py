@@ -139,6 +139,11 @@ def get_cache_directory(node: NodeConfig, schema: Schema) -> Path:
     return directory / SCHEMAS_DIRECTORY_NAME / compute_digest(msgspec.json.encode(schema))[:16]
 
 
+def get_run_directory(node: NodeConfig, run_id: str) -> Path:
+    """Return the directory of a run other than that of the bundle."""
+    return node.state_directory / RUNS_DIRECTORY_NAME / run_id
+
+
 def get_provisioned_run(node: NodeConfig) -> BankRun:
     """Return the run of the bundle of the bank `node`."""
     return BankRun(node, node.run.get_spec(), node.state_directory)
@@ -148,7 +153,7 @@ def find_run(node: NodeConfig, run_id: str, spec_digest: str | None = None) -> B
     """Return the bundle's run, or one that `store_run` has stored with a text that has `spec_digest`."""
     if (provisioned := get_provisioned_run(node)).id == run_id:
         return provisioned
-    directory = node.state_directory / RUNS_DIRECTORY_NAME / run_id
+    directory = get_run_directory(node, run_id)
     try:
         text = (directory / SPEC_FILE_NAME).read_bytes()
     except FileNotFoundError:
@@ -176,7 +181,7 @@ def store_run(node: NodeConfig, run_id: str, spec_text: Buffer) -> BankRun:
     spec = decode_spec(bytes(spec_text))
     if spec.id != run_id:
         raise InputError(f"the catalog gives run {run_id} the spec of run {spec.id}")
-    directory = node.state_directory / RUNS_DIRECTORY_NAME / run_id
+    directory = get_run_directory(node, run_id)
     directory.mkdir(parents=True, exist_ok=True)
     write_atomically(directory / SPEC_FILE_NAME, spec_text)
     return BankRun(node, spec, directory)

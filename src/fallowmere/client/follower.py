@@ -16,6 +16,7 @@ from fallowmere.client.own_run import back_up_category_key
 from fallowmere.client.process import open_bank_state
 from fallowmere.client.retention import delete_unused_files
 from fallowmere.client.session import Session, open_session
+from fallowmere.client.uploads import UploadBuilder
 from fallowmere.client.versions import VersionInstaller
 from fallowmere.client.worker import RunUnavailableError, Worker
 from fallowmere.concurrency import open_task_group, wait_for_event
@@ -217,7 +218,8 @@ class Follower:
             self._state_file.set_run_failure(run.id, None)
             log_event("run_joined", run=run.id, name=run.spec.name)
             column_check = ColumnCheck(indexer.get_index, self._node.load_category_key())
-            worker = Worker(run, self._session, progress, trainer, column_check, MAX_FAULT_COUNT)
+            uploads = UploadBuilder(run, trainer, partial(self._approvals.get_policy, run.spec))
+            worker = Worker(run, self._session, progress, uploads, column_check, MAX_FAULT_COUNT)
             await worker.run_rounds()
         log_event("run_finished", run=run.id, round=worker.progress.highest_round)
 

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from fallowmere.bilevel.problem import Arrays
+from fallowmere.client.approvals import Approvals
 from fallowmere.client.bank_run import BankRun, describe_missing_run, get_provisioned_run
 from fallowmere.client.column_check import ColumnCheck
 from fallowmere.client.held_out_quality import write_held_out_quality
@@ -19,6 +20,7 @@ from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.own_run import back_up_category_key
 from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.session import Session, open_session
+from fallowmere.client.uploads import UploadBuilder
 from fallowmere.client.worker import RunUnavailableError, Worker
 from fallowmere.config import NodeConfig
 from fallowmere.data.index import BankIndex
@@ -72,19 +74,20 @@ async def run_client(node: NodeConfig) -> None:
     """Take part in the run, and return once this bank has the final model and its predictions."""
     data_directory, run = node.require_data_directory(), get_provisioned_run(node)
     run.check_approval()
+    approval = Approvals(node).get_policy(run.id, run.spec.name)
     with ExitStack() as stack:
         meter = stack.enter_context(open_bank_state(node))
         progress = run.load_progress()
         indexer = stack.enter_context(BankIndexer(data_directory, run.spec.schema, run.cache_directory))
         test_watcher = watch_bank_table(data_directory, TEST)
-        trainer = run.create_trainer(indexer.get_index)
+        uploads = UploadBuilder(run, run.create_trainer(indexer.get_index), lambda: approval)
         tune_client_memory()
         # Bad data stops the client before it connects.
         await asyncio.to_thread(indexer.get_index)
         trim_heap()
         column_check = ColumnCheck(indexer.get_index, node.load_category_key())
         async with open_session(node, meter) as session:
-            worker = Worker(run, session, progress, trainer, column_check)
+            worker = Worker(run, session, progress, uploads, column_check)
             model_blob = await _wait_for_final_model(worker)
         await _finish_run(worker, indexer, test_watcher, data_directory, model_blob)
 

@@ -17,8 +17,8 @@ from fallowmere.client.model_origin import write_model_origin
 from fallowmere.client.own_run import check_category_key
 from fallowmere.client.session import Enrollment, Session
 from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, retain_payload
+from fallowmere.client.uploads import UploadBuilder
 from fallowmere.codec.container import ContainerError
-from fallowmere.codec.payload import is_abstention
 from fallowmere.concurrency import open_task_group
 from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.errors import FallowmereError, InputError
@@ -32,7 +32,6 @@ from fallowmere.protocol.participant import Pending, Progress
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.protocol.work_share import WorkShareEstimator
 from fallowmere.stages.states import EncodingState
-from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import View, ViewCache, has_all_parts
 from fallowmere.transport.signatures import RoundStatement
 
@@ -62,7 +61,7 @@ class Worker:
     run: BankRun
     session: Session
     progress: Progress
-    trainer: ClientTrainer
+    uploads: UploadBuilder
     column_check: ColumnCheck
     max_fault_count: float = math.inf
 
@@ -272,23 +271,29 @@ class Worker:
         self._check_category_key(view, base)
         # Round 1 only fits the scaling.
         has_lost_state = self.progress.private_state is None and self._last_contribution_round > 1
-        payload, private_state = await asyncio.to_thread(
-            self.trainer.train_on_view, view, self.progress.private_state, attempt, work_share, has_lost_state
+        upload = await asyncio.to_thread(
+            self.uploads.compute_upload,
+            view,
+            base,
+            self.progress.private_state,
+            attempt,
+            work_share,
+            has_lost_state,
         )
         seconds = time.monotonic() - started_at
         if view.arrays:
             self.column_check.scaling_arrays = view.scaling
             self._work_shares.observe_computation(seconds, work_share)
-        if is_abstention(payload) or channel.is_cancelled(self.run.id, round_number):
-            cause = "no_update" if is_abstention(payload) else "round_committed"
+        if upload is None or channel.is_cancelled(self.run.id, round_number):
+            cause = "no_update" if upload is None else "round_committed"
             self._log_event("assignment_declined", round=round_number, cause=cause, seconds=seconds)
             return None
-        self.progress = participant.add_pending(self.progress, base.state, attempt, payload, private_state)
+        self.progress = participant.add_pending(self.progress, base.state, attempt, *upload)
         pending = self.progress.pending
         assert pending is not None
         fields = {"round": round_number, "attempt": attempt, "base": base.state, "digest": pending.digest}
         self._log_event(
-            "payload_computed", size=len(payload), seconds=seconds, work_share=work_share, **fields
+            "payload_computed", size=len(pending.payload), seconds=seconds, work_share=work_share, **fields
         )
         if self.run.node.run.retention.payloads:
             retain_payload(self.run.directory, pending)

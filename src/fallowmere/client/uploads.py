@@ -1,0 +1,96 @@
+"""Turns a view into what a bank uploads: masked, or plain if the round is and the bank allows that."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from fallowmere.client.bank_run import BankRun
+from fallowmere.codec.payload import is_abstention
+from fallowmere.errors import InputError
+from fallowmere.events import log_event
+from fallowmere.masking.envelopes import Masker, RoundContext
+from fallowmere.masking.keys import encode_envelope
+from fallowmere.protocol.refusals import ProtocolViolationError
+from fallowmere.runs.approval import DEFAULT_MIN_BANK_COUNT, ApprovalPolicy
+from fallowmere.training.client import ClientTrainer
+from fallowmere.training.views import View
+from fallowmere.transport.identity import CredentialLoader, Credentials
+from fallowmere.transport.masking_keys import KeyVerifier, NodeKey, load_bank_key, read_pinned_keys
+from fallowmere.transport.signatures import RoundStatement
+
+
+class Upload(NamedTuple):
+    """The fields of a `Pending` payload. Only a masked one has an `envelope`."""
+
+    payload: bytes
+    private_state: bytes
+    envelope: bytes = b""
+
+
+class UploadBuilder:
+    """Computes the uploads of `run`, under the policy that `get_approval` returns at that time."""
+
+    def __init__(
+        self, run: BankRun, trainer: ClientTrainer, get_approval: Callable[[], ApprovalPolicy]
+    ) -> None:
+        self._run = run
+        self._trainer = trainer
+        self._get_approval = get_approval
+        credentials = run.node.credentials
+        self._keys = CredentialLoader(credentials, partial(_load_key, credentials))
+
+    def compute_upload(
+        self,
+        view: View,
+        base: RoundStatement,
+        private_state: bytes | None,
+        attempt: int,
+        work_share: float,
+        has_lost_state: bool,
+    ) -> Upload | None:
+        """Return the upload for the round after `base`, or None if the bank has no finite update.
+
+        A masked upload draws its batches, its rounding and its masks from new secrets, which are not stored.
+        No restart, restore or lost disk can therefore make two sums hold the same batches.
+
+        Raises:
+            InputError: The round would expose the upload in a way that the bank has not approved.
+        """
+        approval = self._get_approval()
+        if not view.header.layout.is_masked:
+            if (stage := view.stage.__struct_config__.tag) not in approval.unmasked_stages:
+                raise InputError(
+                    f"round {base.round + 1} of run {self._run.id} is not masked, and the bank's "
+                    f"unmasked_stages does not list its stage {stage!r}"
+                )
+            plain = self._trainer.train_on_view(view, private_state, attempt, work_share, has_lost_state)
+            return None if is_abstention(plain[0]) else Upload(*plain)
+        context = self._create_context(view, base)
+        values, next_state = self._trainer.train_masked(view, private_state, work_share, has_lost_state)
+        if values is None:
+            return None
+        key, min_bank_count = self._keys.get_current(), approval.min_bank_count or DEFAULT_MIN_BANK_COUNT
+        masked = Masker(self._run.node.name, key.private_key, min_bank_count).mask_encoded(context, values)
+        return Upload(masked.payload, next_state, encode_envelope(masked.envelope, key.announcement))
+
+    def _create_context(self, view: View, base: RoundStatement) -> RoundContext:
+        node = self._run.node
+        verifier = KeyVerifier(node.credentials, read_pinned_keys(node.bundle_directory))
+        try:
+            return verifier.create_context(
+                base.run_id, base.round + 1, view.header.layout, base.masking, len(node.run.coordinators)
+            )
+        except ProtocolViolationError as error:
+            # A coordinator has signed these keys, so another aggregator would send the same.
+            raise InputError(
+                f"run {self._run.id}: {error}. If the coordinators were changed, get the current run.toml, "
+                "and correct pinned-keys.toml if the bundle has one"
+            ) from error
+
+
+def _load_key(credentials: Credentials) -> NodeKey[Ed25519PrivateKey]:
+    key = load_bank_key(credentials)
+    log_event("masking_key_loaded", public_key=key.announcement.public_key.hex())
+    return key
