@@ -65,7 +65,7 @@ async def cluster(tmp_path, monkeypatch):
             await stack.enter_async_context(serve(app, credentials, HOST, config.port))
         node = load_node(get_bundle_directory(tmp_path, "bank-a"))
         meter = stack.enter_context(closing(Meter(tmp_path, node.run.get_policy())))
-        router = await stack.enter_async_context(open_router(node, "job", meter))
+        router = await stack.enter_async_context(open_router(node, meter))
         await wait_for_aggregator(router, aggregators[0])
         yield router, *aggregators
 
@@ -82,7 +82,7 @@ async def test_upload_to_a_silent_aggregator_ends_and_the_bank_returns_later(clu
     channel = await router.wait_for_channel()
     first.is_running.clear()
     with pytest.raises(TimeoutError):
-        await channel.upload_payload(Offer("bank-a", 1, "base", 1, "digest", 900_000), bytes(900_000))
+        await channel.upload_payload(Offer("bank-a", "run", 1, "base", 1, "digest", 900_000), bytes(900_000))
     channel = await wait_for_aggregator(router, second)
     first.is_running.set()
     # The bank moves only while it waits for work.
@@ -108,7 +108,7 @@ async def test_bank_does_not_return_to_an_aggregator_that_loses_its_uploads(clus
     for size in sizes:
         channel = await wait_for_aggregator(router, first)
         upload = asyncio.create_task(
-            channel.upload_payload(Offer("bank-a", 1, "base", 1, "digest", size), bytes(size))
+            channel.upload_payload(Offer("bank-a", "run", 1, "base", 1, "digest", size), bytes(size))
         )
         await asyncio.sleep(0)
         channel.fail(ConnectionResetError())
