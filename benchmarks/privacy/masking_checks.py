@@ -17,7 +17,7 @@ from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.masking import field
 from fallowmere.masking.checks import NormCheck, add_proof
 from fallowmere.masking.fixed_point import encode_integers
-from fallowmere.masking.layout import MaskedLayout
+from fallowmere.masking.layout import MaskedLayout, compute_squared_bound
 from fallowmere.masking.planning import PlanSettings, plan_layout
 from fallowmere.masking.shares import Share
 from fallowmere.masking.streams import KeyStream, hash_fields
@@ -38,14 +38,14 @@ def create_layout(name: str) -> MaskedLayout:
 def scale_long(factor: float, layout: MaskedLayout, values: Share, rng: np.random.Generator) -> None:
     """Send normal words whose norm is `factor` times the limit."""
     words = rng.standard_normal(LONG_SIZE)
-    words *= factor * math.sqrt(layout.parts[0].squared_bound) / np.linalg.norm(words)
+    words *= factor * math.sqrt(compute_squared_bound(layout.parts[0])) / np.linalg.norm(words)
     values.words[:] = np.rint(words).astype(np.int64).astype(np.uint16)
 
 
 def place_spikes(factor: float, layout: MaskedLayout, values: Share, rng: np.random.Generator) -> None:
     """Send the fewest words for `factor` times the limit. Their number is even, and any two cancel."""
     half_modulus = 2 ** (layout.parts[0].bits - 1)
-    count = 2 * math.ceil(factor**2 * layout.parts[0].squared_bound / half_modulus**2 / 2)
+    count = 2 * math.ceil(factor**2 * compute_squared_bound(layout.parts[0]) / half_modulus**2 / 2)
     values.words[:] = 0
     values.words[rng.choice(LONG_SIZE, count, replace=False)] = half_modulus
 
@@ -58,7 +58,7 @@ def randomize_long(layout: MaskedLayout, values: Share, rng: np.random.Generator
 def exceed_short(layout: MaskedLayout, values: Share, rng: np.random.Generator) -> None:
     """Send the least single value above the bound."""
     values.elements[:SHORT_SIZE] = 0
-    values.elements[0] = math.isqrt(layout.parts[1].squared_bound) + 1
+    values.elements[0] = math.isqrt(compute_squared_bound(layout.parts[1])) + 1
 
 
 def wrap_short(layout: MaskedLayout, values: Share, rng: np.random.Generator) -> None:

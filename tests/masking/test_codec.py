@@ -17,7 +17,7 @@ from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.masking.planning import PlanSettings, plan_layout, update_estimates
 from fallowmere.masking.rotation import restore_integers, rotate_values
-from fallowmere.masking.rows import Turn, choose_frequent_rows, update_row_scores
+from fallowmere.masking.rows import choose_frequent_rows, create_turn, list_turn_rows, update_row_scores
 from fallowmere.masking.shares import Share, ShareFormat
 from fallowmere.masking.verification import Acceptance
 from fallowmere.row_values import RowValues
@@ -43,7 +43,7 @@ def test_sum_equals_that_of_the_updates(replica_count):
     estimates = update_estimates({}, add_uploads(create_layout(), uploads).measure_mean_norms())
     total = add_uploads(create_layout(estimates=estimates), uploads, replica_count)
     sums = total.decode()
-    assert total.is_usable and total.layout == SOURCE and sums["empty"].size == 0
+    assert total.is_usable and total.layout.segments == SOURCE.segments and sums["empty"].size == 0
     for name, max_variance in (("direction", 0.025), ("statistics", 1e-6)):
         assert compute_relative_variance(sums[name], sum(upload[name] for upload in uploads)) < max_variance
     expected = sum(expand_table(upload["table"]) for upload in uploads)
@@ -61,10 +61,9 @@ def test_rotating_rows_give_each_row_its_whole_weight_over_one_period():
 @pytest.mark.parametrize(("row_count", "max_turn_size"), [(2, 3), (6, 3), (17, 3), (18, 100)])
 def test_frequent_rows_and_turns_partition_the_rows(row_count, max_turn_size):
     frequent = choose_frequent_rows(np.random.default_rng(0).random(row_count, np.float32), 4)
-    period = Turn.create_for_round(0, row_count, max_turn_size).period
+    period = create_turn(0, row_count, max_turn_size).period
     turns = [
-        Turn.create_for_round(11 + index, row_count, max_turn_size).list_indices(frequent)
-        for index in range(period)
+        list_turn_rows(create_turn(11 + index, row_count, max_turn_size), frequent) for index in range(period)
     ]
     assert sorted(itertools.chain(frequent, *turns)) == list(range(row_count))
     assert max(map(len, turns)) <= max_turn_size
@@ -138,14 +137,17 @@ def test_equal_updates_above_the_limit_are_clipped_counted_and_fit():
         assert assess_segment(segment, total.get_norm_histograms()[segment.name]).clipped_count == 3
 
 
-def test_calibration_round_has_the_plain_histogram_and_no_values():
+def test_calibrating_segment_has_the_plain_histogram_and_the_mean_direction():
     source = UploadLayout((Segment("direction", 3000, 16, INITIAL_LIMIT, is_calibrating=True),), 7)
     uploads = [{"direction": create_upload(seed, 3.0**-seed)["direction"]} for seed in range(8)]
     plain, layout = IntegerSum(source), create_layout(source=source)
     for seed, upload in enumerate(uploads):
         plain.add_payload(encode_payload(source, upload, seed))
     total = add_uploads(layout, uploads)
-    assert not total.is_usable and layout.payload_size < 1200
+    directions = sum(upload["direction"] / np.linalg.norm(upload["direction"]) for upload in uploads)
+    norms = [np.linalg.norm(upload["direction"]) for upload in uploads]
+    expected = directions * np.mean(np.minimum(norms, norms[1]))
+    assert total.is_usable and compute_relative_variance(total.decode()["direction"], expected) < 0.03
     np.testing.assert_array_equal(
         total.get_norm_histograms()["direction"], plain.get_norm_histograms()["direction"]
     )

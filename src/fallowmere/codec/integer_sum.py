@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from functools import partial
 from typing import Any, Self, cast
@@ -112,13 +112,8 @@ class IntegerSum:
 
     def add_bytes(self, buffer: Buffer, payload_count: int) -> None:
         """Add the `to_bytes` of a sum of `payload_count` payloads, or raise `PayloadError`."""
-        remainder, expected_count = memoryview(buffer), self.payload_count + payload_count
-        for index in range(self.frame_count):
-            end = FRAME_LENGTH.size + int.from_bytes(remainder[: FRAME_LENGTH.size], "little")
-            self.add_frame(index, remainder[FRAME_LENGTH.size : end])
-            remainder = remainder[end:]
-        if remainder:
-            raise PayloadError("malformed", "the sum continues after its last frame")
+        expected_count = self.payload_count + payload_count
+        add_frames(self.add_frame, self.frame_count, buffer)
         self.check_counts(expected_count)
 
     def check_counts(self, payload_count: int) -> None:
@@ -187,8 +182,26 @@ class IntegerSum:
                 _accumulate_values(segment, part.rows, part.vector.decode(shared_seed, seed), factor, totals)
 
 
+def add_frames(add_frame: Callable[[int, Buffer], None], frame_count: int, buffer: Buffer) -> None:
+    """Pass each frame of the serialized sum `buffer` to `add_frame`, or raise `PayloadError`."""
+    remainder = memoryview(buffer)
+    for index in range(frame_count):
+        end = FRAME_LENGTH.size + int.from_bytes(remainder[: FRAME_LENGTH.size], "little")
+        add_frame(index, remainder[FRAME_LENGTH.size : end])
+        remainder = remainder[end:]
+    if remainder:
+        raise PayloadError("malformed", "the sum continues after its last frame")
+
+
 def get_max_sum_size(layout: UploadLayout, payload_count: int) -> int:
-    """Return a bound on the length of `IntegerSum.to_bytes` for `payload_count` payloads."""
+    """Return a bound on the length of `IntegerSum.to_bytes` for `payload_count` payloads.
+
+    For a masked `layout`, it is that of `MaskedSum.to_bytes`.
+    """
+    if layout.masking is not None:
+        public = layout.public_layout
+        public_size = get_max_sum_size(public, payload_count) if public else 0
+        return 2 * FRAME_LENGTH.size + layout.masking.sum_size + public_size
     overhead = FRAME_LENGTH.size + FRAME_HEADER_SIZE
     size = overhead + 2 * _count_counters(layout)
     for segment in layout.segments:

@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from fallowmere.codec.mask_plan import MaskPlan
 from fallowmere.errors import FallowmereError
 
 PAYLOAD_FORMAT_VERSION = 7
@@ -85,6 +86,8 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
         row_capacity: If set, the segment is sparse: a payload has at most this many rows of it.
         table_width: If set, uploads and sums are `RowValues` of this width, not whole vectors.
         is_calibrating: Whether `norm_limit` may be far above the norms, so that the sum needs more bits.
+        is_public: Whether the segment is sent without a mask although its layout is masked.
+        resolution: If set, a masked upload rounds the values to its multiples, and their sum is exact.
     """
 
     name: str
@@ -95,6 +98,8 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     row_capacity: int | None = None
     table_width: int | None = None
     is_calibrating: bool = False
+    is_public: bool = False
+    resolution: float | None = None
 
     def __post_init__(self) -> None:
         if self.size < 0 or self.bits not in SUPPORTED_BITS or not 0 < self.norm_limit < math.inf:
@@ -154,13 +159,30 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.norm_limit / (2**22 if self.is_quantized else 2**24)
 
 
-class UploadLayout(msgspec.Struct, frozen=True):
-    """The segments of every upload of one round, and the seed of the rotation that they share."""
+class UploadLayout(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The segments of every upload of one round, and the seed of the rotation that they share.
+
+    With `masking`, a payload is a masked share, and then a plain payload of `public_layout` if that exists.
+    """
 
     segments: tuple[Segment, ...]
     rotation_seed: int
+    masking: MaskPlan | None = None
+
+    @property
+    def is_masked(self) -> bool:
+        """Whether the uploads are masked, so that their sum must be sealed."""
+        return self.masking is not None
+
+    @property
+    def public_layout(self) -> "UploadLayout | None":
+        """The plain layout of the public segments of a masked layout, if there are any."""
+        segments = tuple(segment for segment in self.segments if segment.is_public)
+        return UploadLayout(segments, self.rotation_seed) if segments else None
 
     @property
     def payload_size(self) -> int:
-        """The exact size of a payload in bytes: header, segments, and two buckets a segment."""
-        return PAYLOAD_HEADER_SIZE + sum(segment.encoded_size + 2 for segment in self.segments)
+        """The exact size of a payload in bytes, without the envelope of a masked one."""
+        if self.masking is None:
+            return PAYLOAD_HEADER_SIZE + sum(segment.encoded_size + 2 for segment in self.segments)
+        return self.masking.share_size + (public.payload_size if (public := self.public_layout) else 0)

@@ -28,9 +28,16 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from fallowmere.codec.mask_plan import Part
 from fallowmere.masking import field
 from fallowmere.masking.field import PRIME, Elements
-from fallowmere.masking.layout import SKETCH_SIZE, SLACK_COUNT, MaskedLayout, Part
+from fallowmere.masking.layout import (
+    SKETCH_SIZE,
+    SLACK_COUNT,
+    MaskedLayout,
+    compute_squared_bound,
+    count_integers,
+)
 from fallowmere.masking.shares import Share, center_words
 from fallowmere.masking.streams import KeyStream
 
@@ -54,8 +61,8 @@ def add_proof(layout: MaskedLayout, values: Share, blinds: Elements, stream: Key
     paddings = []
     for part, span, _ in layout.rotated_parts:
         integers = values.words[span].view(np.int16).astype(np.float32)
-        missing_energy = max(part.squared_bound - float(integers @ integers), 0)
-        deviation = math.sqrt(missing_energy / part.integer_count * _get_bucket_size(part))
+        missing_energy = max(compute_squared_bound(part) - float(integers @ integers), 0)
+        deviation = math.sqrt(missing_energy / count_integers(part) * _get_mean_term_count(part))
         paddings.append(
             np.rint(deviation * stream.read_normals(SKETCH_SIZE)).astype(np.int64).astype(np.uint16)
         )
@@ -83,7 +90,7 @@ class NormCheck:
         self.layout = layout
         stream = KeyStream(challenge, "norm check")
         self._samples = [_draw_sample(part, span, stream) for part, span, _ in layout.rotated_parts]
-        signs = stream.read_signs(SKETCH_SIZE * layout.checked_count)
+        signs = _draw_coefficients(SKETCH_SIZE * layout.checked_count, stream)
         self._projection = signs.reshape(SKETCH_SIZE, -1).astype(np.float64)
         self._multiplier = int(stream.read_uint64(1)[0]) % 2**field.MULTIPLIER_BITS
         self._counter_starts = [span.start for span in layout.counter_ranges]
@@ -119,7 +126,7 @@ class NormCheck:
             total.add_share(layout.opening_format.unpack_share(opening))
         sketches = total.words.reshape(-1, SKETCH_SIZE)
         for (part, _, bits), sketch in zip(layout.rotated_parts, sketches, strict=True):
-            variance = part.squared_bound / part.integer_count * _get_bucket_size(part)
+            variance = compute_squared_bound(part) / count_integers(part) * _get_mean_term_count(part)
             if (energy := _sum_squares(center_words(sketch, bits)) / variance) > MAX_CHI_SQUARE:
                 ratio = math.sqrt(energy / SKETCH_SIZE)
                 return f"{part.name!r} has at least about {ratio:.1f} times its norm limit"
@@ -143,17 +150,24 @@ def _get_bucket_size(part: Part) -> int:
     """Return the most words that a bucket can add without leaving the range of a word."""
     assert part.bits is not None
     max_variance = (2 ** (part.bits - 1) / _SKETCH_DEVIATIONS) ** 2
-    size = math.floor(max_variance * part.integer_count / part.squared_bound)
-    return max(min(size, _MAX_PASS_COUNT * part.integer_count // SKETCH_SIZE), 1)
+    size = math.floor(max_variance * count_integers(part) / compute_squared_bound(part))
+    return max(min(size, _MAX_PASS_COUNT * count_integers(part) // SKETCH_SIZE), 1)
+
+
+def _get_mean_term_count(part: Part) -> float:
+    return _get_bucket_size(part) - 0.5
 
 
 def _draw_sample(part: Part, span: slice, stream: KeyStream) -> tuple[NDArray[np.intp], NDArray[np.uint16]]:
     """Return the indices and the signs of the words that the buckets of `part` add, bucket by bucket."""
     count = SKETCH_SIZE * _get_bucket_size(part)
     passes = [
-        stream.read_permutation(part.integer_count) for _ in range(math.ceil(count / part.integer_count))
+        stream.read_permutation(count_integers(part)) for _ in range(math.ceil(count / count_integers(part)))
     ]
-    return span.start + np.concatenate(passes)[:count], stream.read_signs(count).astype(np.uint16)
+    signs = stream.read_signs(count).reshape(SKETCH_SIZE, -1)
+    # Half of the buckets omit one word. A known number of terms would hide a change of each word's top bit.
+    signs[:, 0] *= stream.read_signs(SKETCH_SIZE) > 0
+    return span.start + np.concatenate(passes)[:count], signs.ravel().astype(np.uint16)
 
 
 def _multiply_groups(layout: MaskedLayout, left: Elements, right: Elements) -> list[int]:
@@ -175,3 +189,11 @@ def _split_into_squares(number: int) -> list[int]:
 
 def _sum_squares(integers: NDArray[np.signedinteger]) -> float:
     return math.fsum(float(value) ** 2 for value in integers.tolist())
+
+
+def _draw_coefficients(count: int, stream: KeyStream) -> NDArray[np.int8]:
+    """Return values that are 0 with probability 1/2, and otherwise 1 or -1.
+
+    Odd coefficients alone would not see a vector whose values are all half the modulus.
+    """
+    return np.asarray((stream.read_signs(count) + stream.read_signs(count)) // 2, np.int8)

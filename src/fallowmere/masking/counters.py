@@ -5,14 +5,18 @@ last class also takes every higher one.
 """
 
 import bisect
+import math
+from collections.abc import Sequence
 
 from fallowmere.codec.layout import BUCKET_COUNT, Segment
-from fallowmere.codec.payload import ZERO_BUCKET, get_bucket
+from fallowmere.codec.payload import ZERO_BUCKET, get_bucket, get_bucket_edge
 
 # Half-octaves above the bucket of the norm limit.
 _OFFSETS = (-8, -4, -2, -1, 0, 1, 2, 4, 8)
 # From `INITIAL_LIMIT` down to the 1e-8 that a plain calibrating sum resolves.
 _CALIBRATION_OFFSETS = tuple(range(-86, 1))
+_LIMITED_SHARE = 0.1
+_BUCKET_CENTER = 2**-0.25
 
 
 def list_counter_buckets(segment: Segment) -> list[int]:
@@ -26,3 +30,13 @@ def find_counter(segment: Segment, norm: float) -> int:
     """Return the index of the counter for `norm`, the norm of `segment` before clipping."""
     buckets = list_counter_buckets(segment)
     return min(bisect.bisect_left(buckets, get_bucket(norm)), len(buckets) - 1)
+
+
+def estimate_mean_norm(segment: Segment, counts: Sequence[int]) -> float:
+    """Return the mean of the nonzero norms that `counts` has. No bank can raise it above the other norms."""
+    pairs = zip(list_counter_buckets(segment)[1:], counts[1:], strict=True)
+    edges = [get_bucket_edge(bucket) for bucket, count in pairs for _ in range(count)]
+    if not edges:
+        return 0.0
+    limit = edges[max(len(edges) - 1 - math.ceil(_LIMITED_SHARE * len(edges)), 0)]
+    return _BUCKET_CENTER * math.fsum(min(edge, limit) for edge in edges) / len(edges)

@@ -13,13 +13,16 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer
 from fallowmere.masking.checks import add_proof
-from fallowmere.masking.fixed_point import Upload, encode_integers
+from fallowmere.masking.fixed_point import EncodedUpload, Upload, encode_upload
 from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.seeds import add_masks, list_held_seeds, list_seed_holders
 from fallowmere.masking.shares import Share
 from fallowmere.masking.streams import SEED_SIZE, KeyStream, generate_seed, hash_fields
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+# The encapsulated X25519 key, and the tag of AES-GCM.
+_HPKE_OVERHEAD = 32 + 16
+_DIGEST_SIZE = 32
 
 BankKeys = Mapping[str, Ed25519PublicKey]
 
@@ -33,7 +36,10 @@ class RoundContext(msgspec.Struct, frozen=True, dict=True):
 
     Attributes:
         challenge_digest: The `hash_challenge` of the secret that only servers get.
-        replica_keys: Each replica's raw X25519 public key, in the order of their indices.
+        replica_keys: Each replica's raw X25519 public key, in the order of their indices. It is empty for
+            one that has announced none.
+        excluded_indices: The replicas for which this bank encrypts nothing, because their certificates are
+            revoked or have expired. It is not part of `digest`.
     """
 
     run_id: str
@@ -41,10 +47,12 @@ class RoundContext(msgspec.Struct, frozen=True, dict=True):
     layout: MaskedLayout
     challenge_digest: bytes
     replica_keys: tuple[bytes, ...]
+    excluded_indices: frozenset[int] = frozenset()
 
     def __post_init__(self) -> None:
         list_seed_holders(self.replica_count)
-        if len(set(self.replica_keys)) != self.replica_count:
+        keys = list(filter(None, self.replica_keys))
+        if len(set(keys)) != len(keys):
             raise ValueError("replica_keys has a duplicate, whose holder would get two replicas' seeds")
 
     @property
@@ -59,10 +67,9 @@ class RoundContext(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def digest(self) -> bytes:
-        """The hash of all fields, as a receiver decodes them: an integer limit becomes a float."""
-        return hash_fields(
-            "round context", msgspec.msgpack.decode(msgspec.msgpack.encode(self), type=RoundContext)
-        )
+        """The hash of the shared fields, as a receiver decodes them: an integer limit becomes a float."""
+        encoded = msgspec.msgpack.encode(msgspec.structs.replace(self, excluded_indices=frozenset()))
+        return hash_fields("round context", msgspec.msgpack.decode(encoded, type=RoundContext))
 
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True):
@@ -72,7 +79,7 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True):
         min_bank_count: No replica releases these masks in a sum of fewer banks.
         payload_digest: The `hash_payload` of the masked payload.
         commitments: A hash of each seed, so that all its holders have the same one.
-        ciphertexts: Each replica's seeds under HPKE.
+        ciphertexts: Each replica's seeds under HPKE; empty for one without a key, or that is excluded.
     """
 
     bank: str
@@ -114,18 +121,27 @@ class Masker:
 
     def mask_upload(self, context: RoundContext, upload: Upload, secret: bytes | None = None) -> MaskedUpload:
         """Encode and mask `upload`, or raise `PayloadError`. Only tests and benchmarks pass a `secret`."""
+        stream = KeyStream(hash_fields("rounding", secret or generate_seed(), self._bank), "bank")
+        return self.mask_encoded(context, encode_upload(context.layout, upload, stream), secret)
+
+    def mask_encoded(
+        self, context: RoundContext, upload: EncodedUpload, secret: bytes | None = None
+    ) -> MaskedUpload:
+        """Mask what `ClientTrainer.train_masked` returned. Only tests and benchmarks pass a `secret`."""
         stream = KeyStream(
             hash_fields("upload", secret or generate_seed(), context.digest, self._bank), "bank"
         )
-        return self.mask_integers(context, encode_integers(context.layout, upload, stream), stream)
+        return self.mask_integers(context, upload.values, stream, upload.public)
 
-    def mask_integers(self, context: RoundContext, values: Share, stream: KeyStream) -> MaskedUpload:
+    def mask_integers(
+        self, context: RoundContext, values: Share, stream: KeyStream, public: bytes = b""
+    ) -> MaskedUpload:
         """Mask the result of `encode_integers`, with seeds from the secret `stream`."""
         seeds = [stream.read_bytes(SEED_SIZE) for _ in range(context.seed_count)]
         mask = add_masks(context.layout, seeds)
         share = add_proof(context.layout, values, mask.blinds, stream)
         share.add_share(mask.share, -1)
-        payload = context.layout.payload_format.pack_share(share)
+        payload = context.layout.payload_format.pack_share(share) + public
         return MaskedUpload(self.create_envelope(context, payload, seeds), payload)
 
     def create_envelope(self, context: RoundContext, payload: bytes, seeds: list[bytes]) -> Envelope:
@@ -137,6 +153,8 @@ class Masker:
                 X25519PublicKey.from_public_bytes(key),
                 binding,
             )
+            if key and replica_index not in context.excluded_indices
+            else b""
             for replica_index, key in enumerate(context.replica_keys)
         )
         commitments = tuple(hash_fields("seed", binding, seed) for seed in seeds)
@@ -153,6 +171,14 @@ def verify_envelope(context: RoundContext, envelope: Envelope, bank_keys: BankKe
         raise EnvelopeError(f"bank {envelope.bank!r} has no known signing key")
     if (len(envelope.commitments), len(envelope.ciphertexts)) != (context.seed_count, context.replica_count):
         raise EnvelopeError(f"the envelope of {envelope.bank!r} is not for {context.replica_count} replicas")
+    held_count = len(list_held_seeds(context.replica_count, 0))
+    digests = (envelope.payload_digest, *envelope.commitments)
+    ciphertext_size = _HPKE_OVERHEAD + SEED_SIZE * held_count
+    if {*map(len, digests)} != {_DIGEST_SIZE} or not {*map(len, envelope.ciphertexts)} <= {
+        0,
+        ciphertext_size,
+    }:
+        raise EnvelopeError(f"the envelope of {envelope.bank!r} has a digest or a ciphertext of another size")
     try:
         bank_keys[envelope.bank].verify(envelope.signature, envelope.compute_digest(context))
     except InvalidSignature:

@@ -1,7 +1,8 @@
 """The public format of one round's masked uploads.
 
 A segment of the `UploadLayout` becomes one part, and a table two. A long part is rotated and sent as words of
-8 to 16 bits. A short one is sent as field elements, so that its norm can be checked exactly.
+8 to 16 bits. A short one is sent as field elements, so that its norm can be checked exactly. A statistic has
+further parts, each with the rounding error of the previous one.
 
     words      the values of each rotated part | each part's padding
     elements   the values of each exact part, the norm counters | slack, two products for each group, noise
@@ -13,17 +14,21 @@ the counters are the last.
 import math
 from functools import cached_property
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.codec.layout import BLOCK_SIZE, UploadLayout, count_blocks
-from fallowmere.codec.row_indices import Indices
+from fallowmere.codec.layout import BLOCK_SIZE, PayloadError, Segment, UploadLayout, count_blocks
+from fallowmere.codec.mask_plan import MAX_WORD_BITS, MaskPlan, Part
+from fallowmere.codec.payload import ParsedPayload, parse_payload
+from fallowmere.codec.row_indices import Indices, parse_indices
+from fallowmere.hashing import Buffer
 from fallowmere.masking.counters import list_counter_buckets
 from fallowmere.masking.field import MAX_LENGTH
-from fallowmere.masking.rows import INDEX_TYPE, Turn
-from fallowmere.masking.shares import MAX_WORD_BITS, MIN_WORD_BITS, ShareFormat
+from fallowmere.masking.rows import list_turn_rows
+from fallowmere.masking.shares import Share, ShareFormat
 
 SKETCH_SIZE = 64
 """The number of projections that a check opens of each rotated part, and of all exact parts together."""
@@ -31,55 +36,30 @@ SLACK_COUNT = 8
 """The greedy decomposition of an integer below 4e13 has at most this many squares."""
 
 
-class Part(msgspec.Struct, frozen=True, array_like=True):
-    """One vector of a masked upload.
+def count_integers(part: Part) -> int:
+    """Return the number of words or elements. A rotated part is padded to whole blocks."""
+    return part.size if part.bits is None else BLOCK_SIZE * count_blocks(part.size)
 
-    Attributes:
-        name: Identifies the part from round to round.
-        segment_index: The segment of the `UploadLayout` that it belongs to.
-        norm_limit: A bank scales a longer vector down to this norm.
-        unit: The value of the integer 1.
-        bits: The size of a word if the part is rotated, and otherwise None.
-        turn: Its rows, if it is a table's rotating part.
-    """
 
-    name: str
-    segment_index: int
-    size: int
-    norm_limit: float
-    unit: float
-    bits: int | None
-    turn: Turn | None = None
+def compute_squared_bound(part: Part) -> int:
+    """Return the squared norm of honest integers: a strict bound, or for a rotated part its mean."""
+    limit = part.norm_limit / part.unit
+    if part.bits is None:
+        return math.ceil((limit + math.sqrt(part.size)) ** 2) + 1
+    return math.ceil(limit**2 + count_integers(part) / 4)
 
-    def __post_init__(self) -> None:
-        has_valid_bits = self.bits is None or MIN_WORD_BITS <= self.bits <= MAX_WORD_BITS
-        if self.size < 1 or not has_valid_bits or not 0 < self.unit <= self.norm_limit < math.inf:
-            raise ValueError(f"invalid size, bits, unit or norm_limit in {self!r}")
 
-    @property
-    def integer_count(self) -> int:
-        """The number of words or elements. A rotated part is padded to whole blocks."""
-        return self.size if self.bits is None else BLOCK_SIZE * count_blocks(self.size)
+class MaskedPayload(NamedTuple):
+    """A parsed payload: its masked values and proof, and its public segments if the layout has any."""
 
-    @property
-    def squared_bound(self) -> int:
-        """The squared norm of an honest bank's integers: a strict bound, or for a rotated part its mean."""
-        limit = self.norm_limit / self.unit
-        if self.bits is None:
-            return math.ceil((limit + math.sqrt(self.size)) ** 2) + 1
-        return math.ceil(limit**2 + self.integer_count / 4)
+    share: Share
+    public: ParsedPayload | None
 
 
 class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
-    """The parts of the uploads for `source`. While a segment is calibrating, there are only the counters.
-
-    Attributes:
-        frequent_rows: For each segment, the table rows that are sent in every round, as `INDEX_TYPE`.
-    """
+    """The formats that follow from the committed layout `source`, which must be masked."""
 
     source: UploadLayout
-    parts: tuple[Part, ...]
-    frequent_rows: tuple[bytes, ...] = ()
 
     def __post_init__(self) -> None:
         if self.checked_count > MAX_LENGTH:
@@ -89,21 +69,52 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
             )
 
     @property
-    def is_calibrating(self) -> bool:
-        """Whether the round only measures norms."""
-        return any(segment.is_calibrating for segment in self.source.segments)
+    def plan(self) -> MaskPlan:
+        """`source.masking`."""
+        if self.source.masking is None:
+            raise ValueError("source is not a masked layout")
+        return self.source.masking
+
+    @property
+    def parts(self) -> tuple[Part, ...]:
+        """The parts of all segments, in their order."""
+        return self.plan.parts
+
+    @cached_property
+    def masked_segments(self) -> list[Segment]:
+        """The segments that are not public. Each has norm counters."""
+        return [segment for segment in self.source.segments if not segment.is_public]
 
     def list_rows(self, part: Part) -> Indices:
         """Return the ascending rows of `part`, which belongs to a table."""
-        encoded = self.frequent_rows[part.segment_index]
-        frequent_indices = np.frombuffer(encoded, INDEX_TYPE).astype(np.intp)
-        return frequent_indices if part.turn is None else part.turn.list_indices(frequent_indices)
+        return self._rows[part.name]
+
+    @cached_property
+    def _rows(self) -> dict[str, Indices]:
+        rows = {}
+        for index, count, encoded in self.plan.frequent_rows:
+            frequent = parse_indices(encoded, self.source.segments[index].row_count, count)
+            for part in self.parts:
+                if part.segment_index == index:
+                    rows[part.name] = frequent if part.turn is None else list_turn_rows(part.turn, frequent)
+        return rows
+
+    def parse_payload(self, payload: Buffer) -> MaskedPayload:
+        """Check the format of `payload` and its public segments, or raise `PayloadError`."""
+        buffer, share_size = memoryview(payload), self.payload_format.byte_count
+        if len(buffer) != self.payload_size:
+            raise PayloadError("malformed", f"payload has {len(buffer)} bytes, expected {self.payload_size}")
+        public_layout = self.source.public_layout
+        public = parse_payload(public_layout, buffer[share_size:]) if public_layout else None
+        if public and public.is_abstention:
+            raise PayloadError("malformed", "the public part of a masked payload is an abstention")
+        return MaskedPayload(self.payload_format.unpack_share(buffer[:share_size]), public)
 
     @cached_property
     def rotated_parts(self) -> list[tuple[Part, slice, int]]:
         """Each rotated part, its range of words, and their bits."""
         parts = [(part, part.bits) for part in self.parts if part.bits is not None]
-        ranges = _list_ranges([part.integer_count for part, _ in parts])
+        ranges = _list_ranges([count_integers(part) for part, _ in parts])
         return [(part, span, bits) for (part, bits), span in zip(parts, ranges, strict=True)]
 
     @cached_property
@@ -114,14 +125,14 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def counter_ranges(self) -> list[slice]:
-        """The elements that count each segment's norms."""
-        counts = [len(list_counter_buckets(segment)) for segment in self.source.segments]
+        """The elements that count the norms of each of `masked_segments`."""
+        counts = [len(list_counter_buckets(segment)) for segment in self.masked_segments]
         return _list_ranges(counts, sum(part.size for part, _ in self.exact_parts))
 
     @cached_property
     def group_bounds(self) -> list[int]:
         """The squared norm that each group has together with its slack."""
-        return [*(part.squared_bound for part, _ in self.exact_parts), len(self.source.segments)]
+        return [*(compute_squared_bound(part) for part, _ in self.exact_parts), len(self.masked_segments)]
 
     @cached_property
     def group_starts(self) -> NDArray[np.intp]:
@@ -138,7 +149,7 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def sum_format(self) -> ShareFormat:
         """The format of a masked sum, and of a sum of masks."""
-        runs = tuple((part.integer_count, bits) for part, _, bits in self.rotated_parts)
+        runs = tuple((count_integers(part), bits) for part, _, bits in self.rotated_parts)
         return ShareFormat(runs, self.counter_ranges[-1].stop)
 
     @cached_property
@@ -157,7 +168,7 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
     @property
     def payload_size(self) -> int:
         """The exact size of a payload in bytes, without its envelope."""
-        return self.payload_format.byte_count
+        return self.source.payload_size
 
 
 def _list_ranges(sizes: list[int], start: int = 0) -> list[slice]:

@@ -4,18 +4,18 @@ import math
 import struct
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor
-from typing import Any, Self
+from typing import Any, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.codec.integer_sum import FRAME_LENGTH
-from fallowmere.codec.layout import BUCKET_COUNT, MAX_CONTRIBUTORS, PayloadError
-from fallowmere.codec.payload import get_bucket
+from fallowmere.codec.integer_sum import FRAME_LENGTH, IntegerSum, add_frames
+from fallowmere.codec.layout import BUCKET_COUNT, MAX_CONTRIBUTORS, PayloadError, UploadLayout
+from fallowmere.codec.payload import get_bucket, parse_payload
 from fallowmere.hashing import Buffer
 from fallowmere.masking.counters import list_counter_buckets
-from fallowmere.masking.fixed_point import decode_integers
-from fallowmere.masking.layout import MaskedLayout
+from fallowmere.masking.fixed_point import EncodedUpload, decode_integers
+from fallowmere.masking.layout import MaskedLayout, MaskedPayload, count_integers
 from fallowmere.masking.shares import Share, center_words
 
 _COUNT = struct.Struct("<H")
@@ -33,49 +33,69 @@ class MaskedSum:
         layout: The `UploadLayout` for which the payloads were encoded.
     """
 
-    frame_count = 1
-
     def __init__(self, masked_layout: MaskedLayout) -> None:
         self.masked_layout = masked_layout
         self.layout = masked_layout.source
         self.payload_count = 0
         self._total = masked_layout.sum_format.create_zeros()
         self._is_masked = True
+        self._decoded: dict[str, Any] | None = None
+        public_layout = self.layout.public_layout
+        self._public = IntegerSum(public_layout) if public_layout else None
+
+    @property
+    def frame_count(self) -> int:
+        """The number of frames: the masked total, and then those of the public segments."""
+        return 1 + (self._public.frame_count if self._public else 0)
 
     def copy(self) -> Self:
         """Return a sum that later additions to this one do not change."""
         total = type(self)(self.masked_layout)
         total._total.add_share(self._total)
         total.payload_count, total._is_masked = self.payload_count, self._is_masked
+        total._public = self._public and self._public.copy()
         return total
 
     def add_payload(self, payload: Buffer) -> None:
         """Add `payload` if it has the right format. `checks` verifies its values."""
-        self.add_parsed_payloads([self.masked_layout.payload_format.unpack_share(payload)])
+        self.add_parsed_payloads([self.masked_layout.parse_payload(payload)])
 
-    def add_parsed_payloads(self, payloads: Sequence[Share], executor: Executor | None = None) -> None:
+    def add_parsed_payloads(
+        self, payloads: Sequence[MaskedPayload], executor: Executor | None = None
+    ) -> None:
         """Add `payloads`. An addition is too short to hand to `executor`."""
         self._change_count(len(payloads))
-        for payload in payloads:
-            self._total.add_share(payload)
+        for share, public in payloads:
+            self._total.add_share(share)
+            if self._public and public:
+                self._public.add_parsed_payloads([public])
 
     def subtract_payload(self, payload: Buffer) -> None:
         """Remove a payload that was added, exactly."""
-        share = self.masked_layout.payload_format.unpack_share(payload)
+        share, _ = self.masked_layout.parse_payload(payload)
         self._change_count(-1)
         self._total.add_share(share, -1)
+        if self._public:
+            self._public.subtract_payload(memoryview(payload)[self.masked_layout.plan.share_size :])
 
     def get_max_frame_size(self, index: int) -> int:
-        """Return the length of the only frame."""
+        """Return a bound on the length of frame `index` of any sum of this layout."""
+        if index and self._public:
+            return self._public.get_max_frame_size(index - 1)
         return _COUNT.size + self.masked_layout.sum_format.byte_count
 
     def encode_frame(self, index: int) -> bytes:
-        """Return the only frame, preceded by its `FRAME_LENGTH`."""
+        """Return frame `index`, preceded by its `FRAME_LENGTH`."""
+        if index and self._public:
+            return self._public.encode_frame(index - 1)
         header = FRAME_LENGTH.pack(self.get_max_frame_size(index)) + _COUNT.pack(self.payload_count)
         return header + self.masked_layout.sum_format.pack_share(self._total)
 
     def add_frame(self, index: int, frame: Buffer) -> None:
-        """Add the frame of another sum, without its `FRAME_LENGTH`, or raise `PayloadError`."""
+        """Add frame `index` of another sum, without its `FRAME_LENGTH`, or raise `PayloadError`."""
+        if index and self._public:
+            self._public.add_frame(index - 1, frame)
+            return
         share = self.masked_layout.sum_format.unpack_share(memoryview(frame)[_COUNT.size :])
         (count,) = _COUNT.unpack_from(frame)
         if self.payload_count + count > MAX_CONTRIBUTORS:
@@ -85,12 +105,12 @@ class MaskedSum:
 
     def to_bytes(self) -> bytes:
         """Return the serialized sum. Equal sums give equal bytes."""
-        return self.encode_frame(0)
+        return b"".join(map(self.encode_frame, range(self.frame_count)))
 
     def add_bytes(self, buffer: Buffer, payload_count: int) -> None:
         """Add the `to_bytes` of a sum of `payload_count` payloads, or raise `PayloadError`."""
         expected_count = self.payload_count + payload_count
-        self.add_frame(0, memoryview(buffer)[FRAME_LENGTH.size :])
+        add_frames(self.add_frame, self.frame_count, buffer)
         self.check_counts(expected_count)
 
     def check_counts(self, payload_count: int) -> None:
@@ -99,6 +119,8 @@ class MaskedSum:
             raise PayloadError(
                 "malformed", f"sum has {self.payload_count} payloads, expected {payload_count}"
             )
+        if self._public:
+            self._public.check_counts(payload_count)
 
     def remove_masks(self, mask_sums: Iterable[Buffer]) -> Self:
         """Return the readable sum, given the sum of its payloads' masks for each seed.
@@ -119,8 +141,9 @@ class MaskedSum:
 
     @property
     def is_usable(self) -> bool:
-        """Whether `decode` is the sum: the round did not only measure norms, and no part left its range."""
-        return not self.masked_layout.is_calibrating and None not in self.measure_mean_norms().values()
+        """Whether `decode` is the sum: no part has left its range."""
+        is_planned = self.payload_count <= self.masked_layout.plan.max_contributor_count
+        return is_planned and None not in self.measure_mean_norms().values()
 
     def measure_mean_norms(self) -> dict[str, float | None]:
         """Return each rotated part's norm over `payload_count` limits, or None if its words have wrapped."""
@@ -128,7 +151,7 @@ class MaskedSum:
         for part, span, bits in self.masked_layout.rotated_parts:
             integers = center_words(self._get_total().words[span], bits).astype(np.int64)
             norm = math.sqrt(int(integers @ integers))
-            fits = _MIN_RANGE_DEVIATIONS * norm / math.sqrt(part.integer_count) <= 2 ** (bits - 1)
+            fits = _MIN_RANGE_DEVIATIONS * norm / math.sqrt(count_integers(part)) <= 2 ** (bits - 1)
             norms[part.name] = (
                 norm * part.unit / part.norm_limit / max(self.payload_count, 1) if fits else None
             )
@@ -137,9 +160,11 @@ class MaskedSum:
     def get_norm_histograms(self) -> dict[str, NDArray[np.int64]]:
         """Return, for each segment, how many banks reported each bucket of the norm."""
         histograms = {segment.name: np.zeros(BUCKET_COUNT, np.int64) for segment in self.layout.segments}
-        for segment, span in zip(self.layout.segments, self.masked_layout.counter_ranges, strict=True):
+        for segment, span in zip(
+            self.masked_layout.masked_segments, self.masked_layout.counter_ranges, strict=True
+        ):
             histograms[segment.name][list_counter_buckets(segment)] = self._get_total().elements[span]
-        return histograms
+        return histograms | (self._public.get_norm_histograms() if self._public else {})
 
     def get_row_histograms(self) -> dict[str, NDArray[np.int64]]:
         """Return histograms in which every bank needs all rows, because no masked segment is sparse."""
@@ -150,7 +175,10 @@ class MaskedSum:
 
     def decode(self) -> dict[str, Any]:
         """Return the sum of each segment: `RowValues` if it has a `table_width`, otherwise a vector."""
-        return decode_integers(self.masked_layout, self._get_total(), self.payload_count)
+        if self._decoded is None:
+            sums = decode_integers(self.masked_layout, self._get_total(), self.payload_count)
+            self._decoded = sums | (self._public.decode() if self._public else {})
+        return dict(self._decoded)
 
     def _get_total(self) -> Share:
         if self._is_masked:
@@ -160,4 +188,26 @@ class MaskedSum:
     def _change_count(self, change: int) -> None:
         if not 0 <= (count := self.payload_count + change) <= MAX_CONTRIBUTORS:
             raise OverflowError(f"a sum holds 0 to {MAX_CONTRIBUTORS} payloads, not {count}")
-        self.payload_count = count
+        self.payload_count, self._decoded = count, None
+
+
+UploadSum: TypeAlias = IntegerSum | MaskedSum
+
+
+def create_sum(layout: UploadLayout) -> UploadSum:
+    """Return the empty sum of the uploads of `layout`."""
+    return MaskedSum(MaskedLayout(layout)) if layout.is_masked else IntegerSum(layout)
+
+
+def add_encoded_uploads(layout: UploadLayout, uploads: Iterable[EncodedUpload]) -> MaskedSum:
+    """Return the sum that `remove_masks` would return if `uploads` had been masked."""
+    total, public_layout = MaskedSum(MaskedLayout(layout)), layout.public_layout
+    for values, public in uploads:
+        parsed = parse_payload(public_layout, public) if public_layout else None
+        total.add_parsed_payloads([MaskedPayload(values, parsed)])
+    return total.remove_masks(())
+
+
+def create_empty_sum(layout: UploadLayout) -> UploadSum:
+    """Return the readable sum of no uploads."""
+    return add_encoded_uploads(layout, ()) if layout.is_masked else IntegerSum(layout)

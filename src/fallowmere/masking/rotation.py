@@ -19,11 +19,11 @@ _Float = TypeVar("_Float", np.float32, np.float64)
 _FACTOR = reduce(np.kron, [np.array([[1, 1], [1, -1]], np.int8)] * (BLOCK_SIZE.bit_length() // 2))
 
 
-def rotate_values(values: NDArray[np.float32], seed: int) -> NDArray[np.float32]:
+def rotate_values(values: NDArray[_Float], seed: int) -> NDArray[_Float]:
     """Return the rotation of `values`, whose length is a multiple of `BLOCK_SIZE`."""
     first_signs, second_signs = _get_signs(seed, len(values))
     spread = _transform_blocks(values * first_signs).reshape(-1, BLOCK_SIZE).T.ravel()
-    return np.asarray(_transform_blocks(spread * second_signs) / BLOCK_SIZE, np.float32)
+    return np.asarray(_transform_blocks(spread * second_signs) / BLOCK_SIZE, values.dtype)
 
 
 def restore_integers(integers: NDArray[np.int16], seed: int) -> NDArray[np.float64]:

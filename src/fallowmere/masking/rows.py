@@ -5,37 +5,27 @@ also leaves a rare value in few of the sums (journal/masking.md).
 """
 
 import math
-from typing import Self
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.codec.kernels import Floats
+from fallowmere.codec.mask_plan import Turn
 from fallowmere.codec.row_indices import Indices
 from fallowmere.codec.sparse import compute_row_norms
 from fallowmere.row_values import RowValues
 
-INDEX_TYPE = "<u4"
+
+def create_turn(round_number: int, row_count: int, max_turn_size: int) -> Turn:
+    """Return the turn of `round_number` among the first `row_count` rows."""
+    period = max(math.ceil(row_count / max_turn_size), 1)
+    return Turn(round_number % period, row_count, period)
 
 
-class Turn(msgspec.Struct, frozen=True, array_like=True):
-    """The rows `range(start, stop, period)` of a table, without its frequent ones."""
-
-    start: int
-    stop: int
-    period: int
-
-    @classmethod
-    def create_for_round(cls, round_number: int, row_count: int, max_turn_size: int) -> Self:
-        """Return the turn of `round_number` among the first `row_count` rows."""
-        period = max(math.ceil(row_count / max_turn_size), 1)
-        return cls(round_number % period, row_count, period)
-
-    def list_indices(self, frequent_indices: Indices) -> Indices:
-        """Return the ascending rows."""
-        indices = np.arange(self.start, self.stop, self.period)
-        return indices[~np.isin(indices, frequent_indices)]
+def list_turn_rows(turn: Turn, frequent_indices: Indices) -> Indices:
+    """Return the ascending rows of `turn`."""
+    indices = np.arange(turn.start, turn.stop, turn.period)
+    return indices[~np.isin(indices, frequent_indices)]
 
 
 def choose_frequent_rows(scores: Floats, count: int) -> Indices:

@@ -9,10 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.codec.layout import PayloadError
+from fallowmere.codec.mask_plan import MAX_WORD_BITS, MIN_WORD_BITS
 from fallowmere.hashing import Buffer
 from fallowmere.masking.field import ELEMENT_SIZE, PRIME, Elements, add_elements
-
-MIN_WORD_BITS, MAX_WORD_BITS = 8, 16
 
 
 @dataclass

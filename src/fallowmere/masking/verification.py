@@ -17,8 +17,8 @@ from fallowmere.masking.envelopes import (
     hash_payload,
     verify_envelope,
 )
+from fallowmere.masking.layout import MaskedPayload
 from fallowmere.masking.seeds import add_masks, expand_seed, list_requested_seeds
-from fallowmere.masking.shares import Share
 
 PAYLOAD_INDEX = -1
 """Stands for the masked payload among the indices of the seeds."""
@@ -60,13 +60,13 @@ class PayloadOpener:
         self._context = context
         self._check = create_check(context, challenge)
 
-    def open_payload(self, envelope: Envelope, payload: Buffer) -> tuple[Share, Opening]:
+    def open_payload(self, envelope: Envelope, payload: Buffer) -> tuple[MaskedPayload, Opening]:
         """Return `payload` parsed and its opening, or raise `PayloadError` or `EnvelopeError`."""
-        share = self._context.layout.payload_format.unpack_share(payload)
+        parsed = self._context.layout.parse_payload(payload)
         if hash_payload(payload) != envelope.payload_digest:
             raise EnvelopeError(f"the envelope of {envelope.bank!r} is for another payload")
-        digest, content = envelope.compute_digest(self._context), self._check.compute_opening(share)
-        return share, Opening(envelope.bank, digest, frozenset({PAYLOAD_INDEX}), content)
+        digest, content = envelope.compute_digest(self._context), self._check.compute_opening(parsed.share)
+        return parsed, Opening(envelope.bank, digest, frozenset({PAYLOAD_INDEX}), content)
 
 
 class KeyHolder:

@@ -8,10 +8,10 @@ from fallowmere.bilevel.algorithm import LOST_STATE, WORK_SHARE, Algorithm, Down
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import Dense, SparseRows
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment
 from fallowmere.data.scaling import Scaling
 from fallowmere.events import log_event
+from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.frozen_tables import remove_table_updates
@@ -38,7 +38,7 @@ class BilevelServer:
             self.algorithm.get_view(state.arrays), list_download_segments(self.algorithm, state.arrays)
         )
 
-    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+    def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Take the algorithm's step, unless the banks' norms make `total` unusable."""
         declarations = self.algorithm.get_upload_sizes(state.arrays)
         limits, is_usable, clipped_count = assess_sum(declarations, state.limits, total)

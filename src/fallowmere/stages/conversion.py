@@ -6,9 +6,9 @@ import numpy as np
 
 from fallowmere.bilevel.algorithm import Algorithm, Segments, VersionOneConversions
 from fallowmere.bilevel.problem import Arrays
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment
 from fallowmere.data.scaling import Scaling
+from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.stages.encoding import start_encoding
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
 from fallowmere.stages.states import StageState, TrainingState
@@ -36,7 +36,7 @@ class ConversionServer:
         """Return an empty view."""
         return StageView()
 
-    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+    def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Return the converted state."""
         next_stage: StageState = TrainingState()
         if state.scaling:

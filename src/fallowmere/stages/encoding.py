@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import RowValues
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment
 from fallowmere.data.bank import compute_index_histograms
 from fallowmere.data.rows import Spelling, get_hashes
@@ -26,6 +25,7 @@ from fallowmere.data.scaling import (
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
+from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.privacy.base_tables import list_parent_hashes
 from fallowmere.privacy.census import (
     CENSUS_ROW_COUNT,
@@ -41,6 +41,12 @@ from fallowmere.privacy.census import (
 from fallowmere.privacy.migration import ALIAS_SEGMENT, apply_aliases, create_aliases, declare_aliases
 from fallowmere.stages.histograms import create_histogram_segments, join_histograms, split_histograms
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
+from fallowmere.stages.masked_histograms import (
+    MOMENTS,
+    create_masked_segments,
+    join_masked_histograms,
+    split_masked_histograms,
+)
 from fallowmere.stages.states import EncodingState, TrainingState
 from fallowmere.stages.upload_layouts import create_segment
 from fallowmere.stages.warnings import warn_once
@@ -76,6 +82,7 @@ class EncodingServer:
     stage: EncodingState
     schema: Schema
     key_fingerprint: int | None = None
+    is_masked: bool = False
 
     def create_segments(self, state: RunState) -> tuple[Segment, ...]:
         """Return the segments of the histograms and of the census."""
@@ -86,28 +93,42 @@ class EncodingServer:
         census = (
             create_segment(name, entry, entry.bits, entry.norm_limit) for name, entry in declarations.items()
         )
+        if self.is_masked:
+            histograms = create_masked_segments(self.schema) if self.stage.needs_histograms else ()
+            return *histograms, *(replace(segment, is_public=True) for segment in census)
         return *(create_histogram_segments(self.schema) if self.stage.needs_histograms else ()), *census
 
     def create_view(self, state: RunState) -> StageView:
         """Return an empty view: no parameter has a meaning before the encoding is fixed."""
         return StageView()
 
-    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+    def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Fit the scaling and extend the vocabulary. If no key is adopted, the round is repeated."""
+        if not total.payload_count:
+            return StageResult(self.stage, is_applied=False)
         sums, scaling, bank_count = total.decode(), state.scaling, total.payload_count
         tables = {name: rows for name, rows in sums.items() if isinstance(rows, RowValues)}
         if self.stage.is_key_optional and round(float(tables[FINGERPRINT_SEGMENT].values.sum())) < bank_count:
             tables = create_empty_census()
         vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count, self.key_fingerprint)
         if vocabulary.key_fingerprint is None and len(fingerprints := tables[FINGERPRINT_SEGMENT].indices):
-            return StageResult(replace(self.stage, tied_fingerprints=tuple(fingerprints.tolist())))
+            stage = replace(self.stage, tied_fingerprints=tuple(fingerprints.tolist()))
+            if MOMENTS not in sums:
+                return StageResult(stage)
+            # The difference of two sums of these histograms would reveal the banks that only one has.
+            scaling = self._fit_scaling(scaling, sums) | _get_vocabulary(scaling).to_arrays()
+            return StageResult(replace(stage, needs_histograms=False), scaling=scaling)
         if ALIAS_SEGMENT in tables:
             vocabulary = apply_aliases(vocabulary, tables)
+        return StageResult(TrainingState(), scaling=self._fit_scaling(scaling, sums) | vocabulary.to_arrays())
+
+    def _fit_scaling(self, scaling: Arrays, sums: Arrays) -> Arrays:
+        join_sums = join_masked_histograms if MOMENTS in sums else join_histograms
         if not _has_numeric_part(scaling):
-            scaling = fit_scaling(join_histograms(sums)).to_arrays()
-        elif self.stage.needs_histograms:
-            scaling = upgrade_scaling(Scaling.from_arrays(scaling), join_histograms(sums)).to_arrays()
-        return StageResult(TrainingState(), scaling=scaling | vocabulary.to_arrays())
+            return fit_scaling(join_sums(sums)).to_arrays()
+        if self.stage.needs_histograms:
+            return upgrade_scaling(Scaling.from_arrays(scaling), join_sums(sums)).to_arrays()
+        return scaling
 
 
 @dataclass(frozen=True)
@@ -146,7 +167,8 @@ class EncodingBank:
             spelling = (
                 Scaling.from_arrays(scaling).spelling if _has_numeric_part(scaling) else Spelling.CURRENT
             )
-            upload |= split_histograms(compute_index_histograms(index, spelling))
+            split_upload = split_masked_histograms if task.layout.is_masked else split_histograms
+            upload |= split_upload(compute_index_histograms(index, spelling))
         # A round 0 that an earlier release has stored has fewer histograms.
         return {segment.name: upload[segment.name] for segment in task.layout.segments}, task.private
 

@@ -24,10 +24,10 @@ from fallowmere.bilevel.default.outliers import report_disagreement
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
 from fallowmere.bilevel.problem import BANK_COUNT, CORRECTION, Arrays, BilevelProblem, Vector
 from fallowmere.bilevel.segments import Dense
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
 from fallowmere.data.scaling import Scaling
 from fallowmere.errors import InputError
+from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.evaluation import (
     MAX_HELD_OUT_FRAUDS,
@@ -102,7 +102,7 @@ class EvaluationServer:
             {**list_download_segments(self.algorithm, state.arrays), **declarations},
         )
 
-    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+    def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Complete the step. The metrics have all figures of this evaluation so far."""
         if not total.payload_count:
             return StageResult(self.stage, metrics=self.stage.figures, is_applied=False)

@@ -9,11 +9,11 @@ import numpy as np
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import Changes, Dense, SparseRows
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.data.bank import BankData
 from fallowmere.data.index import BankIndex
 from fallowmere.data.scaling import Scaling
+from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.stages.states import StageState
 from fallowmere.stages.upload_layouts import UploadLimits
@@ -70,7 +70,7 @@ class ServerStage(Protocol):
     def create_view(self, state: RunState) -> StageView:
         """Return what a bank downloads besides the scaling."""
 
-    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+    def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Return the effect of `total`, the sum of the uploads. It must be reproducible bit for bit."""
 
 

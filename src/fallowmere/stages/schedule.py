@@ -7,8 +7,8 @@ import msgspec
 from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import Arrays
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment
+from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.model import Model
 from fallowmere.protocol.settings import MAX_AUTOMATIC_ROUND_COUNT
 from fallowmere.stages.baseline import BASELINE
@@ -48,7 +48,7 @@ class EvaluatedTrainingServer:
         """Return the algorithm's view. Checkpoints are not downloaded before the evaluation."""
         return self.training.create_view(state)
 
-    def merge_sum(self, state: RunState, total: IntegerSum) -> StageResult:
+    def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Take the algorithm's step, keep the previous model if a checkpoint is due, and pick the stage."""
         result, stage = self.training.merge_sum(state, total), self.stage
         step_count, horizon, _ = self.algorithm.get_progress(state.arrays)

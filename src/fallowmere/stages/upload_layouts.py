@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from fallowmere.bilevel.algorithm import STATISTICS
 from fallowmere.bilevel.problem import ENCODER
 from fallowmere.bilevel.segments import Dense, SparseRows
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import (
     BLOCK_SIZE,
     MAX_QUANTIZED_BITS,
@@ -19,6 +18,7 @@ from fallowmere.codec.layout import (
 )
 from fallowmere.codec.norm_limits import INITIAL_LIMIT, assess_segment
 from fallowmere.codec.row_capacities import choose_encoding, estimate_row_count
+from fallowmere.masking.masked_sum import UploadSum
 
 Declarations = Mapping[str, int | Dense | SparseRows]
 
@@ -88,7 +88,7 @@ def create_segments(
     return tuple(segments)
 
 
-def assess_sum(declarations: Declarations, limits: UploadLimits, total: IntegerSum) -> SumAssessment:
+def assess_sum(declarations: Declarations, limits: UploadLimits, total: UploadSum) -> SumAssessment:
     """Judge `total` by the norms that its banks reported. A declared limit never makes it unusable."""
     norm_limits, row_counts = dict(limits.norm_limits), dict(limits.row_counts)
     norm_histograms, row_histograms = total.get_norm_histograms(), total.get_row_histograms()

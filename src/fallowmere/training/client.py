@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 
@@ -20,10 +21,15 @@ from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.data.snapshot import TableSnapshot
 from fallowmere.data.watcher import take_bank_snapshot
+from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.privacy.census import decrypt_scaling
+from fallowmere.masking.fixed_point import EncodedUpload, encode_upload
+from fallowmere.masking.layout import MaskedLayout
+from fallowmere.masking.streams import KeyStream, generate_seed, hash_fields
+from fallowmere.privacy.census import FINGERPRINT_SEGMENT, PARENT_SEGMENT, TOKEN_SEGMENT, decrypt_scaling
 from fallowmere.privacy.keys import CategoryKey
+from fallowmere.privacy.migration import ALIAS_SEGMENT
 from fallowmere.stages.bilevel import BilevelBank
 from fallowmere.stages.conversion import ConversionBank
 from fallowmere.stages.encoding import EncodingBank
@@ -48,6 +54,8 @@ from fallowmere.training.version_one_rows import restore_problem
 from fallowmere.training.views import View
 
 _logger = logging.getLogger(__name__)
+_Encoded = TypeVar("_Encoded")
+_PUBLIC_SEGMENTS = {TOKEN_SEGMENT, FINGERPRINT_SEGMENT, PARENT_SEGMENT, ALIAS_SEGMENT}
 
 
 class ClientTrainer:
@@ -95,22 +103,40 @@ class ClientTrainer:
         that the bank has contributed before, although there is no `private_state`.
         """
         header = view.header
-        self._job.check_digest("view", header.job)
-        private = self.read_private_arrays(private_state)
+        if header.layout.is_masked:
+            raise ValueError(f"round {header.round + 1} is masked, so it needs train_masked")
         seed_parts: tuple[int | str, ...] = (self._bank_id, header.round, *([attempt] if attempt else []))
         seed = derive_seed(self._settings.seed, "encode", *seed_parts)
         rng = create_rng(self._settings.seed, "update", *seed_parts)
-        task = BankTask(header.layout, view.arrays, view.scaling, private, rng, work_share, has_lost_state)
-        try:
-            upload, next_private = self._compute_upload(view, task)
-            if not is_finite(next_private):
-                raise FloatingPointError("the private state contains NaN or infinity")
-            return encode_payload(header.layout, upload, seed), pack_private_state(self._job, next_private)
-        except (PayloadError, *NUMERICAL_ERRORS) as error:
-            if isinstance(error, PayloadError) and error.kind != "non_finite":
-                raise
-            log_event("update_not_finite", base_round=header.round, cause=repr(error))
-            return encode_abstention(header.layout), pack_private_state(self._job, private)
+        encode_segments = partial(encode_payload, header.layout, seed=seed)
+        payload, next_state = self._run_task(
+            view, private_state, rng, work_share, has_lost_state, encode_segments
+        )
+        return payload or encode_abstention(header.layout), next_state
+
+    def train_masked(
+        self,
+        view: View,
+        private_state: bytes | None,
+        work_share: float = 1.0,
+        has_lost_state: bool = False,
+        secret: bytes | None = None,
+    ) -> tuple[EncodedUpload | None, bytes]:
+        """Like `train_on_view`, for a masked layout. Return the argument of `Masker.mask_encoded`.
+
+        That is None if the update is not finite. Each call draws its batches and its rounding from a new
+        secret, so no server can predict them. Only the simulator passes a `secret`, to be reproducible.
+        """
+        header = view.header
+        public_names = {segment.name for segment in header.layout.segments if segment.is_public}
+        if exposed_names := sorted(public_names - _PUBLIC_SEGMENTS):
+            raise InputError(f"the masked layout of round {header.round + 1} leaves {exposed_names} unmasked")
+        seed = hash_fields("update", secret or generate_seed(), self._bank_id, header.round)
+        rng = np.random.default_rng(int.from_bytes(hash_fields("batches", seed)))
+        encode_segments = partial(
+            encode_upload, MaskedLayout(header.layout), stream=KeyStream(seed, "rounding")
+        )
+        return self._run_task(view, private_state, rng, work_share, has_lost_state, encode_segments)
 
     def read_private_arrays(self, private_state: bytes | None) -> Arrays:
         """Return the parameters that only this bank has."""
@@ -177,10 +203,32 @@ class ClientTrainer:
         """Return the bank's labelled rows under `scaling`."""
         return BankData.from_index(self._get_index(), decrypt_scaling(scaling, self._category_key))
 
-    def _compute_upload(self, view: View, task: BankTask) -> tuple[Segments, Arrays]:
-        stage, bank = self._create_stage(view), Bank(self._get_index, self.open_bank, self._category_key)
-        with self._learner.limit_threads(), np.errstate(all="ignore"):
-            return stage.compute_upload(bank, task)
+    def _run_task(
+        self,
+        view: View,
+        private_state: bytes | None,
+        rng: np.random.Generator,
+        work_share: float,
+        has_lost_state: bool,
+        encode_segments: Callable[[Segments], _Encoded],
+    ) -> tuple[_Encoded | None, bytes]:
+        """Return the encoded upload, or None if it is not finite, and the next private state."""
+        header = view.header
+        self._job.check_digest("view", header.job)
+        private = self.read_private_arrays(private_state)
+        task = BankTask(header.layout, view.arrays, view.scaling, private, rng, work_share, has_lost_state)
+        try:
+            stage, bank = self._create_stage(view), Bank(self._get_index, self.open_bank, self._category_key)
+            with self._learner.limit_threads(), np.errstate(all="ignore"):
+                upload, next_private = stage.compute_upload(bank, task)
+                if not is_finite(next_private):
+                    raise FloatingPointError("the private state contains NaN or infinity")
+                return encode_segments(upload), pack_private_state(self._job, next_private)
+        except (PayloadError, *NUMERICAL_ERRORS) as error:
+            if isinstance(error, PayloadError) and error.kind != "non_finite":
+                raise
+            log_event("update_not_finite", base_round=header.round, cause=repr(error))
+            return None, pack_private_state(self._job, private)
 
     def _create_stage(self, view: View) -> BankStage:
         match stage := view.stage:

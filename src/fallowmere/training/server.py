@@ -1,8 +1,7 @@
 """Turns the sum of a round's uploads into the changes of the state and of the view."""
 
 import dataclasses
-from collections.abc import Iterable, Mapping
-from typing import cast
+from collections.abc import Collection, Iterable, Mapping
 
 import numpy as np
 from msgspec import UNSET
@@ -11,22 +10,25 @@ from msgspec.structs import replace
 from fallowmere.bilevel.algorithm import CONVERGED, Algorithm
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import ENCODER, Arrays
-from fallowmere.bilevel.segments import Changes
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.quantizer import derive_seed
-from fallowmere.codec.row_indices import Indices, are_valid_indices
 from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.protocol.settings import CONVERGED_METRIC, FULL_BUDGET_BYTES, NEXT_MODEL_COUNT_METRIC
-from fallowmere.row_values import RowValues
+from fallowmere.masking.masked_sum import MaskedSum, UploadSum, create_empty_sum
+from fallowmere.protocol.settings import (
+    CONVERGED_METRIC,
+    DEFAULT_COHORT_SIZE,
+    FULL_BUDGET_BYTES,
+    NEXT_MODEL_COUNT_METRIC,
+)
 from fallowmere.stages.bilevel import BilevelServer
 from fallowmere.stages.candidates import list_table_widths
 from fallowmere.stages.conversion import ConversionServer, convert_arrays
 from fallowmere.stages.encoding import EncodingServer, complete_scaling, start_encoding
 from fallowmere.stages.evaluation import EvaluationServer
 from fallowmere.stages.interface import RunState, ServerStage, StageResult
+from fallowmere.stages.masked_rounds import MaskingState, mask_layout, merge_masked_sum
 from fallowmere.stages.schedule import EvaluatedTrainingServer, find_delivered_model
 from fallowmere.stages.states import (
     EVALUATION_ROUNDS_METRIC,
@@ -37,10 +39,11 @@ from fallowmere.stages.states import (
     TrainingState,
 )
 from fallowmere.stages.upload_layouts import UploadBits
-from fallowmere.training.blobs import JobDigests, ModelHeader, is_finite, pack_model
+from fallowmere.training.blobs import JobDigests, ModelHeader, pack_model
 from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
 from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.stage_deltas import create_snapshot, create_stage_delta, list_candidate_rows
 from fallowmere.training.state import RoundResult, ServerState
 from fallowmere.training.state_deltas import (
     StateDelta,
@@ -69,6 +72,7 @@ class ServerTrainer:
             has none, is converted.
         key_fingerprint: That of the category key in the run's committed spec.
         round_count: The run's `rounds.count`. Its last rounds are an evaluation.
+        cohort_size: The resolved `rounds.cohort_size`, for which masked layouts are planned.
     """
 
     def __init__(
@@ -78,8 +82,15 @@ class ServerTrainer:
         learner: Learner | None = None,
         *,
         round_count: int | None = None,
+        masked_stages: Collection[str] = (),
+        cohort_size: int = DEFAULT_COHORT_SIZE,
     ) -> None:
-        """Train `learner`, or by default the model and the algorithm that `settings` names."""
+        """Train `learner`, or by default the model and the algorithm that `settings` names.
+
+        Round 0 commits the tags `masked_stages`, and later rounds follow the state.
+        """
+        self.cohort_size = cohort_size
+        self._masked_stages = tuple(sorted(masked_stages))
         self.conversion_budget_bytes = FULL_BUDGET_BYTES
         self.round_count = round_count
         self.key_fingerprint: int | None = None
@@ -122,13 +133,14 @@ class ServerTrainer:
                 self._create_next_header(state, stage),
                 dimensions=learner.dimensions,
                 budget_bytes=budget_bytes,
+                masking=MaskingState(self._masked_stages, self.cohort_size) if self._masked_stages else UNSET,
             )
             arrays = learner.algorithm.initialize(parameters)
             if export is not None and isinstance(learner.algorithm, Fallowmere):
                 arrays |= create_parent_arrays(export, learner.algorithm, arrays)
             if baseline is not None:
                 arrays |= create_baseline_arrays(baseline, self._settings, self._schema)
-            return self._create_result(state, _create_snapshot(header, arrays, scaling), stage, {})
+            return self._create_result(state, create_snapshot(header, arrays, scaling), stage, {})
 
     def load_state(
         self,
@@ -149,15 +161,16 @@ class ServerTrainer:
     def merge_round(
         self,
         state: ServerState,
-        total: IntegerSum,
+        total: UploadSum,
         contributor_count: int,
         stored_header: StateHeader | None = None,
     ) -> RoundResult:
         """Return the round after `state`, given the sum of `contributor_count` uploads.
 
-        If the sum is unusable or leads to a non-finite state, only the round number and the layout
-        advance. The result is reproducible bit for bit: BLAS is limited to one thread. To recompute a
-        committed round, pass its `stored_header`, which has the format and the settings of its leader.
+        A masked `total` is the result of `remove_masks`. If the sum is unusable or leads to a non-finite
+        state, only the round number and the layout advance. The result is reproducible bit for bit: BLAS is
+        limited to one thread. To recompute a committed round, pass its `stored_header`, which has the format
+        and the settings of its leader.
         """
         with state.lock, self._learner.limit_threads(), np.errstate(all="ignore"):
             self._job.check_digest("committed state", state.header.job)
@@ -173,15 +186,27 @@ class ServerTrainer:
                 budget_bytes = stored_header.budget_bytes if stored_header else self.conversion_budget_bytes
                 header = replace(header, budget_bytes=budget_bytes)
             run_state = RunState(state.round, state.get_arrays(), state.scaling, state.header.limits)
-            result = self._create_stage(state.stage, header).merge_sum(run_state, total)
+            if header.masking:
+                leader = stored_header.masking if stored_header and stored_header.masking else self
+                header = replace(header, masking=replace(header.masking, cohort_size=leader.cohort_size))
+            stage_server = self._create_stage(state.stage, header)
+            if isinstance(total, MaskedSum) and header.masking and total.payload_count:
+                header = replace(header, masking=header.masking.record_sum(total))
+                result = merge_masked_sum(stage_server, run_state, total, self._schema)
+            else:
+                result = stage_server.merge_sum(run_state, total)
             try:
-                delta = _create_stage_delta(header, run_state, result)
+                delta = create_stage_delta(header, run_state, result)
             except FloatingPointError as error:
                 log_event("merge_not_finite", base_round=state.round, cause=repr(error))
                 result = StageResult(state.stage, limits=result.limits, is_applied=False)
-                delta = _create_stage_delta(header, run_state, result)
+                delta = create_stage_delta(header, run_state, result)
             metrics = {"skipped": float(not result.is_applied)} | result.metrics
             return self._create_result(state, delta, result.next_stage, metrics)
+
+    def skip_round(self, state: ServerState, stored_header: StateHeader | None = None) -> RoundResult:
+        """Return the round after `state` if it has no readable sum. Nothing is applied."""
+        return self.merge_round(state, create_empty_sum(state.header.layout), 0, stored_header)
 
     def export_model(self, state: ServerState, result: RoundResult | None = None) -> Buffer:
         """Return the blob for `blobs.read_model_blob` of `state`, or of a `result` merged from it."""
@@ -205,7 +230,7 @@ class ServerTrainer:
             case ConversionState():
                 return ConversionServer(algorithm, self._job.current, header.budget_bytes)
             case EncodingState():
-                return EncodingServer(stage, self._schema, self.key_fingerprint)
+                return EncodingServer(stage, self._schema, self.key_fingerprint, _is_masked(header, stage))
             case TrainingState():
                 bits = UploadBits(self._settings.upload_bits, self._settings.small_upload_bits)
                 training = BilevelServer(algorithm, bits)
@@ -256,6 +281,8 @@ class ServerTrainer:
             run_state = RunState(header.round, arrays, scaling, header.limits)
             segments, view = server_stage.create_segments(run_state), server_stage.create_view(run_state)
             layout = UploadLayout(segments, derive_seed(self._settings.seed, "rotation", header.round))
+            if header.masking and _is_masked(header, stage):
+                layout = mask_layout(layout, header.masking, run_state, self._schema)
             view_header = ViewHeader(
                 header.job,
                 header.round,
@@ -270,7 +297,7 @@ class ServerTrainer:
                 view.declarations,
                 self._settings.download_bits,
                 state.header.view_digests,
-                _list_candidate_rows(state, delta),
+                list_candidate_rows(state, delta),
             )
             if CONVERGED in arrays:
                 has_ended = arrays[CONVERGED][0] != 0 and not isinstance(stage, EvaluationState)
@@ -293,62 +320,5 @@ class ServerTrainer:
         )
 
 
-def _list_candidate_rows(state: ServerState, delta: StateDelta) -> dict[str, Indices]:
-    """Return the rows of each published table that may differ from the view, where that is known."""
-    candidates = {}
-    for name in state.backlogs.keys() - delta.arrays.keys():
-        changed = delta.rows[name].indices if name in delta.rows else np.zeros(0, np.intp)
-        indices = np.sort(np.concatenate([state.backlogs[name], changed.astype(np.uint32)])).astype(np.intp)
-        candidates[name] = indices[np.diff(indices, append=-1) != 0]
-    return candidates
-
-
-def _create_stage_delta(header: StateHeader, state: RunState, result: StageResult) -> StateDelta:
-    """Return the stored form of `result`, or raise `FloatingPointError` if it is not finite."""
-    if header.stage is not UNSET:
-        header = replace(header, stage=result.next_stage)
-    if result.limits:
-        header = replace(header, **result.limits._asdict())
-    if result.replaces_arrays:
-        return _create_snapshot(header, cast(Arrays, result.changes), result.scaling)
-    if not is_finite(result.scaling):
-        raise FloatingPointError("the merged scaling contains NaN or infinity")
-    delta = _create_delta(header, state.arrays, state.scaling, result.changes)
-    return dataclasses.replace(delta, scaling=result.scaling or delta.scaling)
-
-
-def _create_snapshot(header: StateHeader, arrays: Arrays, scaling: Arrays) -> StateDelta:
-    zero_sizes = {
-        name: array.size for name, array in arrays.items() if array.dtype == np.float32 and not array.any()
-    }
-    others = {name: array for name, array in arrays.items() if name not in zero_sizes}
-    return StateDelta(replace(header, is_snapshot=True, zero_sizes=zero_sizes), others, scaling=scaling)
-
-
-def _create_delta(header: StateHeader, arrays: Arrays, scaling: Arrays, changes: Changes) -> StateDelta:
-    """Validate `changes` of `arrays`. If they replace most of the state, return a snapshot."""
-    rows = {name: change for name, change in changes.items() if isinstance(change, RowValues)}
-    replaced = {
-        name: change
-        for name, change in changes.items()
-        if not isinstance(change, RowValues) and change is not arrays.get(name)
-    }
-    for name, change in rows.items():
-        row_count, remainder = divmod(arrays[name].size, change.width)
-        if (
-            remainder
-            or len(change.values) != len(change.indices)
-            or not are_valid_indices(change.indices, row_count)
-        ):
-            raise ValueError(
-                f"update_server returned rows of {name!r} that are not ascending rows of that array"
-            )
-        rows[name] = RowValues(np.asarray(change.indices, np.intp), np.asarray(change.values, np.float32))
-    if not is_finite(replaced | {name: change.values for name, change in rows.items()}):
-        raise FloatingPointError("the merged state contains NaN or infinity")
-    unchanged = [*scaling.values(), *(array for name, array in arrays.items() if name not in replaced)]
-    if not rows and sum(array.nbytes for array in replaced.values()) > sum(
-        array.nbytes for array in unchanged
-    ):
-        return StateDelta(replace(header, is_snapshot=True), arrays | replaced, scaling=scaling)
-    return StateDelta(header, replaced, rows)
+def _is_masked(header: StateHeader, stage: StageState) -> bool:
+    return header.masking is not UNSET and stage.__struct_config__.tag in header.masking.stages

@@ -10,6 +10,7 @@ import random
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
+from typing import TypeAlias, cast
 
 import numpy as np
 
@@ -22,8 +23,13 @@ from fallowmere.data.rows import Rows
 from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.hashing import Buffer
+from fallowmere.masking.fixed_point import EncodedUpload
+from fallowmere.masking.masked_sum import UploadSum, add_encoded_uploads
+from fallowmere.masking.streams import hash_fields
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.protocol.selection import Selector
+from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE
+from fallowmere.training.aggregations import choose_aggregations
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.job import Learner, create_learner, create_rng
@@ -33,6 +39,8 @@ from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.state import ServerState
 from fallowmere.training.views import View
 from fallowmere.training.warmup import load_codec_kernels
+
+BankResult: TypeAlias = tuple[bytes | EncodedUpload | None, bytes]
 
 
 class Simulator:
@@ -59,17 +67,30 @@ class Simulator:
         category_key: CategoryKey | None = None,
         parent: Buffer | None = None,
         baseline: Buffer | None = None,
+        is_masked: bool = False,
+        cohort_size: int | None = None,
     ) -> None:
         """Train `learner`, or by default the model and the algorithm that `settings` names.
 
         The evaluation ends with round `round_count`. By default it follows the algorithm's convergence, and
         its last round has the metric `converged`. By default, `category_key` follows from the seed.
+        With `is_masked`, the stages that a cluster masks have the masked codec, planned for `cohort_size`.
+        The masks themselves are left out, because they cancel exactly.
         """
         load_codec_kernels(settings)
         self.schema = load_schema(data_directory / SCHEMA_FILE_NAME)
         self.bank_ids = list_banks(data_directory)
         self.learner = learner or create_learner(settings, self.schema)
-        self.server = ServerTrainer(settings, self.schema, self.learner, round_count=round_count)
+        aggregations = choose_aggregations(settings, self.schema) if is_masked else {}
+        self.server = ServerTrainer(
+            settings,
+            self.schema,
+            self.learner,
+            round_count=round_count,
+            masked_stages=[name for name, aggregation in aggregations.items() if aggregation == "masked"],
+            cohort_size=cohort_size or min(DEFAULT_COHORT_SIZE, len(self.bank_ids)),
+        )
+        self._secret = hash_fields("simulator", settings.seed)
         self.category_key = category_key or CategoryKey.from_seed(settings.seed)
         self.server.key_fingerprint = self.category_key.fingerprint
         self.clients = {
@@ -111,24 +132,40 @@ class Simulator:
         """Return the view on which the next round trains. Its tables change with that round's commit."""
         return self.state.publisher.get_view()
 
-    def run_round(self, cohort: Sequence[str]) -> dict[str, float]:
-        """Commit one round with each bank of `cohort` that does not abstain, and return its metrics."""
-        view, parts = self.get_view(), self.state.publisher.get_part_blobs()
-        total = IntegerSum(self.result.layout)
-        private_states = {}
-        for bank_id in cohort:
+    def train_bank(self, bank_id: str, view: View) -> BankResult:
+        """Return the upload of `bank_id` for `view`, or None if it abstains, and its next private state."""
+        client, private_state = self.clients[bank_id], self.private_states.get(bank_id)
+        if view.header.layout.is_masked:
+            return client.train_masked(view, private_state, secret=self._secret)
+        payload, next_state = client.train_on_view(view, private_state)
+        return None if is_abstention(payload) else payload, next_state
+
+    def run_round(
+        self, cohort: Sequence[str], results: Iterable[BankResult] | None = None
+    ) -> dict[str, float]:
+        """Commit one round with each bank of `cohort` that does not abstain, and return its metrics.
+
+        `results` has each bank's `train_bank`, if the caller has computed them.
+        """
+        view, parts, layout = self.get_view(), self.state.publisher.get_part_blobs(), self.result.layout
+        uploads, private_states = [], {}
+        results = (self.train_bank(bank_id, view) for bank_id in cohort) if results is None else results
+        for bank_id, (upload, private_state) in zip(cohort, results, strict=True):
             digests = select_parts(self.result.view_parts, self._cached_rounds.get(bank_id, -1))
             self.downloaded_bytes[bank_id] += len(self.result.view) + sum(
                 len(parts[digest]) for digest in digests
             )
             self._cached_rounds[bank_id] = self.round
-            payload, private_state = self.clients[bank_id].train_on_view(
-                view, self.private_states.get(bank_id)
-            )
-            if not is_abstention(payload):
-                total.add_payload(payload)
+            if upload is not None:
+                uploads.append(upload)
                 private_states[bank_id] = private_state
-                self.uploaded_bytes[bank_id] += len(payload)
+                self.uploaded_bytes[bank_id] += layout.payload_size
+        total: UploadSum = IntegerSum(layout)
+        if layout.is_masked:
+            total = add_encoded_uploads(layout, cast(list[EncodedUpload], uploads))
+        else:
+            for payload in cast(list[bytes], uploads):
+                total.add_payload(payload)
         metrics = self.commit_sum(total)
         if self.result.is_applied:
             self.private_states |= private_states
@@ -136,7 +173,7 @@ class Simulator:
             self._test_rows.clear()
         return metrics
 
-    def commit_sum(self, total: IntegerSum) -> dict[str, float]:
+    def commit_sum(self, total: UploadSum) -> dict[str, float]:
         """Commit the round that merges `total`, and return its metrics."""
         self.result = self.server.merge_round(self.state, total, total.payload_count)
         self.state.apply_result(self.result)

@@ -20,6 +20,7 @@ from fallowmere.hashing import Buffer
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.protocol.settings import FULL_BUDGET_BYTES
 from fallowmere.row_values import RowValues, overlay_rows
+from fallowmere.stages.masked_rounds import MaskingState
 from fallowmere.stages.states import StageState
 from fallowmere.stages.upload_layouts import UploadLimits
 from fallowmere.training.model_probe import ProbeScores
@@ -41,6 +42,7 @@ class StateHeader(msgspec.Struct, frozen=True):
         budget_bytes: A bank's upload budget when the run started.
         stage: The stage of round `round + 1`. Releases up to bf1bf5d stored none (`stages.migration`).
         round_count: The `rounds.count` under which this round was merged, if there was one.
+        masking: Absent unless the run began with masked stages.
     """
 
     job: str
@@ -57,6 +59,7 @@ class StateHeader(msgspec.Struct, frozen=True):
     probe_scores: ProbeScores = msgspec.UNSET
     stage: StageState | msgspec.UnsetType = msgspec.UNSET
     round_count: int | msgspec.UnsetType = msgspec.UNSET
+    masking: MaskingState | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def limits(self) -> UploadLimits:

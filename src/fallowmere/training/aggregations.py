@@ -1,0 +1,42 @@
+"""Decides which stages of a new run are masked."""
+
+import math
+from typing import Literal, TypeAlias, get_args
+
+from fallowmere.bilevel.problem import EMBEDDING, SCORED_BLOCKS
+from fallowmere.data.schema import Schema
+from fallowmere.models.fraud import ModelSize
+from fallowmere.stages.states import ConversionState, StageState
+from fallowmere.training.job import create_model
+from fallowmere.training.settings import TrainingSettings
+
+Aggregation: TypeAlias = Literal["plain", "masked"]
+
+# A masked value takes at least a byte, so an hour's budget then holds about 50 rounds.
+MAX_MASKED_DENSE_SIZE = 500_000
+# Every bank sends all rows of a table in turn. A larger one would wait more than 8 rounds for each update.
+MAX_MASKED_TABLE_SIZE = 2**17
+# Each matrix has up to three short parts, which the checks open in full.
+MAX_MASKED_MATRIX_COUNT = 24
+
+
+def choose_aggregations(settings: TrainingSettings, schema: Schema) -> dict[str, Aggregation]:
+    """Return the aggregation of each stage, by its tag. This imports a custom model.
+
+    Only the default algorithm is masked: a baseline's updates are too large, and have no known norms.
+    """
+    is_masked = settings.algorithm == "default" and (
+        settings.model in get_args(ModelSize) or _can_afford_masks(settings, schema)
+    )
+    tags = (state.__struct_config__.tag for state in get_args(StageState) if state is not ConversionState)
+    return dict.fromkeys(tags, "masked" if is_masked else "plain")
+
+
+def _can_afford_masks(settings: TrainingSettings, schema: Schema) -> bool:
+    model = create_model(settings, schema)
+    dense_size = math.fsum(model.block_sizes[name] for name in SCORED_BLOCKS if name != EMBEDDING)
+    return (
+        dense_size <= MAX_MASKED_DENSE_SIZE
+        and model.block_sizes[EMBEDDING] <= MAX_MASKED_TABLE_SIZE
+        and len(model.encoder_shapes) <= MAX_MASKED_MATRIX_COUNT
+    )
