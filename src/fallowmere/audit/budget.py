@@ -17,8 +17,9 @@ from fallowmere.audit.event_logs import (
     WorkReceived,
     get_committed_round,
 )
+from fallowmere.audit.evidence import UNNAMED_RUN
 from fallowmere.audit.report import Findings
-from fallowmere.audit.settings_history import Budget, SettingsHistory
+from fallowmere.audit.settings_history import Budget, BudgetLookup
 
 
 class Transfer(NamedTuple):
@@ -44,12 +45,12 @@ def compute_peak_bytes(transfers: Sequence[Transfer], window_seconds: float) -> 
     return peak
 
 
-def check_requests(bank: str, log: NodeLog, settings: SettingsHistory, findings: Findings) -> int:
-    """Check the requests in the `log` of `bank` across its restarts, and return its peak bytes."""
+def check_requests(bank: str, log: NodeLog, get_budget: BudgetLookup, findings: Findings) -> int:
+    """Check the requests in the `log` of `bank` across its restarts and runs, and return its peak bytes."""
     if any(isinstance(event, MeterRecovered) for process in log.processes for event in process.events):
         findings.add_gap("a request that a crash cut short is not in the log", bank)
     highest_peak = 0
-    for budget, entries in groupby(_iterate_transfers(log), lambda entry: settings.get_budget(entry[0])):
+    for budget, entries in groupby(_iterate_transfers(log), lambda entry: get_budget(*entry[0])):
         transfers = [transfer for _, transfer in entries]
         if budget is None:
             findings.add_gap("requests around a change of the budget", bank)
@@ -87,12 +88,12 @@ def check_peak(source: str, peak: int, budget: Budget, findings: Findings) -> No
         )
 
 
-def _iterate_transfers(log: NodeLog) -> Iterator[tuple[int, Transfer]]:
-    """Yield the requests, each after the round that the bank knew to be open.
+def _iterate_transfers(log: NodeLog) -> Iterator[tuple[tuple[str, int], Transfer]]:
+    """Yield the requests, each after the run and round that the bank last knew to be open.
 
     They are on one timeline, which follows the monotonic clock between reboots.
     """
-    offset, open_round = 0.0, 1
+    offset, open_round = 0.0, (UNNAMED_RUN, 1)
     previous: ProcessLog | None = None
     for process in log.processes:
         if previous is not None and process.clock_id != previous.clock_id:
@@ -106,7 +107,7 @@ def _iterate_transfers(log: NodeLog) -> Iterator[tuple[int, Transfer]]:
                     Transfer(event.started_at + offset, event.ended_at + offset, event.byte_count),
                 )
             elif isinstance(event, CaughtUp | WorkReceived):
-                open_round = get_committed_round(event) + 1
+                open_round = event.run, get_committed_round(event) + 1
 
 
 def _estimate_downtime(previous: ProcessLog, process: ProcessLog) -> float:

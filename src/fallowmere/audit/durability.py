@@ -52,6 +52,7 @@ def check_blobs(
     """
     head_round = len(chain.records) - 1
     rounds_by_blob, retained_rounds = {}, set(settings.list_retained_rounds(head_round))
+    permanent_blobs = {record.state for record in chain.records if record.is_state_permanent}
     for record in chain.records:
         if record.round in retained_rounds:
             rounds_by_blob.update(dict.fromkeys(record.blobs, record.round))
@@ -72,7 +73,16 @@ def check_blobs(
         copy_count = len(replica_directories) - len(lacking)
         findings.checked["blob copies"] += copy_count
         current_count = sum(chain.lengths[name] > head_round for name in lacking)
-        if not copy_count or (round_number == head_round and 2 * current_count > len(replica_directories)):
+        if (
+            lacking
+            and digest not in permanent_blobs
+            and chain.records[-1].model is None
+            and chain.has_grown()
+        ):
+            findings.add_gap(
+                "blobs that later rounds may have pruned during the audit", f"round {round_number}"
+            )
+        elif not copy_count or (round_number == head_round and 2 * current_count > len(replica_directories)):
             has_file = any(
                 (replica_directories[name] / BLOB_DIRECTORY_NAME / digest).exists() for name in lacking
             )

@@ -1,19 +1,17 @@
 """The events that serve as evidence, grouped by the process that logged them."""
 
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import get_args
 
 import msgspec
 
-from fallowmere.errors import InputError
-from fallowmere.events import EVENT_FORMAT_VERSION, list_event_files
 from fallowmere.protocol.settings import RetentionSettings
 
 
 class _Event(msgspec.Struct, tag_field="event", kw_only=True, gc=False):
     time: float
     monotonic: float
+    run: str = ""
 
 
 class ProcessStarted(_Event, tag="process_started"):
@@ -172,6 +170,15 @@ class RoundCommitted(_Event, tag="round_committed"):
     replicas: tuple[str, ...] = ()
 
 
+class MasksReleased(_Event, tag="masks_released"):
+    """A key holder was about to send its mask sums for a seal of `bank_count` banks."""
+
+    round: int
+    context_digest: str
+    seal_digest: str
+    bank_count: int
+
+
 Event = (
     ProcessStarted
     | SettingsLoaded
@@ -194,6 +201,7 @@ Event = (
     | AttemptAborted
     | RoundMerged
     | RoundCommitted
+    | MasksReleased
 )
 Notice = CaughtUp | OutcomeReceived | ViewPrefetched | WorkReceived
 
@@ -207,14 +215,14 @@ class _NamedEvent(msgspec.Struct):
     event: str
 
 
-_EVENT_NAMES = frozenset(event_type.__struct_config__.tag for event_type in get_args(Event))
+EVENT_NAMES = frozenset(event_type.__struct_config__.tag for event_type in get_args(Event))
 _event_decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 _name_decoder = msgspec.json.Decoder(_NamedEvent)
 
 
 @dataclass
 class ProcessLog:
-    """The events of one run of one process. `clock_id` is None if rotation has deleted its first event."""
+    """The events of one process. `clock_id` is None if rotation has deleted its first event."""
 
     clock_id: str | None
     events: list[Event] = field(default_factory=list)
@@ -225,32 +233,13 @@ class NodeLog:
     """The processes that used one state directory, oldest first. Each has at least one event."""
 
     processes: list[ProcessLog] = field(default_factory=list)
-    damaged_line_count: int = 0
 
 
-def read_node_log(state_directory: Path) -> NodeLog:
-    """Return the evidence in the event log of `state_directory`, which is empty if there is no log."""
-    log = NodeLog()
-    for path in list_event_files(state_directory):
-        for line in path.read_bytes().splitlines():
-            try:
-                event = _event_decoder.decode(line)
-            except (msgspec.DecodeError, UnicodeDecodeError):
-                log.damaged_line_count += _is_damaged(line)
-                continue
-            if isinstance(event, ProcessStarted):
-                if event.format_version != EVENT_FORMAT_VERSION:
-                    raise InputError(f"{path} has event format {event.format_version}, of another release")
-                log.processes.append(ProcessLog(event.clock_id))
-            elif not log.processes:
-                log.processes.append(ProcessLog(clock_id=None))
-            log.processes[-1].events.append(event)
-    return log
-
-
-def _is_damaged(line: bytes) -> bool:
-    """Return whether an undecodable `line` is anything but blank or an event that the audit ignores."""
+def decode_event(line: bytes) -> Event | None:
+    """Return the event in `line`, None if it is blank or no evidence, or raise `ValueError`."""
     try:
-        return bool(line) and _name_decoder.decode(line).event in _EVENT_NAMES
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return True
+        return _event_decoder.decode(line)
+    except ValueError:
+        if line.strip() and _name_decoder.decode(line).event in EVENT_NAMES:
+            raise
+    return None

@@ -12,6 +12,7 @@ from fallowmere.hashing import DIGEST_LENGTH, compute_digest
 
 BLOB_DIRECTORY_NAME = "blobs"
 PAYLOAD_DIRECTORY_NAME = "payloads"
+RUNS_DIRECTORY_NAME = "runs"
 STAGED_FILE_NAME = "staged.bin"
 
 
@@ -24,10 +25,26 @@ def read_verified(directory: Path, digest: str) -> bytes | None:
     path = directory / digest
     if not digest.isalnum():
         return None
-    content = None if path.is_file() else _read_staged_blobs(directory.parent).get(digest)
-    if content is None and path.is_file():
-        content = path.read_bytes()
+    # A running replica moves a blob from the staged file to its own, and may prune it at any time.
+    content = _read_file(path)
+    if content is None:
+        content = _read_staged_blobs(directory.parent).get(digest) or _read_file(path)
     return content if content is not None and compute_digest(content) == digest else None
+
+
+def read_payload(bank_directory: Path, run: str, digest: str) -> bytes | None:
+    """Return a retained payload of `run`. Those of the run of the bank's bundle have no subdirectory."""
+    run_directories = [bank_directory / RUNS_DIRECTORY_NAME / run] if run.isalnum() else []
+    copies = (
+        read_verified(path / PAYLOAD_DIRECTORY_NAME, digest) for path in (*run_directories, bank_directory)
+    )
+    return next(filter(None, copies), None)
+
+
+def _read_file(path: Path) -> bytes | None:
+    with suppress(FileNotFoundError, IsADirectoryError, NotADirectoryError):
+        return path.read_bytes()
+    return None
 
 
 def _read_staged_blobs(state_directory: Path) -> dict[str, bytes]:

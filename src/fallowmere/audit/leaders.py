@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from fallowmere.audit.event_logs import (
     AttemptAborted,
     GrantsIssued,
+    MasksReleased,
     NodeLog,
     RoundCommitted,
     RoundMerged,
@@ -27,6 +28,7 @@ class LeaderEvidence:
 
     commits: list[RoundCommitted] = field(default_factory=list)
     aborts: list[AttemptAborted] = field(default_factory=list)
+    releases: list[MasksReleased] = field(default_factory=list)
     grant_attempts: dict[tuple[int, int], int] = field(default_factory=dict)
     arithmetics: dict[int, set[str]] = field(default_factory=dict)
     publication_times: dict[int, float] = field(default_factory=dict)
@@ -53,6 +55,8 @@ def collect_leader_evidence(logs: Iterable[NodeLog]) -> LeaderEvidence:
                     evidence.arithmetics.setdefault(event.round, set()).add(event.arithmetic)
                 case AttemptAborted():
                     evidence.aborts.append(event)
+                case MasksReleased():
+                    evidence.releases.append(event)
                 case GrantsIssued():
                     evidence.grant_attempts[event.round, event.sequence] = event.attempt
     logged_rounds = set(evidence.publication_times)

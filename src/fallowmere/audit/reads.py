@@ -1,12 +1,11 @@
 """Promise 3: banks receive only committed states, with round numbers that never decrease."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from itertools import pairwise
 
 from fallowmere.audit.event_logs import (
     BlobReceived,
     CaughtUp,
-    Event,
     LeaderBehind,
     NodeLog,
     Notice,
@@ -35,10 +34,9 @@ class ReadChecker:
         self._is_complete = is_complete
         self._leaders = leaders
         self._findings = findings
-        self._client_blobs = {digest for record in records for digest in record.client_blobs}
 
     def check_bank(self, bank: str, log: NodeLog, receipts: ReceiptChecker) -> None:
-        """Check every notice and download in `log`. A lost or old disk excuses nothing."""
+        """Check every notice in `log`. A lost or old disk excuses nothing."""
         highest_round = 0
         for process in log.processes:
             shares_clock = process.clock_id is not None and process.clock_id == self._leaders.clock_id
@@ -49,7 +47,6 @@ class ReadChecker:
             highest_round = max(highest_round, receipts.get_round_before(bank, process))
             for previous, event in pairwise([process.events[0], *process.events]):
                 if not isinstance(event, Notice):
-                    self._check_download(bank, event)
                     continue
                 round_number = get_committed_round(event)
                 self._check_notice(bank, event, round_number, shares_clock)
@@ -79,13 +76,18 @@ class ReadChecker:
         elif shares_clock and notice.monotonic < self._leaders.publication_times[round_number]:
             self._findings.add_violation(f"{bank} received round {round_number} before it was committed")
 
-    def _check_download(self, bank: str, event: Event) -> None:
+
+def check_downloads(
+    bank: str, log: NodeLog, served_blobs: Container[str], is_complete: bool, findings: Findings
+) -> None:
+    """Check that `bank` received only `served_blobs`: the committed views, models and specs of all runs."""
+    for event in (event for process in log.processes for event in process.events):
         if isinstance(event, BlobReceived):
-            self._findings.checked["downloads"] += 1
-            if event.digest not in self._client_blobs:
-                self._findings.add_absence(
+            findings.checked["downloads"] += 1
+            if event.digest not in served_blobs:
+                findings.add_absence(
                     f"{bank} received blob {event.digest} of no committed round",
-                    is_evidence_complete=self._is_complete,
+                    is_evidence_complete=is_complete,
                 )
 
 

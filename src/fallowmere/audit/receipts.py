@@ -1,6 +1,6 @@
 """What the aggregators accepted. This evidence outlasts a bank's disk, and with it the bank's own log."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from itertools import combinations, groupby
 from typing import NamedTuple
@@ -8,7 +8,7 @@ from typing import NamedTuple
 from fallowmere.audit.budget import check_peak
 from fallowmere.audit.event_logs import NodeLog, ProcessLog, RevocationsLearned, UploadAccepted
 from fallowmere.audit.report import Findings
-from fallowmere.audit.settings_history import Budget, SettingsHistory
+from fallowmere.audit.settings_history import Budget, BudgetLookup, SettingsHistory
 
 
 class _Receipt(NamedTuple):
@@ -22,7 +22,7 @@ class _Receipt(NamedTuple):
 
 
 class ReceiptChecker:
-    """Checks the uploads in the `aggregator_logs`."""
+    """Checks the uploads of one run in the `aggregator_logs`."""
 
     def __init__(self, aggregator_logs: Iterable[NodeLog], settings: SettingsHistory) -> None:
         self._settings = settings
@@ -52,21 +52,6 @@ class ReceiptChecker:
                         f"{bank} had two different payloads accepted for round {round_number}"
                     )
 
-    def check_budget(self, findings: Findings) -> None:
-        """Check the payload bytes that the aggregators with one clock accepted from each bank.
-
-        A payload left its bank before its receipt, but after that of any payload for an earlier round. The
-        first round of each window is therefore not counted, which makes the result a lower bound.
-        """
-        for bank, receipts in self._receipts.items():
-            for clock_id in {receipt.clock_id for receipt in receipts if receipt.clock_id}:
-                uploads = [receipt.upload for receipt in receipts if receipt.clock_id == clock_id]
-                uploads_by_round = {upload.round: upload for upload in uploads}
-                for budget, rounds in groupby(sorted(uploads_by_round), self._settings.get_budget):
-                    if budget is not None:
-                        peak = _compute_proven_peak([uploads_by_round[number] for number in rounds], budget)
-                        check_peak(f"the aggregators accepted from {bank}", peak, budget, findings)
-
     def get_round_before(self, bank: str, process: ProcessLog) -> int:
         """Return the highest round that `bank` had provably seen when its `process` began."""
         return max(
@@ -87,14 +72,39 @@ class ReceiptChecker:
         return first.digest != second.digest and not is_replacement
 
 
+def check_accepted_bytes(
+    bank: str, aggregator_logs: Iterable[NodeLog], get_budget: BudgetLookup, findings: Findings
+) -> None:
+    """Check the payload bytes of all runs that the aggregators with one clock accepted from `bank`.
+
+    A payload left its bank before its receipt, but after that of any payload for an earlier round of its run.
+    Each run's first round in a window is therefore not counted, which makes the result a lower bound.
+    """
+    uploads_by_clock: defaultdict[str, dict[tuple[str, int], UploadAccepted]] = defaultdict(dict)
+    for process in (process for log in aggregator_logs for process in log.processes):
+        for event in process.events:
+            if process.clock_id and isinstance(event, UploadAccepted):
+                uploads_by_clock[process.clock_id][event.run, event.round] = event
+    for uploads in uploads_by_clock.values():
+        ordered = sorted(uploads.values(), key=lambda upload: upload.monotonic)
+        for budget, group in groupby(ordered, lambda upload: get_budget(upload.run, upload.round)):
+            if budget is not None:
+                peak = _compute_proven_peak(list(group), budget)
+                check_peak(f"the aggregators accepted from {bank}", peak, budget, findings)
+
+
 def _compute_proven_peak(ordered: list[UploadAccepted], budget: Budget) -> int:
     peak = total = start = 0
+    sizes_by_run: dict[str, deque[int]] = {}
     for upload in ordered:
         total += upload.size
-        while ordered[start].monotonic + budget.window_seconds <= upload.monotonic:
-            total -= ordered[start].size
+        sizes_by_run.setdefault(upload.run, deque()).append(upload.size)
+        while (oldest := ordered[start]).monotonic + budget.window_seconds <= upload.monotonic:
+            total -= sizes_by_run[oldest.run].popleft()
+            if not sizes_by_run[oldest.run]:
+                del sizes_by_run[oldest.run]
             start += 1
-        peak = max(peak, total - ordered[start].size)
+        peak = max(peak, total - sum(sizes[0] for sizes in sizes_by_run.values()))
     return peak
 
 

@@ -5,19 +5,20 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
+import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from fallowmere.arithmetic import describe_arithmetic
-from fallowmere.audit.files import BLOB_DIRECTORY_NAME, PAYLOAD_DIRECTORY_NAME, read_verified
+from fallowmere.audit.files import BLOB_DIRECTORY_NAME, read_payload, read_verified
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
 from fallowmere.codec.container import ContainerError
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import PayloadError
 from fallowmere.data.scaling import ENCODING_VERSION, VERSION_ONE_SPELLINGS
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.masking.masked_sum import MaskedSum, UploadSum, create_empty_sum, create_sum
 from fallowmere.privacy.census import TOKEN_SEGMENT
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.stages.states import ConversionState, EncodingState
@@ -49,6 +50,7 @@ class Replayer:
     def replay_rounds(self, records: Sequence[CommitRecord]) -> None:
         """Recompute every round after round 0 for which the evidence exists."""
         state, is_replayable = ServerState(), False
+        previous_count = self._findings.checked["recomputed rounds"]
         for parent, record in pairwise(records):
             if record.format_version == 1:
                 self._findings.add_gap(_EARLIER_RELEASE_GAP, f"round {record.round}")
@@ -60,9 +62,9 @@ class Replayer:
                 )
             elif state.header.needs_conversion and self._read_blob(record.state) is None:
                 self._findings.add_gap("not recomputed, for lack of its state", f"round {record.round}")
-            elif total := self._sum_payloads(parent, record):
+            elif total := self._sum_payloads(parent, record, records[-1].spec_id):
                 self._compare_merge(state, total, record)
-        if is_replayable and not self._findings.checked["recomputed rounds"]:
+        if is_replayable and self._findings.checked["recomputed rounds"] == previous_count:
             self._findings.add_gap("retention.payloads is on, but no round was recomputed", is_essential=True)
 
     def _load_round(self, state: ServerState, records: Sequence[CommitRecord], target: CommitRecord) -> bool:
@@ -93,12 +95,12 @@ class Replayer:
                 return decode_delta(blob).header
         return None
 
-    def _sum_payloads(self, parent: CommitRecord, record: CommitRecord) -> IntegerSum | None:
-        total = IntegerSum(parent.layout)
+    def _sum_payloads(self, parent: CommitRecord, record: CommitRecord, run: str) -> UploadSum | None:
+        if not record.contributions:
+            return create_empty_sum(parent.layout)
+        total = create_sum(parent.layout)
         for entry in record.contributions:
-            payload = read_verified(
-                self._clients_directory / entry.bank / PAYLOAD_DIRECTORY_NAME, entry.digest
-            )
+            payload = read_payload(self._clients_directory / entry.bank, run, entry.digest)
             if payload is None:
                 self._findings.add_gap("not recomputed, for lack of a payload", f"round {record.round}")
                 return None
@@ -109,7 +111,20 @@ class Replayer:
                     f"round {record.round} merged a payload of {entry.bank} that is invalid in it: {error}"
                 )
                 return None
-        return total
+        return self._remove_masks(total, record) if isinstance(total, MaskedSum) else total
+
+    def _remove_masks(self, total: MaskedSum, record: CommitRecord) -> MaskedSum | None:
+        """Use the retained sums of the masks, which reveal no single update."""
+        if not record.mask_sums or (blob := self._read_blob(record.mask_sums)) is None:
+            self._findings.add_gap("not recomputed, for lack of its mask sums", f"round {record.round}")
+            return None
+        try:
+            return total.remove_masks(msgspec.msgpack.decode(blob, type=dict[int, bytes]).values())
+        except (msgspec.DecodeError, PayloadError) as error:
+            self._findings.add_violation(
+                f"round {record.round} has the masks of other payloads than those that it names: {error}"
+            )
+            return None
 
     def _identify_model(self, blob: Buffer, expected_digest: str) -> str:
         """Return the digest of `blob`, or `expected_digest` if that names a stored copy of the same model."""
@@ -130,7 +145,7 @@ class Replayer:
                 return bool(stored[ENCODING_VERSION].tolist() < recomputed[ENCODING_VERSION].tolist())
         return record.format_version == 2
 
-    def _compare_merge(self, state: ServerState, total: IntegerSum, record: CommitRecord) -> None:
+    def _compare_merge(self, state: ServerState, total: UploadSum, record: CommitRecord) -> None:
         """Advance `state` if merging `total` into it gives `record`, and otherwise report the difference."""
         stored_header = self._read_header(record)
         try:

@@ -45,13 +45,22 @@ class PromiseReport(Struct, frozen=True, kw_only=True):
     gaps: tuple[str, ...]
 
 
+class AuditedRun(Struct, frozen=True):
+    """A run that was checked. Only an earlier release has committed the rounds of one without a `name`."""
+
+    id: str
+    name: str | None
+    committed_rounds: int
+
+
 class AuditReport(Struct, frozen=True, kw_only=True):
-    """`verdict` is the worst verdict among `promises`."""
+    """`verdict` is the worst verdict among `promises`. `committed_rounds` counts those of all `runs`."""
 
     format_version: int = REPORT_FORMAT_VERSION
     verdict: Verdict
     committed_rounds: int
     promises: tuple[PromiseReport, ...]
+    runs: tuple[AuditedRun, ...] = ()
 
 
 class Findings:
@@ -59,10 +68,12 @@ class Findings:
 
     Attributes:
         checked: Counts of examined items. The promise cannot hold while that of `required_item` is 0.
+        run: The run that further findings name, if there are several.
     """
 
     def __init__(self, promise: Promise, required_item: str) -> None:
         self.checked: Counter[str] = Counter({required_item: 0})
+        self.run: str | None = None
         self._promise = promise
         self._required_item = required_item
         self._violations: list[str] = []
@@ -74,7 +85,7 @@ class Findings:
         """Record that the promise was broken."""
         self._violation_count += 1
         if len(self._violations) < MAX_LISTED_VIOLATIONS:
-            self._violations.append(counterexample)
+            self._violations.append(f"run {self.run}: {counterexample}" if self.run else counterexample)
 
     def add_absence(self, counterexample: str, *, is_evidence_complete: bool) -> None:
         """Record that no replica has something. That is a violation only if all replicas were examined."""
@@ -89,7 +100,7 @@ class Findings:
         """Record what could not be checked for `subject`. An essential gap rules out `Verdict.HELD`."""
         subjects = self._gaps[description]
         if subject is not None:
-            subjects[subject] = None
+            subjects[f"{subject} in run {self.run}" if self.run else subject] = None
         self._is_inconclusive |= is_essential
 
     def create_report(self) -> PromiseReport:

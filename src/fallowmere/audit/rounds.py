@@ -42,6 +42,9 @@ def check_quorum(
             settings = apply_version_one_cohort(settings, configured_count)
         quorum = settings.quorum or resolve_cohort(settings, configured_count)[1]
         findings.checked["merged rounds"] += 1
+        if records[record.round - 1].layout.is_masked and record.is_skipped and not record.contributions:
+            # Its sum was never read. `check_releases` covers a release that preceded the skip.
+            continue
         # Records of version 1 list abstentions as contributions. Later sums cannot hold one.
         abstention_count = int(record.metrics.get("abstention_count", 0))
         bank_count = len({entry.bank for entry in record.contributions}) - abstention_count

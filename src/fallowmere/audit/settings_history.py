@@ -1,6 +1,6 @@
 """The limits under which each round ran. An operator may change them between two starts of a run."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from fallowmere.audit.event_logs import NodeLog, RoundCommitted, SettingsLoaded
@@ -12,6 +12,10 @@ class Budget(NamedTuple):
 
     limit_bytes: int
     window_seconds: float
+
+
+BudgetLookup = Callable[[str, int], Budget | None]
+"""Returns `SettingsHistory.get_budget` for a run and a round."""
 
 
 class RoundLimits(NamedTuple):
@@ -31,7 +35,10 @@ class SettingsHistory:
         candidates: The limits of all processes.
     """
 
-    def __init__(self, coordinator_logs: Iterable[NodeLog], configured: RoundLimits) -> None:
+    def __init__(
+        self, coordinator_logs: Iterable[NodeLog], configured: RoundLimits, staleness_limit: int | None = None
+    ) -> None:
+        """`coordinator_logs` have the events of one run. A submitted run has its own `staleness_limit`."""
         self.configured = configured
         self.candidates: set[RoundLimits] = set()
         self._limits_by_round: dict[int, RoundLimits] = {}
@@ -45,13 +52,18 @@ class SettingsHistory:
                     self._limits_by_round[event.round] = limits
             self.candidates.add(limits or configured)
         self.candidates = self.candidates or {configured}
+        self._staleness_limit = staleness_limit
 
     def get_staleness_limit(self, round_number: int) -> int:
         """Return the highest staleness limit that may have applied to `round_number`."""
+        if self._staleness_limit is not None:
+            return self._staleness_limit
         return max(limits.staleness_limit for limits in self._list_limits(round_number))
 
     def get_lowest_staleness_limit(self, round_number: int) -> int:
         """Return the lowest staleness limit that may have applied while `round_number` was open."""
+        if self._staleness_limit is not None:
+            return self._staleness_limit
         return min(limits.staleness_limit for limits in self._list_open_limits(round_number))
 
     def get_bank_count(self, round_number: int, configured_count: int) -> int:

@@ -28,7 +28,8 @@ def format_report(report: AuditReport) -> str:
     ]
     details += [f"Not checked, {entry.promise}: {gap}" for entry in report.promises for gap in entry.gaps]
     rounds = format_count(report.committed_rounds, "committed round")
-    conclusion = f"{_CONCLUSIONS[report.verdict]} in {rounds}."
+    scope = f" of {len(report.runs)} runs" if len(report.runs) > 1 else ""
+    conclusion = f"{_CONCLUSIONS[report.verdict]} in {rounds}{scope}."
     return "\n".join(
         [format_table(("promise", "verdict", "checked"), rows), *map(escape_text, details), conclusion]
     )
@@ -45,12 +46,16 @@ def _list_violations(entry: PromiseReport) -> tuple[str, ...]:
 
 @click.command()
 @click.argument("run_directory", metavar="RUN_DIR", type=EXISTING_DIRECTORY)
+@click.option(
+    "--run", metavar="RUN_ID", help="Check only this run, and the budget of all. Default: all runs."
+)
 @json_option
-def command(run_directory: Path, as_json: bool) -> None:
+def command(run_directory: Path, run: str | None, as_json: bool) -> None:
     """Check the five promises against the banks' logs and the replicas' disks in RUN_DIR.
 
-    The exit status is 0 if all held, 1 if one was violated, and 3 if the evidence is insufficient.
+    The processes may be running. The exit status is 0 if all held, 1 if one was violated, and 3 if the
+    evidence is insufficient.
     """
-    report = audit_run(run_directory)
+    report = audit_run(run_directory, run)
     click.echo(format_json(report) if as_json else format_report(report))
     sys.exit(_EXIT_STATUSES[report.verdict])
