@@ -8,13 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import cached_property
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
-from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.codec.layout import MAX_CONTRIBUTORS, PayloadError, UploadLayout
-from fallowmere.codec.payload import ParsedPayload, parse_payload
+from fallowmere.aggregator.payload_readers import PayloadReader
+from fallowmere.codec.layout import MAX_CONTRIBUTORS, PayloadError
 from fallowmere.concurrency import count_cores
 from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.masking.masked_sum import UploadSum, create_sum
 from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.messages import Evidence
 from fallowmere.protocol.records import Contribution
@@ -48,12 +48,13 @@ class Accumulator:
     replaces its previous one, which the caller no longer holds. The methods block and are thread-safe.
     """
 
-    def __init__(self, round_number: int, layout: UploadLayout, spool_directory: Path) -> None:
+    def __init__(self, round_number: int, reader: PayloadReader, spool_directory: Path) -> None:
         self.round = round_number
-        self.layout = layout
+        self.layout = reader.layout
+        self._reader = reader
         self._lock = threading.Lock()
         self._included: set[_PayloadKey] = set()
-        self._pending: dict[_PayloadKey, ParsedPayload] = {}
+        self._pending: dict[_PayloadKey, Any] = {}
         # Half of the cores stay free for the event loop and the network.
         self._executor = ThreadPoolExecutor(min(max(count_cores() // 2, 1), _MAX_THREAD_COUNT), "adder")
         self._digests: dict[str, str] = {}
@@ -63,11 +64,14 @@ class Accumulator:
         self._is_closed = False
 
     def store_payload(self, offer: Offer, payload: Buffer) -> Evidence | None:
-        """Keep a copy of `payload`, or refuse it and change nothing. It stays in memory until it is added."""
+        """Keep a copy of `payload` and return its evidence, or refuse it and change nothing.
+
+        It stays in memory until it is added.
+        """
         if (digest := compute_digest(payload)) != offer.digest:
             raise RefusalError(Reason.MALFORMED, f"the payload has digest {digest}, not {offer.digest}")
         try:
-            parsed = parse_payload(self.layout, payload)
+            parsed, evidence = self._reader.check_payload(offer, payload)
         except PayloadError as error:
             raise RefusalError(_REASONS[error.kind], str(error)) from error
         with self._lock:
@@ -79,7 +83,7 @@ class Accumulator:
                 self._spool.flush()
                 self._digests[offer.bank] = offer.digest
                 self._pending[offer.bank, offer.digest] = parsed
-        return None
+        return evidence
 
     def add_pending_payloads(self) -> None:
         """Add the payloads that were stored since the last call, so that `copy_sum` has little left to do."""
@@ -90,7 +94,7 @@ class Accumulator:
             # What the sum has no room for is read from the spool if a seal names it.
             self._pending.clear()
 
-    def copy_sum(self, contributions: Iterable[Contribution]) -> IntegerSum:
+    def copy_sum(self, contributions: Iterable[Contribution]) -> UploadSum:
         """Return the sum of exactly `contributions`."""
         with self._lock:
             return self._correct_sum(contributions).copy()
@@ -108,7 +112,7 @@ class Accumulator:
             self._executor.shutdown()
             self._resources.close()
 
-    def _correct_sum(self, contributions: Iterable[Contribution]) -> IntegerSum:
+    def _correct_sum(self, contributions: Iterable[Contribution]) -> UploadSum:
         expected = {(contribution.bank, contribution.digest) for contribution in contributions}
         self._check_open()
         if missing := expected - self._digests.items():
@@ -136,9 +140,9 @@ class Accumulator:
         return self._resources.enter_context(tempfile.TemporaryFile(dir=self._spool_directory))
 
     @cached_property
-    def _sum(self) -> IntegerSum:
+    def _sum(self) -> UploadSum:
         # Not in the constructor, which runs in the event loop: zeroing new pages can take over 50 ms.
-        return IntegerSum(self.layout)
+        return create_sum(self.layout)
 
     def _include_payloads(self, keys: Set[_PayloadKey]) -> None:
         missing = list(keys - self._included)
@@ -151,10 +155,10 @@ class Accumulator:
         if self._is_closed:
             raise RefusalError(Reason.WRONG_BASE, f"round {self.round} is already committed")
 
-    def _take_payload(self, key: _PayloadKey) -> ParsedPayload:
+    def _take_payload(self, key: _PayloadKey) -> Any:
         if key in self._pending:
             return self._pending.pop(key)
-        return parse_payload(self.layout, self._read_payload(key))
+        return self._reader.parse_payload(self._read_payload(key))
 
     def _read_payload(self, key: _PayloadKey) -> bytes:
         return os.pread(self._spool.fileno(), self.layout.payload_size, self._offsets[key[0]])

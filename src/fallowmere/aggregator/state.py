@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fallowmere.aggregator.accumulator import Accumulator, probe_spool
+from fallowmere.aggregator.payload_readers import MaskedReader, PlainReader
 from fallowmere.aggregator.status import AggregatorStatus, CollectorStatus
 from fallowmere.aggregator.upstream import Upstream
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
@@ -214,7 +215,10 @@ class AggregatorState:
             del self.prefetch_times[run]
 
     def _create_accumulator(self, run: str, head: CommitRecord, directive: RunDirective) -> Accumulator:
-        return Accumulator(head.round + 1, head.layout, self._spool_directory)
+        reader = (
+            MaskedReader(head, directive.challenge) if head.layout.is_masked else PlainReader(head.layout)
+        )
+        return Accumulator(head.round + 1, reader, self._spool_directory)
 
     def _announce_change(self) -> None:
         for listener in self.directive_listeners:

@@ -7,9 +7,9 @@ import aiohttp
 from aiohttp import web
 
 from fallowmere.aggregator.state import AggregatorState
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
+from fallowmere.masking.masked_sum import create_sum
 from fallowmere.protocol.messages import SumRequest
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import compute_contributions_digest, find_live_ancestor, list_contributions
@@ -32,7 +32,7 @@ async def handle_sum_request(
     if sum_request.contributions:
         total = await asyncio.to_thread(accumulator.copy_sum, sum_request.contributions)
     else:
-        total = await asyncio.to_thread(IntegerSum, accumulator.layout)
+        total = await asyncio.to_thread(create_sum, accumulator.layout)
     response = web.StreamResponse(
         headers={CONTRIBUTIONS_HEADER: compute_contributions_digest(list_contributions(sum_request))}
     )

@@ -7,7 +7,6 @@ from aiohttp import web
 
 from fallowmere.aggregator.requests import RequestReader
 from fallowmere.aggregator.state import AggregatorState
-from fallowmere.codec.payload import is_abstention
 from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.protocol.aggregator import Admission
@@ -73,8 +72,6 @@ class UploadReceiver:
     async def _add_payload(self, admission: Admission, payload: bytearray) -> None:
         offer, arrived_at = admission.offer, time.time()
         try:
-            if is_abstention(payload):
-                raise RefusalError(Reason.NON_FINITE, "the payload is an abstention; send Decline instead")
             evidence = await self._state.add_payload(offer, payload)
             self._state.core.accept_upload(admission, time.monotonic(), evidence)
         except OSError as error:

@@ -145,7 +145,9 @@ class _Audit:
         )
         self._histories |= dict.fromkeys(names, settings)
         for record in chain.records:
-            self._served_blobs.update(record.client_blobs, [compute_digest(record.spec.encode())])
+            self._served_blobs.update(
+                record.client_blobs, [compute_digest(record.spec.encode())] if record.spec else []
+            )
         return RunAudit(deployment, names, chain, config, settings)
 
     def _note_missing_evidence(self) -> None:

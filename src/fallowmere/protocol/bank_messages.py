@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from fallowmere.protocol.records import MAX_ENVELOPE_BYTES
 from fallowmere.protocol.refusals import Reason
 
 # A larger payload waits for `Continue`, which costs a round trip but saves the bytes of a refused upload.
@@ -15,8 +16,6 @@ MAX_EAGER_PAYLOAD_BYTES = 1_000_000
 # The runs that one connection may have enrolled in or refused, and its unanswered blob and outcome requests.
 MAX_RUNS_PER_CONNECTION = 256
 MAX_DETAIL_LENGTH = 500
-# Five key holders need 1.7 kB, and a certificate with an RSA key about as much.
-MAX_ENVELOPE_BYTES = 8192
 
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 RunId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]

@@ -11,10 +11,11 @@ from contextlib import AsyncExitStack, aclosing, contextmanager
 import aiohttp
 import msgspec
 
-from fallowmere.codec.integer_sum import FRAME_LENGTH, IntegerSum
+from fallowmere.codec.integer_sum import FRAME_LENGTH
 from fallowmere.codec.layout import PayloadError, UploadLayout
 from fallowmere.concurrency import open_task_group
 from fallowmere.errors import FallowmereError
+from fallowmere.masking.masked_sum import UploadSum, create_sum
 from fallowmere.protocol.messages import SumRequest
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import check_partial_sum, list_contributions
@@ -40,9 +41,9 @@ async def fetch_total(
     requests: Sequence[SumRequest],
     layout: UploadLayout,
     on_answer: Callable[[str], None] = lambda aggregator: None,
-) -> IntegerSum:
+) -> UploadSum:
     """Return the total of the answers to `requests`; `urls` maps aggregators to base URLs."""
-    total = await asyncio.to_thread(IntegerSum, layout)
+    total = await asyncio.to_thread(create_sum, layout)
     async with aclosing(add_partial_sums(session, urls, requests, total, on_answer)) as frames:
         async for _ in frames:
             pass
@@ -53,7 +54,7 @@ async def add_partial_sums(
     session: aiohttp.ClientSession,
     urls: Mapping[str, str],
     requests: Sequence[SumRequest],
-    total: IntegerSum,
+    total: UploadSum,
     on_answer: Callable[[str], None] = lambda aggregator: None,
 ) -> AsyncGenerator[int]:
     """Add the answers to `requests` to `total`, and yield the index of each frame once it is complete.
@@ -95,7 +96,7 @@ async def add_partial_sums(
                     raise PayloadError("malformed", "the sum continues after its last frame")
 
 
-async def _add_frame(answer: aiohttp.StreamReader, total: IntegerSum, index: int) -> None:
+async def _add_frame(answer: aiohttp.StreamReader, total: UploadSum, index: int) -> None:
     (length,) = FRAME_LENGTH.unpack(await answer.readexactly(FRAME_LENGTH.size))
     if length > (max_length := total.get_max_frame_size(index)):
         raise PayloadError("malformed", f"frame {index} has {length} bytes, above the limit {max_length}")
