@@ -165,9 +165,10 @@ class Committer:
     async def _commit_record(
         self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]
     ) -> CommitRecord:
-        record: CommitRecord = merged.record
+        record = merged.record
         await evaluate_failpoint(RoundPhase.STORE, record.round)
-        record, replicas = await self._log.commit_round(record, merged.blobs, puts, deletes)
+        commit = await self._log.commit_round(record, merged.blobs, puts, deletes)
+        stored: CommitRecord = commit.record
         log_event(
             "round_committed",
             run=record.spec_id,
@@ -175,7 +176,7 @@ class Committer:
             attempt=record.attempt,
             epoch=record.epoch,
             state=record.state,
-            replicas=replicas,
+            replicas=commit.replicas,
             contribution_count=len(record.contributions),
         )
-        return record
+        return stored
