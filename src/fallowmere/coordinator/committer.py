@@ -2,17 +2,23 @@
 
 import asyncio
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Protocol
 
+import msgspec
+from msgspec.structs import replace
+
 from fallowmere.arithmetic import describe_arithmetic
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.concurrency import open_task_group
+from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.masking.masked_sum import UploadSum
+from fallowmere.masking.sealing import MergeTotal
 from fallowmere.protocol.actions import Seal
 from fallowmere.protocol.records import CommitRecord, Contribution, RunIdentity, compute_record_digest
 from fallowmere.protocol.settings import Policy
@@ -71,8 +77,15 @@ class Committer:
         replica: Replica,
         log: RunLog,
         identity: RunIdentity | None = None,
+        masking: EpochMasking | None = None,
+        retains_mask_sums: bool = False,
     ) -> None:
-        """The first record of this epoch takes from `identity` what its parent lacks."""
+        """The first record of this epoch takes from `identity` what its parent lacks.
+
+        A run with masked rounds needs `masking`. The audit needs `retains_mask_sums` to recompute them.
+        """
+        self.masking = masking
+        self._retains_mask_sums = retains_mask_sums
         self.policy = policy
         self._identity = identity or RunIdentity()
         self._trainer = trainer
@@ -102,16 +115,50 @@ class Committer:
         parts = {part.digest: await self._replica.get_blob(part.digest) for part in head.view_parts}
         self._state = await asyncio.to_thread(self._trainer.load_state, chain, view, parts)
 
-    async def merge_round(self, head: CommitRecord, seal: Seal, total: IntegerSum) -> MergedRound:
-        """Merge `total`, the sum of the contributions of `seal`, into the state of `head`."""
-        await evaluate_failpoint(RoundPhase.MERGE, seal.round)
+    async def merge_round(self, head: CommitRecord, seal: Seal, total: UploadSum) -> MergedRound:
+        """Merge `total`, the plain sum of the contributions of `seal`, into the state of `head`."""
+        return await self._run_merge(
+            head,
+            seal.attempt,
+            seal.contributions,
+            partial(self._trainer.merge_round, self._state, total, len(seal.contributions)),
+        )
 
-        def merge_total() -> MergedRound:
-            result = self._trainer.merge_round(self._state, total, len(seal.contributions))
-            return self._create_round(result, head, seal.attempt, seal.contributions)
+    async def merge_unmasked(self, head: CommitRecord, unmasked: MergeTotal) -> MergedRound:
+        """Merge the readable sum of a stored seal into the state of `head`."""
+        seal = unmasked.seal
+        merged = await self._run_merge(
+            head,
+            seal.attempt,
+            seal.contributions,
+            partial(self._trainer.merge_round, self._state, unmasked.total, len(seal.contributions)),
+        )
+        record, blobs = replace(merged.record, seal=seal.digest.hex()), dict(merged.blobs)
+        if self._retains_mask_sums:
+            content = msgspec.msgpack.encode(unmasked.mask_sums, order="deterministic")
+            blobs[digest := compute_digest(content)] = content
+            record = replace(record, mask_sums=digest)
+        return MergedRound(record, blobs, merged.result)
 
-        merged = await asyncio.to_thread(merge_total)
-        log_event("round_merged", run=seal.run, round=seal.round, arithmetic=describe_arithmetic())
+    async def skip_round(self, head: CommitRecord, attempt: int) -> MergedRound:
+        """Return the round after `head` without contributions, because it can get no readable sum."""
+        return await self._run_merge(head, attempt, (), partial(self._trainer.skip_round, self._state))
+
+    async def _run_merge(
+        self,
+        head: CommitRecord,
+        attempt: int,
+        contributions: tuple[Contribution, ...],
+        merge: Callable[[], RoundResult],
+    ) -> MergedRound:
+        await evaluate_failpoint(RoundPhase.MERGE, head.round + 1)
+        merged = await asyncio.to_thread(lambda: self._create_round(merge(), head, attempt, contributions))
+        log_event(
+            "round_merged",
+            run=merged.record.spec_id,
+            round=merged.record.round,
+            arithmetic=describe_arithmetic(),
+        )
         return merged
 
     async def commit_merged(
@@ -166,6 +213,9 @@ class Committer:
         self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]
     ) -> CommitRecord:
         record = merged.record
+        if self.masking is not None:
+            record, masking_puts, masking_deletes = await self.masking.prepare_commit(record)
+            puts, deletes = {**puts, **masking_puts}, [*deletes, *masking_deletes]
         await evaluate_failpoint(RoundPhase.STORE, record.round)
         commit = await self._log.commit_round(record, merged.blobs, puts, deletes)
         stored: CommitRecord = commit.record

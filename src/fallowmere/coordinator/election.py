@@ -9,6 +9,7 @@ import aiohttp
 from fallowmere.concurrency import Signal, get_loop_time, wait_for_event
 from fallowmere.config import NodeConfig
 from fallowmere.coordinator.epoch import EpochRunner, create_leader
+from fallowmere.coordinator.masking.service import KeyHolderService
 from fallowmere.coordinator.operator_requests import summarize_service
 from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.run_index import RunIndex
@@ -27,7 +28,9 @@ from fallowmere.transport.signatures import Signer
 class Election:
     """Holds the service of the current epoch, if this replica leads."""
 
-    def __init__(self, node: NodeConfig, replica: Replica, session: aiohttp.ClientSession) -> None:
+    def __init__(
+        self, node: NodeConfig, replica: Replica, session: aiohttp.ClientSession, key_holder: KeyHolderService
+    ) -> None:
         self.node = node
         self.service: RunService | None = None
         self.stored_run = StoredRunCheck(node, replica)
@@ -35,6 +38,7 @@ class Election:
         self._signer = Signer(node.credentials)
         self.index = RunIndex(replica, self.stored_run, self._signer)
         self._replica = replica
+        self._key_holder = key_holder
         self._fetch_total = partial(collect_total, session, node.run.aggregator_urls)
         self._epoch_starts = Signal()
         self._started_at = get_loop_time()
@@ -91,11 +95,12 @@ class Election:
         if self.stored_run.conflict:
             leadership.resign("the stored run is not the configured one")
             return
-        service = RunService(self.factory, self.index, self._replica, leadership)
-        await service.open_store()
-        await self.stored_run.check_first_run()
-        self.service = service
-        await service.run(partial(self._create_runner, service, leadership), self._epoch_starts.notify)
+        async with self._key_holder.open_epoch(leadership) as masking:
+            service = RunService(self.factory, self.index, self._replica, leadership, masking)
+            await service.open_store()
+            await self.stored_run.check_first_run()
+            self.service = service
+            await service.run(partial(self._create_runner, service, leadership), self._epoch_starts.notify)
 
     async def _create_runner(self, service: RunService, leadership: Leadership) -> EpochRunner:
         revocations = self.node.revocations

@@ -131,6 +131,7 @@ class EpochRunner:
             machine, committer, sign_record, self._fetch_total, self._wakeup.set, self.changes.notify
         )
         self.drivers[run] = driver
+        driver.open_round()
         self._announce_change()
         return driver
 

@@ -19,6 +19,7 @@ from fallowmere.coordinator.handlers import (
     handle_revocation,
     handle_revocations_request,
 )
+from fallowmere.coordinator.masking.service import KeyHolderService
 from fallowmere.coordinator.replica_set import ReplicaSetBinding, add_replica_set_route, wait_for_replica_set
 from fallowmere.coordinator.revocations import RevocationRecovery
 from fallowmere.coordinator.status import CoordinatorStatus, list_coordinator_metrics
@@ -62,7 +63,9 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         )
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = create_replica(node, compact_chain, force_recovery)
-        election = Election(node, replica, session)
+        peer_session = await stack.enter_async_context(create_session(node.credentials, Role.COORDINATOR))
+        key_holder = KeyHolderService(node, replica, peer_session)
+        election = Election(node, replica, session, key_holder)
         recovery = RevocationRecovery(node, force_recovery)
         telemetry = Telemetry(partial(_get_status, election, replica_set, recovery), list_coordinator_metrics)
 
@@ -70,6 +73,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         add_hello_route(app, node.role, node.name, policy.job)
         add_peer_routes(app, replica)
         add_replica_set_route(app, replica_set)
+        key_holder.add_routes(app)
         telemetry.add_routes(app)
         app.router.add_get(LINK_PATH, partial(handle_link, election))
         app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, replica))

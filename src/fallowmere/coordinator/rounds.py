@@ -5,15 +5,18 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.coordinator.committer import Committer, MergedRound
 from fallowmere.coordinator.keys import encode_ledger_write
+from fallowmere.coordinator.masking.masked_round import MaskedRound
+from fallowmere.coordinator.upload_checks import UploadChecks
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
+from fallowmere.masking.masked_sum import MaskedSum, UploadSum
+from fallowmere.masking.sealing import MergeTotal, SkipRound
 from fallowmere.protocol.actions import Commit, RunFailure, Seal, Unseal, VerifyUpload, WriteEntry
 from fallowmere.protocol.ledger import LedgerEntry
 from fallowmere.protocol.messages import RunDirective, RunReport, SumRequest
@@ -24,12 +27,13 @@ from fallowmere.transport.sums import SumUnavailableError
 
 # All directives of a round together carry this many bytes of client blobs. The others pass down the tree.
 MAX_ATTACHED_BLOB_BYTES = 8_000_000
+_NO_SECRET = SkipRound("the previous round had ended the run, so it drew no secret for this one")
 
 PushedSums = Sequence[tuple[SumRequest, bytes]]
 # Returns the total of the sums that it fetches for the requests, and of the pushed sums. Its last argument
 # gets the name of each aggregator whose answer has begun.
 TotalFetcher = Callable[
-    [Sequence[SumRequest], PushedSums, UploadLayout, Callable[[str], None]], Awaitable[IntegerSum]
+    [Sequence[SumRequest], PushedSums, UploadLayout, Callable[[str], None]], Awaitable[UploadSum]
 ]
 RecordSigner = Callable[[CommitRecord], bytes]
 
@@ -75,18 +79,35 @@ class RoundDriver:
         self._links: dict[str, _LinkState] = {}
         self._pushed_sums: dict[str, tuple[frozenset[Contribution], bytes]] = {}
         self._head_blobs: dict[str, bytes] = {}
+        self._checks: UploadChecks | None = None
 
     @property
     def stage_name(self) -> str:
         """The stage of the open round, or ``""`` after the last one."""
         return self._committer.stage_name if self._committer else ""
 
+    def open_round(self) -> None:
+        """Prepare the masking of the round after the head. Call it before the leader next advances."""
+        machine, self._checks = self.machine, None
+        if machine.phase is not Phase.COLLECTING or not machine.head.layout.is_masked:
+            return
+        if machine.head.masking:
+            assert self._committer is not None and self._committer.masking is not None
+            self._checks = UploadChecks(machine, self._committer.masking, self._wake_leader)
+        masked_round = self._checks and self._checks.masked_round
+        if not masked_round or masked_round.stored_seal or masked_round.skip_reason:
+            machine.bypass_collection(get_loop_time())
+
     async def run(self) -> None:
         """Commit rounds until the run is finished. Raise what makes it fail, or `LeadershipLostError`."""
         assert self._committer is not None
         while self.machine.phase is not Phase.FINISHED:
-            seal, total = await self._collect_total()
-            merged = await self._committer.merge_round(self.machine.head, seal, total)
+            if self.machine.head.layout.is_masked and self.machine.phase is not Phase.FAILED:
+                merged = await self._merge_masked_round(self._committer)
+            else:
+                collected = await self._collect_total()
+                assert collected is not None
+                merged = await self._committer.merge_round(self.machine.head, *collected)
             await self._commit_round(self._committer, merged)
         # A finished run stays in the directives, without its state in memory.
         self._committer = None
@@ -99,6 +120,10 @@ class RoundDriver:
             case Unseal():
                 self._seal = None
                 log_event("round_unsealed", run=action.run, round=self.machine.round, cause=action.cause)
+            case VerifyUpload():
+                if self._checks is not None and action.round == self.machine.round:
+                    self._checks.verify_upload(action.evidence)
+                return
             case Commit():
                 self._write = action.write
             case RunFailure():
@@ -126,6 +151,8 @@ class RoundDriver:
             directive = replace(directive, blobs=self._head_blobs)
         if (proof := self._sign_record(head)) != link.sent_proof:
             directive = replace(directive, proof=proof)
+        if self._checks is not None:
+            directive = replace(directive, challenge=self._checks.masked_round.challenge)
         link.sent_round, link.sent_proof = head.round, proof
         return directive
 
@@ -147,12 +174,50 @@ class RoundDriver:
         if opens_round:
             await evaluate_failpoint(RoundPhase.COLLECT, entry.round)
 
-    async def _collect_total(self) -> tuple[Seal, IntegerSum]:
-        """Return the first seal whose sums all arrive, and their total. The machine is then merging."""
+    async def _merge_masked_round(self, committer: Committer) -> MergedRound:
+        machine = self.machine
+        result = await self._unmask_round(self._checks.masked_round) if self._checks else _NO_SECRET
+        if isinstance(result, SkipRound):
+            log_event("round_skipped", run=machine.run, round=machine.round, cause=result.reason)
+            return await committer.skip_round(machine.head, machine.attempt)
+        return await committer.merge_unmasked(machine.head, result)
+
+    async def _unmask_round(self, masked_round: MaskedRound) -> MergeTotal | SkipRound:
+        async def bypass_on_skip() -> None:
+            await masked_round.wait_for_skip()
+            if self.machine.phase in (Phase.COLLECTING, Phase.SUMMING):
+                self.machine.bypass_collection(get_loop_time())
+                self._seal = None
+                self._actions.notify()
+                self._announce_change()
+
+        async with open_task_group() as group:
+            tasks = group.create_task(masked_round.run()), group.create_task(bypass_on_skip())
+            if (collected := await self._collect_total()) is None:
+                result = await masked_round.complete_seal()
+            else:
+                seal, total = collected
+                assert isinstance(total, MaskedSum)
+                result = await masked_round.seal_round(
+                    seal.attempt, seal.contributions, seal.envelopes, total
+                )
+            for task in tasks:
+                task.cancel()
+        return result
+
+    async def _collect_total(self) -> tuple[Seal, UploadSum] | None:
+        """Return the first seal whose sums all arrive, and their total, or None after `bypass_collection`.
+
+        The machine is then merging.
+        """
         while True:
-            await self._actions.wait_until(lambda: self._seal or self._failure)
+            await self._actions.wait_until(
+                lambda: self._seal or self._failure or self.machine.phase is Phase.MERGING
+            )
             if self._failure is not None:
                 raise InputError(self._failure)
+            if self.machine.phase is Phase.MERGING:
+                return None
             seal = self._seal
             assert seal is not None
             async with open_task_group() as group:
@@ -165,7 +230,7 @@ class RoundDriver:
             if not task.cancelled() and (total := task.result()) is not None:
                 return seal, total
 
-    async def _sum_seal(self, seal: Seal) -> IntegerSum | None:
+    async def _sum_seal(self, seal: Seal) -> UploadSum | None:
         machine, pushed_sums = self.machine, self._find_pushed_sums(seal)
         pushed_names = {request.aggregator for request, _ in pushed_sums}
         requests = [request for request in seal.requests if request.aggregator not in pushed_names]
@@ -222,6 +287,7 @@ class RoundDriver:
         await self.announce_grants(write.entry)
         self.machine.confirm_commit(record, get_loop_time())
         self.is_writing = False
+        self.open_round()
         max_bytes = MAX_ATTACHED_BLOB_BYTES // max(len(self._links), 1)
         self._head_blobs = _select_small_blobs(merged.client_blobs, max_bytes)
         self._pushed_sums.clear()

@@ -2,11 +2,13 @@
 
 import asyncio
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from functools import partial
 from importlib.metadata import version
 
 from fallowmere.config import NodeConfig
 from fallowmere.coordinator.committer import Committer
+from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.coordinator.run_store import RunStore
 from fallowmere.coordinator.stored_run import StoredRunCheck, draw_stream
 from fallowmere.hashing import Buffer
@@ -24,6 +26,15 @@ from fallowmere.training.warm_start import check_parent_blob
 
 # Read at the start, because an upgrade may replace the files while this process runs.
 RELEASE = version("fallowmere")
+
+
+@dataclass(frozen=True)
+class EpochResources:
+    """What the runs of one epoch share."""
+
+    leadership: Leadership
+    store: RunStore
+    masking: EpochMasking
 
 
 class _StoreLog:
@@ -81,33 +92,38 @@ class RunFactory:
             await asyncio.to_thread(check_parent_blob, blob, spec.training, spec.schema)
 
     async def create_committer(
-        self, spec: RunSpec, identity: RunIdentity, leadership: Leadership, store: RunStore
+        self, spec: RunSpec, identity: RunIdentity, epoch: EpochResources
     ) -> Committer:
         """Return a committer of the run `spec`, with no state loaded."""
         trainer = await self._get_trainer(spec)
         return Committer(
-            self.get_policy(spec), trainer, self._replica, _StoreLog(leadership, store), identity
+            self.get_policy(spec),
+            trainer,
+            self._replica,
+            _StoreLog(epoch.leadership, epoch.store),
+            identity,
+            epoch.masking,
+            self._node.run.retention.payloads,
         )
 
-    async def load_run(
-        self, entry: RunEntry, leadership: Leadership, store: RunStore
-    ) -> tuple[Committer, CommitRecord]:
+    async def load_run(self, entry: RunEntry, epoch: EpochResources) -> tuple[Committer, CommitRecord]:
         """Return the committer and the head of `entry`, after committing its round 0 if it has none.
 
         Raises:
             RefusalError: No reachable replica has an intact copy of a blob at the moment.
         """
+        store = epoch.store
         spec = store.state.get_spec(entry)
         stream = draw_stream() if entry.stream is None else entry.stream
         identity = RunIdentity(stream, entry.id, store.state.specs[entry.spec_digest])
-        committer = await self.create_committer(spec, identity, leadership, store)
+        committer = await self.create_committer(spec, identity, epoch)
         if entry.stream is None:
             baseline = await self._replica.get_blob(spec.baseline_model) if spec.baseline_model else None
             head = await committer.commit_initial_round(
                 parent=await self._read_parent(spec, store.state), baseline=baseline
             )
         else:
-            head = await leadership.read_head(stream)
+            head = await epoch.leadership.read_head(stream)
         if head.model is None or not committer.policy.is_final_round(head.round, head.metrics):
             await committer.load_state(head)
         return committer, head
@@ -132,7 +148,13 @@ class RunFactory:
 
 
 def _create_trainer(spec: RunSpec, policy: Policy) -> ServerTrainer:
-    trainer = ServerTrainer(spec.training, spec.schema, round_count=policy.round_count)
+    trainer = ServerTrainer(
+        spec.training,
+        spec.schema,
+        round_count=policy.round_count,
+        masked_stages=[stage.name for stage in spec.stages if stage.aggregation == "masked"],
+        cohort_size=policy.cohort_size,
+    )
     trainer.conversion_budget_bytes = policy.budget_bytes
     trainer.key_fingerprint = spec.key_fingerprint
     return trainer

@@ -11,8 +11,9 @@ from functools import partial
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
 from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.epoch import EpochRunner
+from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.coordinator.rounds import RoundDriver
-from fallowmere.coordinator.run_factory import RunFactory
+from fallowmere.coordinator.run_factory import EpochResources, RunFactory
 from fallowmere.coordinator.run_index import RunIndex
 from fallowmere.coordinator.run_store import RunStore
 from fallowmere.errors import FallowmereError, InputError
@@ -58,7 +59,12 @@ class RunService:
     """
 
     def __init__(
-        self, factory: RunFactory, index: RunIndex, replica: Replica, leadership: Leadership
+        self,
+        factory: RunFactory,
+        index: RunIndex,
+        replica: Replica,
+        leadership: Leadership,
+        masking: EpochMasking,
     ) -> None:
         self.store = RunStore(leadership, replica)
         self.runner: EpochRunner | None = None
@@ -67,6 +73,8 @@ class RunService:
         self._index = index
         self._replica = replica
         self._leadership = leadership
+        self._resources = EpochResources(leadership, self.store, masking)
+        self._closed_streams: set[str] = set()
         self._timers = PeriodTimers()
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._loading_runs: set[str] = set()
@@ -83,9 +91,7 @@ class RunService:
             identity = await stored_run.create_identity(head)
             if head is None:
                 # Nothing is stored before round 0, so a bundle with which that fails can be corrected.
-                committer = await self._factory.create_committer(
-                    stored_run.spec, identity, self._leadership, store
-                )
+                committer = await self._factory.create_committer(stored_run.spec, identity, self._resources)
                 head = await committer.commit_initial_round()
             else:
                 await store.update_state(lambda _: import_run(identity.spec, head, release=""))
@@ -154,6 +160,7 @@ class RunService:
             if deadline <= now or select_next_run(state):
                 await self.store.update_state(self._start_due_run)
             else:
+                await self._close_ended_streams()
                 await wait_for_event(change, min(deadline - now, IDLE_SECONDS))
 
     def _start_due_run(self, state: ServiceState) -> ServiceState:
@@ -171,16 +178,30 @@ class RunService:
         if runner is None or state.revision == self._published_revision:
             return
         self.catalog, self._published_revision = encode_catalog(create_catalog(state)), state.revision
-        # A paused, failed or provisioned run may continue, with the attempt that it had.
+        runner.changes.notify()
+
+    async def _close_ended_streams(self) -> None:
+        """Drop the ledger position and the seal of each run that can never continue."""
+        if self.runner is None:
+            return
+        # A paused or failed run may be resumed, and the provisioned run extended.
         open_streams = {
             entry.stream
-            for entry in state.runs.values()
+            for entry in self.store.state.runs.values()
             if entry.status not in (RunStatus.FINISHED, RunStatus.CANCELLED) or entry.id in self._tasks
         }
-        for stream in self._replica.list_streams()[1:]:
-            if stream not in open_streams:
-                runner.leader.forget_stream(stream)
-        runner.changes.notify()
+        # The stream of a run whose round 0 is being committed is in the log before it is in the store.
+        if any(
+            self.store.state.runs[run].stream is None for run in self._tasks if run in self.store.state.runs
+        ):
+            return
+        deletes = []
+        for stream in set(self._replica.list_streams()[1:]) - open_streams - self._closed_streams:
+            self._closed_streams.add(stream)
+            self.runner.leader.forget_stream(stream)
+            deletes += self._resources.masking.discard_run(stream)
+        if deletes:
+            await self._leadership.write({}, deletes)
 
     def _find_head_round(self, state: ServiceState, run: str) -> int | None:
         stream = state.get_run(run).stream
@@ -235,7 +256,7 @@ class RunService:
     async def _load_run(self, run: str) -> tuple[Committer, CommitRecord]:
         while True:
             try:
-                return await self._factory.load_run(self.store.state.runs[run], self._leadership, self.store)
+                return await self._factory.load_run(self.store.state.runs[run], self._resources)
             except RefusalError as error:
                 log_event("takeover_failed", run=run, epoch=self._leadership.epoch, cause=str(error))
                 await asyncio.sleep(TAKEOVER_RETRY_SECONDS)

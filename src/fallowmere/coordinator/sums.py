@@ -4,9 +4,9 @@ from collections.abc import Callable, Mapping, Sequence
 
 import aiohttp
 
-from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import PayloadError, UploadLayout
 from fallowmere.coordinator.rounds import PushedSums
+from fallowmere.masking.masked_sum import UploadSum, create_sum
 from fallowmere.protocol.messages import SumRequest
 from fallowmere.transport.sums import SumUnavailableError, fetch_total
 
@@ -18,9 +18,9 @@ async def collect_total(
     pushed_sums: PushedSums,
     layout: UploadLayout,
     on_answer: Callable[[str], None],
-) -> IntegerSum:
+) -> UploadSum:
     """Return the total of `pushed_sums` and of the answers to `requests`, or raise `SumUnavailableError`."""
-    total = await fetch_total(session, urls, requests, layout, on_answer) if requests else IntegerSum(layout)
+    total = await fetch_total(session, urls, requests, layout, on_answer) if requests else create_sum(layout)
     for request, encoded in pushed_sums:
         try:
             total.add_bytes(encoded, len(request.contributions))

@@ -1,0 +1,71 @@
+"""Connects the checks of one masked round to its `RoundMachine` and its key holders."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from fallowmere.coordinator.masking.epoch_masking import EpochMasking
+from fallowmere.events import log_event
+from fallowmere.masking.envelopes import Envelope, EnvelopeError
+from fallowmere.masking.keys import decode_envelope
+from fallowmere.masking.verification import Acceptance, Opening, Rejection, Verifier
+from fallowmere.protocol.messages import Evidence
+from fallowmere.protocol.round_machine import RoundMachine
+
+
+class UploadChecks:
+    """The verdicts on the uploads of the open round of `machine`. `on_verdict` is called after each.
+
+    Attributes:
+        masked_round: The caller runs it, and seals it.
+    """
+
+    def __init__(self, machine: RoundMachine, masking: EpochMasking, on_verdict: Callable[[], None]) -> None:
+        self.masked_round = masking.create_round(
+            machine.run, machine.head, machine.policy.quorum, self._receive_answer
+        )
+        self._machine = machine
+        self._round_number = machine.round
+        self._on_verdict = on_verdict
+        self._verifier = Verifier(self.masked_round.context, self.masked_round.challenge)
+        self._evidence: dict[Envelope, list[Evidence]] = {}
+
+    def verify_upload(self, evidence: Evidence) -> None:
+        """Begin the check of the upload with `evidence`, which an aggregator has reported."""
+        try:
+            envelope = decode_envelope(evidence.envelope).envelope
+            opening = msgspec.msgpack.decode(evidence.opening, type=Opening)
+        except (EnvelopeError, ValueError) as error:
+            self._receive_answer(Rejection(evidence.bank, str(error)))
+            return
+        if envelope.bank != evidence.bank:
+            self._receive_answer(Rejection(evidence.bank, f"its envelope is that of {envelope.bank!r}"))
+            return
+        self._evidence.setdefault(envelope, []).append(evidence)
+        if self._verifier.accepted.get(envelope.bank) == envelope:
+            self._apply_verdict(Acceptance(envelope))
+            return
+        self._verifier.add_envelope(envelope)
+        self._receive_answer(opening)
+        self.masked_round.check_envelope(evidence.envelope)
+
+    def _receive_answer(self, answer: Opening | Rejection) -> None:
+        if isinstance(answer, Rejection):
+            self._apply_verdict(self._verifier.receive_rejection(answer))
+        elif verdict := self._verifier.receive_opening(answer):
+            self._apply_verdict(verdict)
+
+    def _apply_verdict(self, verdict: Acceptance | Rejection) -> None:
+        if isinstance(verdict, Rejection):
+            log_event(
+                "upload_rejected",
+                run=self._machine.run,
+                round=self._round_number,
+                bank=verdict.bank,
+                reason=verdict.reason,
+            )
+            self._machine.reject_upload(self._round_number, verdict.bank, verdict.reason)
+        else:
+            for evidence in self._evidence.pop(verdict.envelope, ()):
+                self._machine.accept_upload(self._round_number, evidence, verdict.envelope.min_bank_count)
+        self._on_verdict()
