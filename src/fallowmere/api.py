@@ -70,9 +70,9 @@ def load_schedule(path: str | os.PathLike[str]) -> FaultSchedule:
     return schedule.load_schedule(_convert_path(path, "path"))
 
 
-def audit_run(run_directory: str | os.PathLike[str]) -> AuditReport:
-    """Check the five promises in `run_directory`, whose processes must have stopped. Writes nothing."""
-    return checker.audit_run(_convert_path(run_directory, "run_directory"))
+def audit_run(run_directory: str | os.PathLike[str], run_id: str | None = None) -> AuditReport:
+    """Check the five promises in `run_directory`, for the run `run_id` or all runs. Writes nothing."""
+    return checker.audit_run(_convert_path(run_directory, "run_directory"), run_id)
 
 
 async def run_simulation(

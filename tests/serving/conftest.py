@@ -7,7 +7,7 @@ import pytest
 from fallowmere.client.storage import ProgressFile
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.protocol.participant import Progress
-from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 

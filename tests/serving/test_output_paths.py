@@ -11,8 +11,8 @@ import pytest
 
 from fallowmere.errors import InputError
 from fallowmere.provisioning.provision import get_bundle_directory, provision
-from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.local_bank import LocalBank
 from tests.support.bundles import create_run
 from tests.support.commands import run_command
 from tests.support.encodings import export_with_vocabulary

@@ -10,8 +10,8 @@ import pytest
 from fallowmere.data import versions
 from fallowmere.data.index import open_index
 from fallowmere.errors import InputError
-from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.explain import explain_labels
+from fallowmere.serving.local_bank import LocalBank
 from fallowmere.serving.predict import predict_table
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator

@@ -10,8 +10,8 @@ import pyarrow.parquet as pq
 
 from fallowmere.data.rows import hash_category
 from fallowmere.data.vocabulary import Vocabulary
-from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.local_bank import LocalBank
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
 from fallowmere.serving.predict import predict_table
 from fallowmere.training.settings import TrainingSettings

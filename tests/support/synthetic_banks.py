@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.data.schema import Schema
 from fallowmere.models.stratified import apply_sigmoid
-from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 

@@ -6,27 +6,36 @@ from pathlib import Path
 
 import click
 
-from fallowmere.cli._nodes import target_argument
+from fallowmere.cli._nodes import state_directory_option, target_argument
 from fallowmere.cli._options import json_option, run_option
 from fallowmere.cli._service import format_tables
 from fallowmere.cli._tables import escape_text, format_json, format_table
+from fallowmere.config import NODE_FILE_NAME, NodeConfig, load_node
 from fallowmere.monitoring.observer import fetch_observation
 from fallowmere.monitoring.overview import MAX_NAMED_BANKS, Overview, create_overview, list_key_figures
 from fallowmere.monitoring.refusals import describe_refusal
 from fallowmere.monitoring.service import MAX_LISTED_COUNT, list_service_tables
+from fallowmere.transport.identity import Role
 
 
 @click.command()
 @target_argument
 @click.option("--banks", "lists_banks", is_flag=True, help="Also list every bank.")
 @run_option
+@state_directory_option
 @json_option
-def command(target: Path, lists_banks: bool, run_prefix: str | None, as_json: bool) -> None:
+def command(
+    target: Path, lists_banks: bool, run_prefix: str | None, state_directory: Path | None, as_json: bool
+) -> None:
     """Show whether the run advances, what it lacks, and how good the model is.
 
     TARGET is the operator's bundle, or a RUN_DIR. Exits with status 1 if no coordinator leads while a run
-    or a schedule has not ended.
+    or a schedule has not ended. With a bank's bundle, it shows that bank's runs, budget and versions.
     """
+    if (target / NODE_FILE_NAME).is_file():
+        node = load_node(target, state_directory=state_directory)
+        if node.role is Role.CLIENT:
+            return _echo_bank_status(node, as_json)
     overview = create_overview(asyncio.run(fetch_observation(target, run_prefix)))
     if as_json:
         click.echo(format_json(overview))
@@ -39,6 +48,16 @@ def command(target: Path, lists_banks: bool, run_prefix: str | None, as_json: bo
             click.echo(f"\n{_format_banks(overview)}")
     if overview.leader_name is None and overview.needs_servers:
         raise SystemExit(1)
+    return None
+
+
+def _echo_bank_status(node: NodeConfig, as_json: bool) -> None:
+    # These imports load the models, which must not delay the operator's status.
+    from fallowmere.cli._bank_status import format_bank_status
+    from fallowmere.client.bank_status import read_bank_status
+
+    status = read_bank_status(node)
+    click.echo(format_json(status) if as_json else format_bank_status(status))
 
 
 def _iterate_summary_lines(overview: Overview) -> Iterator[str]:

@@ -24,9 +24,9 @@ from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, compute_source_rates
 from fallowmere.models.model import Model
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
-from fallowmere.serving.checkpoints import LocalBank
 from fallowmere.serving.error_bounds import compute_error_bounds, estimate_error_rates
 from fallowmere.serving.label_noise import BIN_SCORES, Floats, count_scores, find_bins, fit_label_noise
+from fallowmere.serving.local_bank import LocalBank
 from fallowmere.serving.score_calibration import fit_score_calibration
 from fallowmere.training.blobs import SharedModel
 from fallowmere.training.job import restore_model

@@ -15,7 +15,7 @@ from fallowmere.data.scaling import Scaling
 from fallowmere.errors import InputError
 from fallowmere.files import open_atomically, resolve_output_path
 from fallowmere.models.fraud import FraudModel
-from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.local_bank import LocalBank
 from fallowmere.serving.onnx_file import ONNX_FILE_NAME, encode_onnx_file
 from fallowmere.serving.onnx_graph import build_onnx_model
 from fallowmere.training.blobs import ModelHeader, SharedModel, is_finite

@@ -10,7 +10,7 @@ from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
 from fallowmere.models.base_rate import MIN_CALIBRATED_FRAUD_COUNT, RateInterval, estimate_rate_interval
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
-from fallowmere.serving.checkpoints import LocalBank
+from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.blobs import SharedModel
 
 MAX_SEGMENT_COUNT = 12
