@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import RowValues
-from fallowmere.codec.layout import Segment
+from fallowmere.codec.layout import BFLOAT_BITS, Segment
 from fallowmere.data.bank import compute_index_histograms
 from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.scaling import (
@@ -50,6 +50,9 @@ from fallowmere.stages.masked_histograms import (
 from fallowmere.stages.states import EncodingState, TrainingState
 from fallowmere.stages.upload_layouts import create_segment
 from fallowmere.stages.warnings import warn_once
+
+# The only masked segment of a round without histograms. Every round of a masked stage has a seal.
+_PRESENCE = Segment("presence", 1, BFLOAT_BITS, 1.0)
 
 
 def start_encoding(
@@ -94,7 +97,7 @@ class EncodingServer:
             create_segment(name, entry, entry.bits, entry.norm_limit) for name, entry in declarations.items()
         )
         if self.is_masked:
-            histograms = create_masked_segments(self.schema) if self.stage.needs_histograms else ()
+            histograms = create_masked_segments(self.schema) if self.stage.needs_histograms else (_PRESENCE,)
             return *histograms, *(replace(segment, is_public=True) for segment in census)
         return *(create_histogram_segments(self.schema) if self.stage.needs_histograms else ()), *census
 
@@ -141,7 +144,7 @@ class EncodingBank:
         """Return the bank's census and, unless a warm start makes them needless, its histograms."""
         index, scaling, key = bank.get_index(), task.scaling, bank.category_key
         records = index.train.read_records(CENSUS_ROW_COUNT)
-        upload: Segments = dict(create_empty_census())
+        upload: Segments = {_PRESENCE.name: np.ones(1, np.float32), **create_empty_census()}
         if _has_earlier_spellings(self.stage, scaling):
             # A round 0 that an earlier release has stored has no such segment.
             capacity = sum(

@@ -27,9 +27,11 @@ _SKETCH_WIDTHS = {_SEGMENT: 512, _SOURCE: 128}
 # columns of banks whose units differ by a power of 1,000.
 _NARROW_CLASS_COUNT = 7
 _MOMENT_RESOLUTION, _SHARE_RESOLUTION, _NULL_SHARE_RESOLUTION = 2.0**-24, 2.0**-16, 1 / 32
-# Bounds on the mean squared norm of a column. A bank above them would be scaled down, like any other.
-_MAX_VOTE_COUNT, _MAX_SUMMARY_ENERGY = BIN_COUNT + 100 + 10, 10
+# Bounds on the mean squared norm of a column. A bank above them is scaled down. A column that fills 30 bins
+# has about 48 votes, and the spare ones are for a schema with a few columns of a wider range.
+_MAX_VOTE_COUNT, _SPARE_VOTE_COUNT, _MAX_SUMMARY_ENERGY = 48, 96, 10
 _NORM_MARGIN = 1.01
+_FIXED_BYTES, _COLUMN_BYTES = 40_000, 3000
 
 
 def create_masked_segments(schema: Schema) -> tuple[Segment, ...]:
@@ -38,7 +40,7 @@ def create_masked_segments(schema: Schema) -> tuple[Segment, ...]:
     entries = (
         (MOMENTS, count * BIN_COUNT * MOMENT_COUNT, count * MOMENT_COUNT, _MOMENT_RESOLUTION),
         (_NARROW, count * _NARROW_CLASS_COUNT * NARROW_WIDTH, count * NARROW_WIDTH, _MOMENT_RESOLUTION),
-        (_VOTES, count * BIN_COUNT * len(VOTE_SHARES), count * _MAX_VOTE_COUNT, 1.0),
+        (_VOTES, count * BIN_COUNT * len(VOTE_SHARES), count * _MAX_VOTE_COUNT + _SPARE_VOTE_COUNT, 1.0),
         (_SUMMARY, count * (SUMMARY_WIDTH + 1), count * _MAX_SUMMARY_ENERGY, _NULL_SHARE_RESOLUTION),
         *((name, ROW_COUNT * width, ROW_COUNT, _SHARE_RESOLUTION) for name, width in _SKETCH_WIDTHS.items()),
     )
@@ -46,6 +48,11 @@ def create_masked_segments(schema: Schema) -> tuple[Segment, ...]:
         Segment(name, size, UNCOMPRESSED_BITS, _NORM_MARGIN * math.sqrt(energy or 1), resolution=resolution)
         for name, size, energy, resolution in entries
     )
+
+
+def subtract_histogram_bytes(budget_bytes: int, schema: Schema) -> int:
+    """Return about what the histograms of a cohort of 60 leave of `budget_bytes` for the census."""
+    return max(budget_bytes - _FIXED_BYTES - _COLUMN_BYTES * len(schema.numeric), 0)
 
 
 def split_masked_histograms(histograms: Vector) -> Arrays:

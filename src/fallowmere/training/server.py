@@ -28,6 +28,7 @@ from fallowmere.stages.conversion import ConversionServer, convert_arrays
 from fallowmere.stages.encoding import EncodingServer, complete_scaling, start_encoding
 from fallowmere.stages.evaluation import EvaluationServer
 from fallowmere.stages.interface import RunState, ServerStage, StageResult
+from fallowmere.stages.masked_histograms import subtract_histogram_bytes
 from fallowmere.stages.masked_rounds import MaskingState, mask_layout, merge_masked_sum
 from fallowmere.stages.schedule import EvaluatedTrainingServer, find_delivered_model
 from fallowmere.stages.states import (
@@ -127,7 +128,10 @@ class ServerTrainer:
                 parameters = parameters | self._probe.find_encoder_bounds(initial, parameters[ENCODER])
             stage: StageState = TrainingState()
             if not keeps_plain_table(parameters, scaling):
-                stage, scaling = start_encoding(scaling, self._job.current, budget_bytes)
+                census_bytes = budget_bytes
+                if EncodingState.__struct_config__.tag in self._masked_stages and not scaling:
+                    census_bytes = subtract_histogram_bytes(budget_bytes, self._schema)
+                stage, scaling = start_encoding(scaling, self._job.current, census_bytes)
             state = ServerState()
             header = replace(
                 self._create_next_header(state, stage),
