@@ -135,7 +135,7 @@ class Committer:
         )
         record, blobs = replace(merged.record, seal=seal.digest.hex()), dict(merged.blobs)
         if self._retains_mask_sums:
-            content = msgspec.msgpack.encode(unmasked.mask_sums, order="deterministic")
+            content = msgspec.msgpack.encode(dict(sorted(unmasked.mask_sums.items())))
             blobs[digest := compute_digest(content)] = content
             record = replace(record, mask_sums=digest)
         return MergedRound(record, blobs, merged.result)

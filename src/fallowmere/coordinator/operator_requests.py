@@ -22,7 +22,7 @@ from fallowmere.runs.requests import (
 from fallowmere.runs.schedules import control_schedule
 from fallowmere.runs.state import ServiceState, list_published_versions
 from fallowmere.runs.status import RunEvent, RunStatus
-from fallowmere.runs.submissions import inherit_key, is_repeated_submission, submit_run
+from fallowmere.runs.submissions import is_repeated_submission, submit_run
 from fallowmere.runs.versions import ModelSeries
 
 
@@ -95,12 +95,12 @@ def _describe_entry(service: RunService, entry_id: str) -> ServiceStatus:
 
 async def _submit_run(service: RunService, factory: RunFactory, request: SubmitRun) -> None:
     state = service.store.state
-    if not is_repeated_submission(state, request):
-        # The limits and the parent's number are refused before any model is built.
-        submit_run(state, request, time.time())
-        parent_model = resolve_parent(state, request.spec, request.parent)[0].parent_model
-        await factory.check_submission(request.spec, parent_model)
-    request = replace(request, spec=inherit_key(request.spec, factory.stored_run.spec))
+    if is_repeated_submission(state, request):
+        return
+    # The limits and the parent's number are refused before any model is built.
+    submit_run(state, request, time.time())
+    parent_model = resolve_parent(state, request.spec, request.parent)[0].parent_model
+    request = replace(request, spec=await factory.complete_submission(request.spec, parent_model))
     await service.store.update_state(lambda state: submit_run(state, request, time.time()))
 
 

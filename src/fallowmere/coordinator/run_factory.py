@@ -19,8 +19,9 @@ from fallowmere.replication.replica import Replica
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.lifecycle import import_run, record_commit
 from fallowmere.runs.spec import RunSpec, resolve_run_policy
+from fallowmere.runs.stages import resolve_stages
 from fallowmere.runs.state import ServiceState
-from fallowmere.runs.submissions import check_spec
+from fallowmere.runs.submissions import check_spec, inherit_key
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.warm_start import check_parent_blob
 
@@ -83,13 +84,15 @@ class RunFactory:
             return self.stored_run.policy
         return resolve_run_policy(spec, self._node.run.budget, len(self._node.run.banks))
 
-    async def check_submission(self, spec: RunSpec, parent_model: str | None) -> None:
-        """Raise `InputError` unless `spec` can start, from the blob `parent_model` if that is given."""
+    async def complete_submission(self, spec: RunSpec, parent_model: str | None) -> RunSpec:
+        """Return `spec` with its stages and key, or raise `InputError`, also about `parent_model`."""
         check_spec(spec, self._node.run.training.model)
+        spec = await asyncio.to_thread(resolve_stages, inherit_key(spec, self.stored_run.spec))
         await asyncio.to_thread(_create_trainer, spec, self.get_policy(spec))
         if parent_model is not None:
             blob = await self._replica.get_blob(parent_model)
             await asyncio.to_thread(check_parent_blob, blob, spec.training, spec.schema)
+        return spec
 
     async def create_committer(
         self, spec: RunSpec, identity: RunIdentity, epoch: EpochResources

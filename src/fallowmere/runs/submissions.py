@@ -8,7 +8,7 @@ from fallowmere.runs.entries import RunEntry, ScheduleEntry
 from fallowmere.runs.lifecycle import is_first_version_pending, queue_run
 from fallowmere.runs.requests import SubmitRun
 from fallowmere.runs.schedules import submit_period
-from fallowmere.runs.spec import RunSpec, compute_spec_digest, encode_spec, list_builtin_stages
+from fallowmere.runs.spec import RunSpec, compute_spec_digest, encode_spec
 from fallowmere.runs.state import ServiceState
 
 MAX_UNFINISHED_RUN_COUNT = 32
@@ -52,11 +52,6 @@ def check_spec(spec: RunSpec, provisioned_model: str) -> None:
         raise InputError("training.warm_start is a path on one machine; name a version as the parent instead")
     if names := [name for name in _RESOLVED_FIELDS if getattr(spec, name) is not None]:
         raise InputError(f"the spec sets {', '.join(names)}, which the leader resolves when the run starts")
-    stage_names, expected_names = (
-        [stage.name for stage in item] for item in (spec.stages, list_builtin_stages())
-    )
-    if stage_names != expected_names:
-        raise InputError(f"the spec has the stages {stage_names}, expected {expected_names}")
 
 
 def submit_run(state: ServiceState, request: SubmitRun, now: float) -> ServiceState:
