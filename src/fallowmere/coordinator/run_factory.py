@@ -76,7 +76,7 @@ class RunFactory:
         self.stored_run = stored_run
         self._node = node
         self._replica = replica
-        self._provisioned_trainer = _create_trainer(stored_run.spec, stored_run.policy)
+        self._provisioned_trainer = _create_trainer(resolve_stages(stored_run.spec), stored_run.policy)
 
     def get_policy(self, spec: RunSpec) -> Policy:
         """Return the policy of `spec`. The provisioned run follows the `[rounds]` of the bundle."""

@@ -17,6 +17,7 @@ from fallowmere.replication.commit_log import has_records
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.migration import read_parent_digest
 from fallowmere.runs.spec import decode_spec, describe_spec_differences, encode_spec
+from fallowmere.runs.stages import resolve_stages
 
 POLL_SECONDS = 0.2
 
@@ -112,7 +113,7 @@ class StoredRunCheck:
             return RunIdentity(head.run_id, head.spec_id, await self._read_spec(head))
         if head is None:
             parent_digest = await asyncio.to_thread(verify_parent_digest, self._node.run.get_spec())
-            self.spec = replace(self.spec, parent_digest=parent_digest)
+            self.spec = resolve_stages(replace(self.spec, parent_digest=parent_digest))
         return RunIdentity(head.run_id if head else draw_stream(), self.spec.id, encode_spec(self.spec))
 
     async def _read_spec(self, head: CommitRecord) -> str:
