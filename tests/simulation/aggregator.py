@@ -83,7 +83,7 @@ class Aggregator(AggregatorState):
         policy = world.scenario.policy
         budget = BudgetSettings(limit_bytes=policy.budget_bytes, window_seconds=policy.window_seconds)
         super().__init__(
-            budget, SimpleNamespace(publish=self._publish_head, discard_run=lambda _: None), None
+            budget, SimpleNamespace(publish=self._publish_head, discard_run=self._record_discard), None
         )
         self.core = _Core(budget, f"{name}/{world.rng.getrandbits(64):x}")
         self.directive_listeners.append(self._advance_sessions)
@@ -111,6 +111,9 @@ class Aggregator(AggregatorState):
     def _publish_head(self, run, head, blobs):
         self._world.published_records[run, head.round] = head
 
+    def _record_discard(self, run):
+        self._world.history.discard_times.setdefault((self._name, run), []).append(get_loop_time())
+
     def _create_accumulator(self, run, head, directive):
         return _Accumulator(self._values, self._world.scenario.sum_bytes)
 
@@ -118,7 +121,7 @@ class Aggregator(AggregatorState):
         network, receive_directive = self._world.network, partial(self.receive_directive, coordinator)
         while True:
             # This stands for the request that a follower holds until it leads.
-            await self._world.epoch_starts.wait_until(lambda: coordinator in self._world.runners)
+            await self._world.epoch_starts.wait_until(lambda: coordinator in self._world.services)
             await asyncio.sleep(self._world.rng.random() ** 2)
             is_lossy = bool(network.loss_rate or network.duplicate_rate)
             with (

@@ -23,7 +23,7 @@ def check_at_most_once(history, policy):
             if (computation.round, computation.base) != (record.round, parent.state):
                 yield f"round {record.round} merged a payload for round {computation.round}"
         if record.state != compute_digest(
-            merge_state(parent.state, sum(entry.value for entry in computations))
+            merge_state(record.round, parent.state, sum(entry.value for entry in computations))
         ):
             yield f"the state of round {record.round} is not the merge of its contributions"
     yield from _check_staleness(history, policy)
@@ -78,6 +78,32 @@ def check_revocation(history, policy):
                 yield f"round {record.round} merged {entry.bank} after the revocation of {sorted(revoked)}"
 
 
+def check_isolation(history, policy):
+    for _, record in _pair_records(history):
+        for entry in record.contributions:
+            if (run := history.computations[entry.digest].run) != record.spec_id:
+                yield f"round {record.round} merged a payload of run {run}"
+    granted = {(grant.bank, grant.sequence) for entry in history.entries.values() for grant in entry.grants}
+    for upload in history.uploads:
+        if (upload.bank, upload.grant) not in granted:
+            yield f"{upload.bank} uploaded under grant {upload.grant}, which is not of this run"
+
+
+def check_stops(history, policy):
+    for stop in history.stops:
+        for time, record in history.commits:
+            if stop.start_time < time < stop.end_time:
+                yield f"round {record.round} was committed after the {stop.event} had returned"
+
+
+def check_attempts(history, policy):
+    """No pause or failover makes a stale payload fresh again."""
+    positions = [(entry.round, entry.attempt) for _, entry in sorted(history.entries.items())]
+    for earlier, later in pairwise(positions):
+        if later < earlier:
+            yield f"the round and attempt {later} follow {earlier}"
+
+
 def check_single_upload(history, policy):
     for (bank, round_number), count in Counter(
         (entry.bank, entry.round) for entry in history.uploads
@@ -94,13 +120,17 @@ def check_no_abort(history, policy):
     )
 
 
+# These get the history of all runs, and `PROMISES` that of one.
+DEPLOYMENT_PROMISES = {"budget": check_budget}
 PROMISES = {
     "durability": check_durability,
     "at_most_once": check_at_most_once,
     "committed_reads": check_committed_reads,
     "quorum": check_quorum,
-    "budget": check_budget,
     "revocation": check_revocation,
+    "isolation": check_isolation,
+    "stops": check_stops,
+    "attempts": check_attempts,
 }
 
 
@@ -123,20 +153,22 @@ def _check_single_payload(history, policy):
     groups = defaultdict(list)
     for acceptance in history.acceptances:
         computation = history.computations[acceptance.digest]
-        groups[computation.bank, computation.round].append((acceptance, computation.attempt))
+        groups[computation.bank, computation.run, computation.round].append((acceptance, computation.attempt))
     honest_banks = {transmission.bank for transmission in history.transmissions}
-    for (bank, round_number), group in groups.items():
+    for (bank, run, round_number), group in groups.items():
         for (first, first_attempt), (second, second_attempt) in combinations(group, 2):
-            is_lost = any(
-                first.time <= time <= second.time for time in history.crash_times.get(first.aggregator, ())
+            loss_times = (
+                *history.crash_times.get(first.aggregator, ()),
+                *history.discard_times.get((first.aggregator, run), ()),
             )
+            is_lost = any(first.time <= time <= second.time for time in loss_times)
             is_stale = abs(second_attempt - first_attempt) > policy.staleness_limit
             if bank in honest_banks and first.digest != second.digest and not is_lost and not is_stale:
                 yield f"two payloads of {bank} were accepted for round {round_number}"
 
 
 def _check_private_states(history):
-    for bank, private_state in history.private_states.items():
+    for (bank, _), private_state in history.private_states.items():
         payloads = private_state or b""
         applied = [decode_value(payloads[start : start + 16]) for start in range(0, len(payloads), 16)]
         merged = [

@@ -1,7 +1,7 @@
 """An honest bank around the real participant functions, and a bank that ignores the rules."""
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -9,21 +9,28 @@ from msgspec.structs import replace
 
 from fallowmere.concurrency import get_loop_time, open_task_group
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol import bank_session as notices
 from fallowmere.protocol import participant
+from fallowmere.protocol import session_actions as notices
 from fallowmere.protocol.bank_messages import (
+    CatalogUpdate,
+    Charges,
     Continue,
     Decline,
+    Enroll,
     Heartbeat,
     Join,
     Offer,
     PrefetchAck,
     Receipt,
     Refused,
+    RefuseRun,
+    RunUnavailable,
 )
 from fallowmere.protocol.window import SlidingWindow
+from fallowmere.runs.catalog import decode_catalog
 from tests.simulation.aggregator import CONTROL_REQUEST_BYTES
 from tests.simulation.history import Computation, Read, Transmission, decode_value
+from tests.simulation.scenario import FIRST_RUN
 
 SILENCE_TIMEOUT_SECONDS = 1.5
 
@@ -33,12 +40,12 @@ class ClientDisk:
     """What survives the crash of an honest client. The meter runs on true time.
 
     Attributes:
-        progresses: Every progress that was stored, oldest first, so that a fault can roll back to one.
+        progresses: Each stored progress of all runs, oldest first, so that a fault can roll back to one.
     """
 
     meter: SlidingWindow
     work_seconds: float
-    progresses: list = field(default_factory=lambda: [participant.Progress(job="job")])
+    progresses: list = field(default_factory=lambda: [{}])
 
 
 class _Channel:
@@ -46,6 +53,7 @@ class _Channel:
 
     def __init__(self, socket):
         self.socket = socket
+        self.answered_runs = set()
         self._notices = deque()
 
     async def receive_notice(self):
@@ -71,25 +79,31 @@ class _Client:
         self._scenario = world.scenario
 
     def _compute_payload(self, assignment):
-        payload, base = self._rng.randbytes(16), self._world.published_records[assignment.round].state
+        payload, head = self._rng.randbytes(16), self._get_record(assignment)
         self._world.history.computations[compute_digest(payload)] = Computation(
-            self._name, assignment.round + 1, assignment.attempt, base, decode_value(payload)
+            self._name, assignment.run, head.round + 1, assignment.attempt, head.state, decode_value(payload)
         )
         return payload
 
+    def _get_record(self, notice):
+        return self._world.get_published_record(notice.run, notice.round)
+
 
 class HonestClient(_Client):
-    """Its private state is the concatenation of its payloads that took effect."""
+    """Its private state in a run is the concatenation of its payloads that took effect."""
 
     def __init__(self, world, name):
         super().__init__(world, name)
         self._disk = world.client_disks[name]
-        self._progress = self._disk.progresses[-1]
-        self._is_caught_up = False
+        self._progresses = defaultdict(lambda: participant.Progress(job="job"), self._disk.progresses[-1])
+        self._has_charges = False
+        self._caught_up_runs = set()
+        self._ended_runs = world.ended_runs[name]
+        self._catalog = None
 
     async def serve(self):
         aggregators = deque(self._world.rank_aggregators(self._name))
-        while self._name in self._world.unfinished_banks:
+        while self._world.unfinished_runs[self._name] or self._scenario.submitted_runs:
             await self._spend_budget(CONTROL_REQUEST_BYTES)
             with (
                 suppress(ConnectionError, TimeoutError),
@@ -100,65 +114,104 @@ class HonestClient(_Client):
             await asyncio.sleep(self._rng.uniform(0.01, 0.2))
 
     async def _follow_notices(self, channel):
-        channel.socket.send_message(participant.create_join(self._progress, -1, self._is_caught_up))
+        channel.socket.send_message(Join(self._has_charges))
+        self._answer_runs(channel)
         while True:
             match notice := await channel.receive_notice():
+                case Charges():
+                    self._has_charges = True
+                case CatalogUpdate():
+                    catalog = decode_catalog(notice.signed_catalog)
+                    if self._catalog is None or catalog.revision > self._catalog.revision:
+                        self._catalog = catalog
+                    self._answer_runs(channel)
                 case notices.SendCatchUp():
+                    run = notice.run
                     if notice.pending_round is not None:
-                        self._accept_outcome(notice.pending_round)
-                    self._progress = participant.accept_catch_up(self._progress, notice.state.head_round)
-                    self._is_caught_up = True
+                        self._accept_outcome(run, notice.pending_round)
+                    self._progresses[run] = participant.accept_catch_up(
+                        self._progresses[run], notice.state.head_round
+                    )
+                    self._caught_up_runs.add(run)
                 case notices.SendOutcome():
-                    self._record_read(notice.round)
-                    if self._progress.pending:
-                        self._accept_outcome(notice.round)
+                    self._record_read(notice)
+                    if self._progresses[notice.run].pending:
+                        self._accept_outcome(notice.run, notice.round)
                 case notices.SendPrefetch():
-                    self._accept_round(notice.round)
-                    channel.socket.send_message(PrefetchAck())
+                    self._accept_round(notice)
+                    channel.socket.send_message(PrefetchAck(notice.run))
                 case notices.SendAssignment():
                     await self._contribute(channel, notice)
                     if self._rng.random() < self._scenario.roaming_rate:
                         return
                 case notices.SendModel():
-                    self._accept_round(notice.round)
-                    self._world.unfinished_banks.remove(self._name)
-                    return
+                    self._accept_round(notice)
+                    self._end_run(notice.run)
+                    if not self._scenario.submitted_runs:
+                        return
+                case RunUnavailable():
+                    # It is not signed, and an aggregator with an old catalog does not know the run.
+                    entry = self._catalog and self._catalog.find_run(notice.run)
+                    if not (entry and entry.status.has_ended):
+                        return
+                    self._end_run(notice.run)
 
-    def _record_read(self, round_number):
-        state = self._world.published_records[round_number].state
-        self._world.history.reads.append(Read(get_loop_time(), self._name, round_number, state))
+    def _answer_runs(self, channel):
+        for run in (FIRST_RUN, *(entry.id for entry in (self._catalog.runs if self._catalog else ()))):
+            if run in channel.answered_runs or run in self._ended_runs:
+                continue
+            channel.answered_runs.add(run)
+            if self._name in self._scenario.runs[run].refusing_banks:
+                channel.socket.send_message(RefuseRun(run, "awaiting_approval", "another model"))
+            else:
+                is_caught_up = run in self._caught_up_runs
+                channel.socket.send_message(
+                    participant.create_enrollment(run, self._progresses[run], -1, is_caught_up)
+                )
+
+    def _end_run(self, run):
+        self._ended_runs.add(run)
+        self._world.unfinished_runs[self._name].discard(run)
+
+    def _record_read(self, notice):
+        state = self._get_record(notice).state
+        self._world.history.reads.append(Read(get_loop_time(), self._name, notice.run, notice.round, state))
         return state
 
-    def _accept_round(self, round_number):
-        state = self._record_read(round_number)
-        self._progress = participant.accept_round(self._progress, round_number, state)
+    def _accept_round(self, notice):
+        state = self._record_read(notice)
+        self._progresses[notice.run] = participant.accept_round(
+            self._progresses[notice.run], notice.round, state
+        )
         return state
 
-    def _accept_outcome(self, round_number):
-        history, record = self._world.history, self._world.published_records[round_number]
-        is_merged = record.includes(self._name, self._progress.pending.digest)
-        self._progress = participant.accept_outcome(self._progress, round_number, is_merged)
-        history.private_states[self._name] = self._progress.private_state
+    def _accept_outcome(self, run, round_number):
+        history, record = self._world.history, self._world.get_published_record(run, round_number)
+        is_merged = record.includes(self._name, self._progresses[run].pending.digest)
+        self._progresses[run] = participant.accept_outcome(self._progresses[run], round_number, is_merged)
+        history.private_states[self._name, run] = self._progresses[run].private_state
         history.coverage["merged" if is_merged else "missed"] += 1
 
     async def _contribute(self, channel, assignment):
-        base, attempt = self._accept_round(assignment.round), assignment.attempt
-        if not participant.get_reusable_payload(self._progress, attempt, self._scenario.policy):
+        run, base, attempt = assignment.run, self._accept_round(assignment), assignment.attempt
+        if not participant.get_reusable_payload(
+            self._progresses[run], attempt, self._scenario.runs[run].policy
+        ):
             await self._world.compute_update(self._name, assignment.max_seconds)
             if self._world.faults.draw_event(self._scenario.abstention_rate):
                 self._world.history.coverage["abstention"] += 1
-                channel.socket.send_message(Decline())
+                channel.socket.send_message(Decline(run))
                 return
-            payload = self._compute_payload(assignment)
-            private_state = (self._progress.private_state or b"") + payload
-            self._progress = participant.add_pending(self._progress, base, attempt, payload, private_state)
-            self._disk.progresses.append(self._progress)
+            payload, progress = self._compute_payload(assignment), self._progresses[run]
+            private_state = (progress.private_state or b"") + payload
+            self._progresses[run] = participant.add_pending(progress, base, attempt, payload, private_state)
+            self._disk.progresses.append(dict(self._progresses))
         if self._world.faults.draw_event(self._scenario.dropout_rate):
             # The connection stays open meanwhile, so no server knows.
             await asyncio.sleep(self._rng.uniform(*self._scenario.dropout_seconds))
             raise ConnectionAbortedError("the bank has dropped out")
-        pending, size = self._progress.pending, self._scenario.layout.payload_size
-        offer = replace(participant.create_offer(self._name, pending, assignment.grant), size=size)
+        pending, size = self._progresses[run].pending, self._get_record(assignment).layout.payload_size
+        offer = replace(participant.create_offer(self._name, run, pending, assignment.grant), size=size)
         await self._wait_for_budget(size + CONTROL_REQUEST_BYTES)
         await self._spend_budget(CONTROL_REQUEST_BYTES)
         channel.socket.send_message(offer)
@@ -180,7 +233,7 @@ class HonestClient(_Client):
 
 
 class GreedyClient(_Client):
-    """Has no meter, joins all aggregators at once, cuts payloads short, and reuses grants and payloads."""
+    """Has no meter, joins all aggregators at once, cuts payloads short, and reuses grants across runs."""
 
     def __init__(self, world, name):
         super().__init__(world, name)
@@ -198,11 +251,16 @@ class GreedyClient(_Client):
                 self._world.network.connect(aggregator, "banks") as socket,
             ):
                 channel = _Channel(socket)
-                socket.send_message(Join(0, is_caught_up=True))
-                while not isinstance(notice := await channel.receive_notice(), notices.SendModel):
-                    if isinstance(notice, notices.SendAssignment):
-                        await self._reuse_grant(channel, notice)
-                return
+                socket.send_message(Join(has_charges=True))
+                while True:
+                    match notice := await channel.receive_notice():
+                        case CatalogUpdate():
+                            for entry in decode_catalog(notice.signed_catalog).runs:
+                                if entry.id not in channel.answered_runs:
+                                    channel.answered_runs.add(entry.id)
+                                    socket.send_message(Enroll(entry.id, is_caught_up=True))
+                        case notices.SendAssignment():
+                            await self._reuse_grant(channel, notice)
             await asyncio.sleep(0.3)
 
     async def _reuse_grant(self, channel, assignment):
@@ -213,10 +271,10 @@ class GreedyClient(_Client):
             await self._upload_payload(channel, base, grant.grant)
 
     async def _upload_payload(self, channel, assignment, grant):
-        rng, payload, size = self._rng, self._compute_payload(assignment), self._scenario.layout.payload_size
-        base = self._world.published_records[assignment.round].state
+        rng, payload, head = self._rng, self._compute_payload(assignment), self._get_record(assignment)
+        size, digest = head.layout.payload_size, compute_digest(payload)
         offer = Offer(
-            self._name, assignment.round + 1, base, grant, compute_digest(payload), size, assignment.attempt
+            self._name, assignment.run, head.round + 1, head.state, grant, digest, size, assignment.attempt
         )
         for _ in range(rng.choice((1, 1, 2))):
             channel.socket.send_message(offer)

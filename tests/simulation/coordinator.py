@@ -1,47 +1,101 @@
-"""One run of a coordinator: the real `EpochRunner` and `Committer` on a real replica."""
+"""One coordinator process: the real `RunService`, `EpochRunner` and `Committer` on a real replica."""
 
 import asyncio
 from functools import partial
 
 import msgspec
+from fallowmere.coordinator.run_factory import RunFactory
+from fallowmere.coordinator.service import RunService
 
-from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.epoch import EpochRunner, create_leader
 from fallowmere.coordinator.handlers import serve_link
 from fallowmere.failpoints import failpoint_handler
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.ledger import LedgerEntry
+from fallowmere.protocol.records import RunIdentity
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.replication.leadership import LeadershipLostError
+from fallowmere.runs.spec import encode_spec
 from fallowmere.training.state import RoundResult
 from tests.simulation.aggregator import fetch_total
 from tests.simulation.clocks import get_process_time
-from tests.simulation.consensus import ByteState
 from tests.simulation.history import get_serial, merge_state
+from tests.simulation.scenario import FIRST_RUN, create_spec
 from tests.simulation.virtual_loop import current_process
 
 
-class _Trainer:
-    """A state names its parent and the total that was merged. About one round in seven is skipped."""
+class _State:
+    def __init__(self, chain):
+        self.content = bytes(chain[-1])
+        self.round = int(self.content.partition(b":")[0])
 
-    def __init__(self, layout):
-        self._layout = layout
+    def apply_result(self, result):
+        self.content, self.round = result.state, self.round + 1
+
+
+class _Trainer:
+    """A state names its parent and the total that was merged. About one round in seven is skipped.
+
+    All runs have the same initial state, so only its run tells a payload for round 1 from another's.
+    """
+
+    def __init__(self, plan):
+        self._plan = plan
 
     def check_job(self, job):
         assert job == "job"
 
-    def create_initial_round(self, budget_bytes):
-        return RoundResult(b"initial state", True, b"view", (), {}, self._layout, {})
+    def create_initial_round(self, budget_bytes, **models):
+        return RoundResult(b"0:initial state", True, b"view", (), {}, self._plan.layout, {})
 
     def load_state(self, chain, view, parts):
-        return ByteState(bytes(chain[-1]))
+        return _State(chain)
 
     def merge_round(self, state, total, contributor_count):
-        content = merge_state(compute_digest(state.content), total)
-        return RoundResult(content, True, b"view", (), {}, self._layout, {"skipped": float(total % 7 == 0)})
+        if state.round + 1 == self._plan.failing_round:
+            raise ArithmeticError("this run's algorithm has a bug")
+        content = merge_state(state.round + 1, compute_digest(state.content), total)
+        return RoundResult(
+            content, True, b"view", (), {}, self._plan.layout, {"skipped": float(total % 7 == 0)}
+        )
 
     def export_model(self, state, result):
         return b"model"
+
+
+class _StoredRun:
+    """The provisioned run, which is the first in the log."""
+
+    def __init__(self, world, replica):
+        self.spec = create_spec(FIRST_RUN)
+        self.policy = world.scenario.policy
+        self._world = world
+        self._replica = replica
+
+    @property
+    def stream(self):
+        return next(iter(self._replica.list_streams()), None)
+
+    async def create_identity(self, head):
+        return RunIdentity(self._world.draw_stream(), FIRST_RUN, encode_spec(self.spec))
+
+
+class _RunFactory(RunFactory):
+    def __init__(self, world, replica):
+        self.stored_run = _StoredRun(world, replica)
+        self._replica = replica
+        self._plans = world.scenario.runs
+
+    def get_policy(self, spec):
+        return self._plans[spec.id].policy
+
+    async def _get_trainer(self, spec):
+        return _Trainer(self._plans[spec.id])
+
+
+class _UnsignedIndex:
+    async def get_record_signer(self, run):
+        return lambda record: b""
 
 
 class _ObservedLeadership:
@@ -54,8 +108,8 @@ class _ObservedLeadership:
     def __getattr__(self, name):
         return getattr(self._leadership, name)
 
-    async def read_head(self):
-        if head := await self._leadership.read_head():
+    async def read_head(self, stream):
+        if head := await self._leadership.read_head(stream):
             self._history.add_commit(head)
         return head
 
@@ -63,20 +117,22 @@ class _ObservedLeadership:
         self._add_entries(values := await self._leadership.read_prefix(prefix))
         return values
 
-    async def write(self, puts, deletes):
-        await self._leadership.write(puts, deletes)
-        self._add_entries(puts, deletes)
-
-    async def commit_round(self, record, blobs, puts, deletes):
-        replicas = await self._leadership.commit_round(record, blobs, puts, deletes)
-        self._history.add_commit(record)
+    async def write(self, puts, deletes=()):
+        replicas = await self._leadership.write(puts, deletes)
         self._add_entries(puts, deletes)
         return replicas
 
+    async def commit_round(self, record, blobs, puts, deletes):
+        commit = await self._leadership.commit_round(record, blobs, puts, deletes)
+        self._history.add_commit(commit.record)
+        self._add_entries(puts, deletes)
+        return commit
+
     def _add_entries(self, values, deletes=()):
         for key in deletes:
-            deleted_entry = self._history.entries[int(key.removeprefix("ledger/"))]
-            self._history.coverage["pruned_entry"] += bool(deleted_entry.grants)
+            if key.startswith("ledger/"):
+                deleted_entry = self._history.entries[int(key.removeprefix("ledger/"))]
+                self._history.coverage["pruned_entry"] += bool(deleted_entry.grants)
         for key, value in values.items():
             if key.startswith("ledger/"):
                 entry = msgspec.msgpack.decode(value, type=LedgerEntry)
@@ -85,32 +141,35 @@ class _ObservedLeadership:
 
 async def run_coordinator(world, replica):
     """Lead whenever `replica` is elected."""
-    name, started_at = current_process.get().name, get_process_time()
+    name, started_at, scenario = current_process.get().name, get_process_time(), world.scenario
 
     async def handle_link(socket):
-        if runner := world.runners.get(name):
+        if service := world.services.get(name):
             aggregator = socket.peer.process.name
-            await serve_link(runner, aggregator, get_serial(aggregator), socket)
+            await serve_link(service.runner, aggregator, get_serial(aggregator), socket)
+
+    async def create_runner(service, leadership):
+        leader = await create_leader(scenario.policy, scenario.parents, leadership, frozenset(), world.rng)
+        leader.observe_process_start(started_at)
+        return EpochRunner(leader, leadership, partial(fetch_total, world.network), lambda: service.catalog)
+
+    def announce_service(service):
+        world.services[name] = service
+        world.epoch_starts.notify()
 
     failpoint_handler.set(partial(world.faults.inject_at_failpoint, name))
     world.network.listen("link", handle_link)
-    scenario = world.scenario
     while True:
         leadership = _ObservedLeadership(await replica.wait_for_leadership(), world.history)
-        committer = Committer(scenario.policy, _Trainer(scenario.layout), replica, leadership)
+        service = RunService(_RunFactory(world, replica), _UnsignedIndex(), replica, leadership)
         try:
-            leader = await create_leader(
-                scenario.policy, scenario.parents, leadership, committer, frozenset(), world.rng
-            )
-            leader.observe_process_start(started_at)
-            runner = EpochRunner(
-                leader, leadership, committer, partial(fetch_total, world.network), lambda _: b""
-            )
-            world.runners[name] = runner
-            world.epoch_starts.notify()
-            await runner.run()
+            # An earlier leader may have died before it knew of its last commit.
+            for stream in leadership.list_streams():
+                await leadership.read_head(stream)
+            await service.open_store()
+            await service.run(partial(create_runner, service, leadership), partial(announce_service, service))
         except (LeadershipLostError, RefusalError):
             world.history.coverage["lost_leadership"] += 1
         finally:
-            world.runners.pop(name, None)
+            world.services.pop(name, None)
         await asyncio.sleep(0.01)

@@ -6,6 +6,7 @@ from contextlib import suppress
 from fallowmere.concurrency import get_loop_time
 from fallowmere.failpoints import RoundPhase
 from fallowmere.replication.leadership import LeadershipLostError
+from fallowmere.runs.status import RunEvent
 from tests.simulation.history import get_serial
 
 MEAN_GAP_SECONDS = 1.0
@@ -13,10 +14,11 @@ MAX_OUTAGE_SECONDS = 4.0
 
 
 class FaultInjector:
-    """Each kind of fault is a method with the name of that kind."""
+    """Each kind of fault is a method with the name of that kind. No run is paused after `resumed_at`."""
 
     def __init__(self, world):
         self.is_stopped = False
+        self.resumed_at = 0.0
         self._world = world
         self._rng = world.rng
         self._scenario = world.scenario
@@ -120,18 +122,37 @@ class FaultInjector:
         names = list(self._scenario.greedy_banks)
         if len(self._scenario.parents) > 1 and not self._has_removed_aggregator:
             names.append(self._rng.choice(list(self._scenario.parents)))
-        if names and self._world.runners:
-            name, (coordinator, runner) = (
+        if names and self._world.services:
+            name, (coordinator, service) = (
                 self._rng.choice(names),
-                self._rng.choice([*self._world.runners.items()]),
+                self._rng.choice([*self._world.services.items()]),
             )
             self._has_removed_aggregator |= name in self._scenario.parents
-            self._world.replicas.machines[coordinator].process.spawn(self._revoke_member(runner, name))
+            self._world.replicas.machines[coordinator].process.spawn(
+                self._revoke_member(service.runner, name)
+            )
 
     async def _revoke_member(self, runner, name):
         with suppress(LeadershipLostError):
             await runner.revoke_certificates([get_serial(name)])
             self._world.history.revocation_times.setdefault(name, get_loop_time())
+
+    def pause_run(self):
+        """Pause a run, sometimes for longer than the ledger keeps its entries."""
+        run, policy = self._rng.choice(list(self._scenario.runs)), self._scenario.policy
+        self._request_event(run, RunEvent.PAUSE)
+        seconds = self._rng.choice(
+            (self._draw_outage(), policy.get_grant_lifetime(0) + policy.window_seconds + 2)
+        )
+        self.resumed_at = max(self.resumed_at, get_loop_time() + seconds)
+        self._schedule_call(seconds, self._request_event, run, RunEvent.RESUME)
+
+    def cancel_run(self):
+        self._request_event(self._rng.choice(list(self._scenario.runs)), RunEvent.CANCEL)
+
+    def _request_event(self, run, event):
+        if self._world.operator.requests.get(run) is not RunEvent.CANCEL:
+            self._world.operator.requests[run] = event
 
     def block_links(self, side, names, directions, seconds):
         for link in ((inside, outside) for inside in side for outside in names if outside not in side):

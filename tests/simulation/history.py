@@ -1,8 +1,9 @@
 """What an outside observer records during a schedule. Times are true virtual times."""
 
+import math
 import zlib
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from fallowmere.concurrency import Signal, get_loop_time
@@ -16,6 +17,7 @@ class Commit(NamedTuple):
 
 class Computation(NamedTuple):
     bank: str
+    run: str
     round: int
     attempt: int
     base: str
@@ -23,10 +25,11 @@ class Computation(NamedTuple):
 
 
 class Read(NamedTuple):
-    """A bank was told that `round` is committed with `state`."""
+    """A bank was told that `round` of `run` is committed with `state`."""
 
     time: float
     bank: str
+    run: str
     round: int
     state: str
 
@@ -57,6 +60,16 @@ class Transmission(NamedTuple):
 
 
 @dataclass
+class Stop:
+    """The operator knew from `start_time` on that `run` was paused or cancelled, until it asked to resume."""
+
+    run: str
+    event: str
+    start_time: float
+    end_time: float = math.inf
+
+
+@dataclass
 class History:
     """The observations of one schedule.
 
@@ -64,6 +77,9 @@ class History:
         commits: Each record when a leader first knew it to be committed.
         entries: The durable ledger entries by sequence number.
         crash_times: When the processes of each aggregator and bank crashed.
+        discard_times: When each aggregator discarded what it held of each run.
+        failures: The cause of each run that has failed.
+        private_states: By bank and run.
         revocation_times: When the revocation of each member returned.
         restored_banks: The banks whose disk was wiped or rolled back.
         coverage: Counts faults, refusals and rare paths, to show what the schedules exercise.
@@ -73,6 +89,9 @@ class History:
     entries: dict = field(default_factory=dict)
     acceptances: list = field(default_factory=list)
     crash_times: dict = field(default_factory=dict)
+    discard_times: dict = field(default_factory=dict)
+    failures: dict = field(default_factory=dict)
+    stops: list = field(default_factory=list)
     revocation_times: dict = field(default_factory=dict)
     restored_banks: set = field(default_factory=set)
     computations: dict = field(default_factory=dict)
@@ -85,9 +104,29 @@ class History:
 
     def add_commit(self, record):
         """A second record of a round is appended too, which breaks the chain."""
-        if record.round >= len(self.commits) or self.commits[record.round].record != record:
+        if all(commit.record != record for commit in reversed(self.commits)):
             self.commits.append(Commit(get_loop_time(), record))
             self.commit_changes.notify()
+
+    def end_pauses(self, run):
+        for stop in self.stops:
+            if (stop.run, stop.event) == (run, "pause"):
+                stop.end_time = min(stop.end_time, get_loop_time())
+
+    def select_run(self, run):
+        """Return the observations of `run`. Those of the deployment, and all computations, are kept."""
+        commits = [commit for commit in self.commits if commit.record.spec_id == run]
+        streams = {commit.record.run_id for commit in commits}
+        return replace(
+            self,
+            commits=commits,
+            entries={sequence: entry for sequence, entry in self.entries.items() if entry.run_id in streams},
+            acceptances=[entry for entry in self.acceptances if self.computations[entry.digest].run == run],
+            uploads=[entry for entry in self.uploads if self.computations[entry.digest].run == run],
+            reads=[read for read in self.reads if read.run == run],
+            stops=[stop for stop in self.stops if stop.run == run],
+            private_states={key: state for key, state in self.private_states.items() if key[1] == run},
+        )
 
 
 def get_serial(name):
@@ -100,6 +139,6 @@ def decode_value(payload):
     return int.from_bytes(payload)
 
 
-def merge_state(base, total):
-    """Return the state blob after the one with the digest `base`."""
-    return f"{base}+{total}".encode()
+def merge_state(round_number, base, total):
+    """Return the state blob of `round_number`, which follows the one with the digest `base`."""
+    return f"{round_number}:{base}+{total}".encode()

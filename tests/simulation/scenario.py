@@ -1,9 +1,15 @@
 """Draws the consortium, the settings and the kinds of fault of one schedule."""
 
 from dataclasses import dataclass, replace
+from functools import cache, cached_property
+
+from msgspec import structs
 
 from fallowmere.codec.layout import Segment, UploadLayout
+from fallowmere.data.schema import Schema
 from fallowmere.protocol.settings import Policy
+from fallowmere.runs.spec import RunSpec
+from fallowmere.training.settings import TrainingSettings
 
 LAYOUT = UploadLayout((Segment("update", 100_000, 32, 1.0),), rotation_seed=0)
 # Its sums are pulled along the tree, and its payloads wait for `Continue`.
@@ -21,6 +27,25 @@ FAULT_KINDS = (
     "partition",
     "isolate_aggregator",
 )
+RUN_FAULT_KINDS = ("pause_run", "cancel_run")
+SCHEMA = Schema(numeric=("amount",), categorical=(), label="label", source="source", segment="segment")
+FIRST_RUN = f"{0:016x}"
+
+
+@dataclass(frozen=True)
+class RunPlan:
+    """One run of a schedule.
+
+    Attributes:
+        refusing_banks: The honest banks that never approve it.
+        failing_round: The round whose merge raises an exception.
+    """
+
+    policy: Policy
+    layout: UploadLayout
+    submit_seconds: float = 0.0
+    refusing_banks: tuple = ()
+    failing_round: int | None = None
 
 
 @dataclass(frozen=True)
@@ -28,6 +53,7 @@ class Scenario:
     """The fixed parameters of one schedule.
 
     Attributes:
+        policy, layout: Those of the provisioned run. All runs have its budget.
         step_fault_rate: The probability that a leader crashes or pauses at a failpoint.
         roaming_rate: The probability that a bank changes its aggregator after an assignment.
         dropout_rate: The probability that a bank abandons an assignment before it uploads.
@@ -56,6 +82,22 @@ class Scenario:
     loss_rate: float = 0.0
     duplicate_rate: float = 0.0
     long_delay_rate: float = 0.0
+    submitted_runs: tuple = ()
+
+    @cached_property
+    def runs(self):
+        """The plan of each run, by id."""
+        plans = (RunPlan(self.policy, self.layout), *self.submitted_runs)
+        return {f"{index:016x}": plan for index, plan in enumerate(plans)}
+
+    def list_approving_banks(self, run):
+        return [bank for bank in self.honest_banks if bank not in self.runs[run].refusing_banks]
+
+
+@cache
+def create_spec(run):
+    """Only the id and the name matter: the trainer and the policy are those of the scenario."""
+    return RunSpec(id=run, name=run, training=TrainingSettings(), schema=SCHEMA)
 
 
 def draw_mixed_scenario(rng):
@@ -92,6 +134,43 @@ def draw_mixed_scenario(rng):
         duplicate_rate=rng.choice((0.0, 0.05, 0.2)),
         long_delay_rate=rng.choice((0.0, 0.02, 0.1)),
     )
+
+
+def draw_concurrent_scenario(rng):
+    """Mixed faults with up to five runs, of which some fail, lack banks, or are paused or cancelled."""
+    scenario = draw_mixed_scenario(rng)
+    plans = [_draw_run(rng, scenario) for _ in range(rng.randint(1, 4))]
+    # At most one run lacks banks, so the others always find a slot.
+    plans[0] = replace(
+        plans[0], refusing_banks=_draw_subset(rng, scenario.honest_banks, len(scenario.honest_banks))
+    )
+    kinds = tuple(kind for kind in ("pause_run", *RUN_FAULT_KINDS) if rng.random() < 0.7)
+    return replace(scenario, submitted_runs=tuple(plans), fault_kinds=scenario.fault_kinds + kinds)
+
+
+def _draw_run(rng, scenario):
+    """Its upload may be a tenth of the first run's, or ten times as large and then above the budget."""
+    honest_count = len(scenario.honest_banks)
+    quorum = rng.randint(1, honest_count)
+    policy = structs.replace(
+        scenario.policy,
+        round_count=rng.randint(1, 6),
+        cohort_size=rng.randint(quorum, scenario.policy.bank_count),
+        quorum=quorum,
+        timeout_seconds=rng.uniform(0.5, 3.0),
+        staleness_limit=rng.randint(0, 2),
+    )
+    return RunPlan(
+        policy,
+        rng.choice((LAYOUT, scenario.layout, scenario.layout, LARGE_LAYOUT)),
+        submit_seconds=rng.choice((0.0, rng.uniform(0, scenario.fault_seconds))),
+        refusing_banks=_draw_subset(rng, scenario.honest_banks, honest_count - quorum),
+        failing_round=rng.choice((None, None, None, rng.randint(1, policy.round_count))),
+    )
+
+
+def _draw_subset(rng, banks, max_count):
+    return tuple(rng.sample(banks, rng.randint(0, max_count)))
 
 
 def draw_failover_scenario(rng):

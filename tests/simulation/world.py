@@ -3,6 +3,7 @@
 import asyncio
 import random
 import traceback
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from types import SimpleNamespace
@@ -10,7 +11,7 @@ from unittest import mock
 
 from fallowmere.aggregator import link, state
 from fallowmere.concurrency import Signal, get_loop_time
-from fallowmere.coordinator import committer, epoch
+from fallowmere.coordinator import committer, epoch, rounds, run_factory, run_store, service
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.protocol.window import SlidingWindow
 from tests.simulation import checks
@@ -22,8 +23,10 @@ from tests.simulation.coordinator import run_coordinator
 from tests.simulation.faults import MAX_OUTAGE_SECONDS, FaultInjector
 from tests.simulation.history import History
 from tests.simulation.replicas import run_replica_set
+from tests.simulation.run_requests import Operator
 from tests.simulation.scenario import (
     draw_aggregator_loss_scenario,
+    draw_concurrent_scenario,
     draw_failover_scenario,
     draw_mixed_scenario,
     draw_revocation_scenario,
@@ -33,6 +36,7 @@ from tests.simulation.virtual_loop import run_virtually
 # The scenario of each profile, and what must hold in it besides the five promises and liveness.
 PROFILES = {
     "mixed": (draw_mixed_scenario, {}),
+    "concurrent": (draw_concurrent_scenario, {}),
     "failover": (draw_failover_scenario, {"single_upload": checks.check_single_upload}),
     "aggregator_loss": (draw_aggregator_loss_scenario, {"no_abort": checks.check_no_abort}),
     "revocation": (draw_revocation_scenario, {}),
@@ -53,8 +57,9 @@ class World:
 
     Attributes:
         processes: The latest run of each aggregator and bank.
-        runners: The `EpochRunner` of each coordinator that believes it leads.
-        published_records: What aggregators were told is committed. It stands for the signed records.
+        services: The `RunService` of each coordinator that believes it leads.
+        published_records: What aggregators were told is committed, by run and round. It stands for the proofs.
+        unfinished_runs: For each honest bank, the runs whose end it has yet to learn.
     """
 
     def __init__(self, scenario, rng):
@@ -63,9 +68,15 @@ class World:
         self.history = History()
         self.coordinator_names = [f"coordinator-{index}" for index in range(scenario.replica_count)]
         self.replicas = self.network = None
-        self.processes, self.programs, self.runners, self.published_records = {}, {}, {}, {}
+        self.processes, self.programs, self.services, self.published_records = {}, {}, {}, {}
         self.epoch_starts = Signal()
-        self.unfinished_banks = set(scenario.honest_banks)
+        self.unfinished_runs = {bank: set() for bank in scenario.honest_banks}
+        for run, plan in scenario.runs.items():
+            if len(banks := scenario.list_approving_banks(run)) >= plan.policy.quorum:
+                for bank in banks:
+                    self.unfinished_runs[bank].add(run)
+        self.ended_runs = {bank: set() for bank in scenario.honest_banks}
+        self.operator = Operator(self)
         self.client_disks = {
             bank: ClientDisk(
                 SlidingWindow(scenario.policy.window_seconds), rng.choice((0.05, 0.05, 0.1, 0.3, 1.0))
@@ -89,6 +100,24 @@ class World:
         self.processes[name].crash()
         self.history.crash_times.setdefault(name, []).append(get_loop_time())
 
+    def discard_run(self, run):
+        """Note that `run` has ended before any bank could hear of it."""
+        for runs in self.unfinished_runs.values():
+            runs.discard(run)
+
+    def get_published_record(self, run, round_number):
+        """An aggregator gets a round of which no directive has told it from a replica, which has committed it."""
+        if record := self.published_records.get((run, round_number)):
+            return record
+        return next(
+            record
+            for _, record in self.history.commits
+            if (record.spec_id, record.round) == (run, round_number)
+        )
+
+    def draw_stream(self):
+        return f"{self.rng.getrandbits(128):032x}"
+
     def rank_aggregators(self, bank):
         return self.rng.sample(list(self.scenario.parents), len(self.scenario.parents))
 
@@ -100,30 +129,52 @@ class World:
 
     def run_checks(self, seed, extra_checks):
         """Run this world, and return the result of the promises' checks and of `extra_checks`."""
-        clock = SimpleNamespace(time=get_loop_time)
-        with (
-            mock.patch.object(committer, "time", clock),
-            mock.patch.multiple(
-                epoch, time=clock, log_event=self._count_event, get_loop_time=get_process_time
-            ),
-            mock.patch.object(state, "get_loop_time", get_process_time),
-            mock.patch.object(link, "get_loop_time", get_process_time),
-        ):
+        with ExitStack() as stack:
+            self._patch_modules(stack)
             virtual_seconds = run_virtually(self._run_processes(), seed)
         violations = {}
         for error in self.replicas.failures:
             name = "protocol" if isinstance(error, ProtocolViolationError) else "no_crash"
             violations.setdefault(name, "".join(traceback.format_exception(error)))
-        if self.unfinished_banks and not violations:
-            violations["liveness"] = f"no progress after round {len(self.history.commits) - 1}"
-        for name, check in {**checks.PROMISES, **extra_checks}.items():
+        if (runs := set().union(*self.unfinished_runs.values())) and not violations:
+            counts = {run: len(self.history.select_run(run).commits) for run in sorted(runs)}
+            violations["liveness"] = f"no progress after these numbers of commits: {counts}"
+        if causes := {run: cause for run, cause in self.history.failures.items() if not self._may_fail(run)}:
+            violations.setdefault("no_crash", f"runs have failed: {causes}")
+        for name, check in checks.DEPLOYMENT_PROMISES.items():
             if counterexample := next(check(self.history, self.scenario.policy), None):
                 violations[name] = counterexample
+        for run, plan in self.scenario.runs.items():
+            history = self.history.select_run(run)
+            for name, check in {**checks.PROMISES, **extra_checks}.items():
+                if counterexample := next(check(history, plan.policy), None):
+                    violations.setdefault(name, f"run {run}: {counterexample}")
         return Result(self.history, violations, virtual_seconds)
+
+    def _may_fail(self, run):
+        plan, cause = self.scenario.runs[run], self.history.failures[run]
+        if plan.layout.payload_size > plan.policy.budget_bytes:
+            return "raise the limit" in cause
+        return plan.failing_round is not None and "has a bug" in cause
+
+    def _patch_modules(self, stack):
+        """Give the product's modules this world's clocks, random numbers and event log."""
+        replacements = {
+            "time": SimpleNamespace(time=get_loop_time),
+            "get_loop_time": get_process_time,
+            "log_event": self._count_event,
+            "draw_stream": self.draw_stream,
+            "_logger": mock.Mock(),
+        }
+        for module in (committer, epoch, rounds, run_factory, run_store, service, state, link):
+            for name in replacements.keys() & vars(module).keys():
+                stack.enter_context(mock.patch.object(module, name, replacements[name]))
 
     def _count_event(self, event, **fields):
         self.history.coverage.update({event: 1, "pulled_sum": fields.get("pulled_sum_count", 0)})
-        self.history.coverage["failed_sum"] += fields.get("cause", "").startswith("no partial sum")
+        self.history.coverage["failed_sum"] += (fields.get("cause") or "").startswith("no partial sum")
+        if event == "run_status_changed" and fields["status"] == "failed":
+            self.history.failures[fields["run"]] = fields["cause"]
 
     async def _run_program(self, name):
         try:
@@ -133,11 +184,12 @@ class World:
             self.replicas.failures.append(error)
 
     async def _run_processes(self):
-        """Run until every honest bank has the final model, or until progress stalls without faults."""
+        """Run until every honest bank knows the end of its runs, or until progress stalls without faults."""
         policy, commits = self.scenario.policy, self.history.commits
         recovered_at = self.scenario.fault_seconds + MAX_OUTAGE_SECONDS
         # Grants of a lost aggregator stay charged for their lifetime and a window; so may those that follow.
-        stall_seconds = 2 * (policy.get_grant_lifetime(0) + policy.window_seconds) + 10.0
+        grant_seconds = max(plan.policy.get_grant_lifetime(0) for plan in self.scenario.runs.values())
+        stall_seconds = 2 * (grant_seconds + policy.window_seconds) + 10.0
         async with run_replica_set(
             self.coordinator_names, self.rng, partial(run_coordinator, self), b"".join
         ) as replicas:
@@ -145,14 +197,22 @@ class World:
             asyncio.get_running_loop().set_exception_handler(
                 lambda _, context: replicas.failures.append(context.get("exception") or RuntimeError(context))
             )
-            injection = asyncio.create_task(self.inject_faults())
+            tasks = [
+                asyncio.create_task(self.inject_faults()),
+                asyncio.create_task(self.operator.send_requests()),
+            ]
             for name in self._program_types:
                 self.start_process(name)
-            while self.unfinished_banks and not replicas.failures:
-                if get_loop_time() > max(recovered_at, commits[-1].time if commits else 0) + stall_seconds:
+            while any(self.unfinished_runs.values()) and not replicas.failures:
+                if (
+                    get_loop_time()
+                    > max(recovered_at, self.faults.resumed_at, commits[-1].time if commits else 0)
+                    + stall_seconds
+                ):
                     break
                 await asyncio.sleep(0.25)
-            injection.cancel()
+            for task in tasks:
+                task.cancel()
             self.faults.is_stopped = True
             for process in self.processes.values():
                 process.crash()
