@@ -6,8 +6,10 @@ from functools import partial
 from types import SimpleNamespace
 
 from fallowmere.aggregator.link import exchange_reports
+from fallowmere.aggregator.payload_readers import MaskedReader
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.concurrency import get_loop_time, open_task_group
+from fallowmere.masking.masked_sum import create_sum
 from fallowmere.protocol.aggregator import AggregatorCore, Duplicate
 from fallowmere.protocol.bank_messages import (
     Continue,
@@ -21,7 +23,6 @@ from fallowmere.protocol.bank_messages import (
     RefuseRun,
 )
 from fallowmere.protocol.bank_session import BankSession
-from fallowmere.protocol.messages import Evidence
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.session_actions import SendAssignment
 from fallowmere.protocol.settings import BudgetSettings
@@ -38,32 +39,67 @@ BODY_TIMEOUT_SECONDS = 1.5
 SUM_BYTES = 32
 
 
-async def fetch_total(network, requests, pushed_sums=(), layout=None, on_answer=lambda aggregator: None):
+async def fetch_total(network, requests, pushed_sums, layout, on_answer):
     """Return the total of `pushed_sums` and of the answers to `requests`."""
-    total = sum(decode_value(encoded[:SUM_BYTES]) for _, encoded in pushed_sums)
+    total = _create_total(layout)
+    for request, encoded in pushed_sums:
+        total.add_bytes(encoded, len(request.contributions))
+    await _add_answers(network, total, requests, on_answer)
+    return total if layout.is_masked else total.value
+
+
+async def _add_answers(network, total, requests, on_answer=lambda aggregator: None):
     for request in requests:
         try:
             with network.connect(request.aggregator, "sums") as socket:
                 socket.send_message(request)
-                included_digest, value = await socket.receive_message(20.0)
+                included_digest, encoded = await socket.receive_message(20.0)
         except (ConnectionError, TimeoutError) as error:
             raise SumUnavailableError(request.aggregator, error) from error
         check_partial_sum(request, included_digest)
         on_answer(request.aggregator)
-        total += value
+        total.add_bytes(encoded, len(list_contributions(request)))
+
+
+class _PlainSum:
+    """The sum of the integers that stand for plain payloads."""
+
+    def __init__(self):
+        self.value = 0
+
+    def add_payload(self, payload):
+        self.value += decode_value(payload)
+
+    def add_bytes(self, encoded, payload_count):
+        self.value += decode_value(encoded[:SUM_BYTES])
+
+    def to_bytes(self):
+        return self.value.to_bytes(SUM_BYTES)
+
+
+def _create_total(layout):
+    return create_sum(layout) if layout.is_masked else _PlainSum()
+
+
+def _add_payloads(layout, payloads, contributions):
+    total = _create_total(layout)
+    for contribution in contributions:
+        total.add_payload(payloads[contribution.digest])
     return total
 
 
 class _Accumulator:
     """It keeps the payloads of all rounds, so only the cores keep those of other rounds out of a sum."""
 
-    def __init__(self, values, encoded_size):
-        self._values = values
+    def __init__(self, payloads, head, challenge, encoded_size):
+        self.reader = MaskedReader(head, challenge) if head.layout.is_masked else None
+        self._payloads = payloads
+        self._layout = head.layout
         self._encoded_size = encoded_size
 
     def encode_sum(self, contributions):
-        total = sum(self._values[contribution.digest] for contribution in contributions)
-        return total.to_bytes(SUM_BYTES).ljust(self._encoded_size)
+        total = _add_payloads(self._layout, self._payloads, contributions)
+        return total.to_bytes().ljust(self._encoded_size)
 
     def close(self):
         pass
@@ -89,7 +125,7 @@ class Aggregator(AggregatorState):
         self.directive_listeners.append(self._advance_sessions)
         self._world = world
         self._name = name
-        self._values = {}
+        self._payloads = {}
         self._sessions = {}
         self._revision = 0
 
@@ -115,7 +151,7 @@ class Aggregator(AggregatorState):
         self._world.history.discard_times.setdefault((self._name, run), []).append(get_loop_time())
 
     def _create_accumulator(self, run, head, directive):
-        return _Accumulator(self._values, self._world.scenario.sum_bytes)
+        return _Accumulator(self._payloads, head, directive.challenge, self._world.scenario.sum_bytes)
 
     async def _follow_coordinator(self, coordinator):
         network, receive_directive = self._world.network, partial(self.receive_directive, coordinator)
@@ -135,12 +171,13 @@ class Aggregator(AggregatorState):
         request = await socket.receive_message()
         if self._world.faults.draw_event(self._world.scenario.loss_rate):
             return
-        if all(contribution.digest in self._values for contribution in request.contributions):
+        if all(contribution.digest in self._payloads for contribution in request.contributions):
             with suppress(SumUnavailableError):
-                total = sum(self._values[contribution.digest] for contribution in request.contributions)
-                total += await fetch_total(self._world.network, request.children)
+                layout = self._world.scenario.runs[request.run].layout
+                total = _add_payloads(layout, self._payloads, request.contributions)
+                await _add_answers(self._world.network, total, request.children)
                 digest = compute_contributions_digest(list_contributions(request))
-                socket.send_message((digest, total), self._world.scenario.sum_bytes)
+                socket.send_message((digest, total.to_bytes()), self._world.scenario.sum_bytes)
 
     async def _send_heartbeats(self):
         while True:
@@ -208,7 +245,7 @@ class Aggregator(AggregatorState):
             )
 
     async def _answer_offer(self, bank, offer, socket):
-        self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES, get_process_time())
+        self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES + len(offer.envelope), get_process_time())
         try:
             admission = self.core.admit_upload(bank, offer, get_process_time(), get_serial(bank))
             if isinstance(admission, Duplicate):
@@ -236,7 +273,9 @@ class Aggregator(AggregatorState):
         )
         if byte_count < offer.size:
             raise RefusalError(Reason.TRUNCATED, "the payload ended early")
-        evidence = Evidence(offer.bank, offer.digest, offer.envelope, b"") if offer.envelope else None
+        evidence = None
+        if offer.envelope:
+            _, evidence = self.get_accumulator(offer.run, offer.round).reader.check_payload(offer, payload)
         self.core.accept_upload(admission, now, evidence)
-        self._values[offer.digest] = decode_value(payload)
+        self._payloads[offer.digest] = payload
         history.acceptances.append(Acceptance(get_loop_time(), self._name, offer.digest))

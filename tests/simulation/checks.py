@@ -43,9 +43,11 @@ def check_committed_reads(history, policy):
 
 
 def check_quorum(history, policy):
-    for _, record in _pair_records(history):
+    for parent, record in _pair_records(history):
         bank_count = len({entry.bank for entry in record.contributions})
-        if bank_count < policy.quorum:
+        # A masked round that can get no readable sum is committed without any contribution.
+        is_empty = bank_count == 0 and record.is_skipped and parent.layout.is_masked
+        if bank_count < policy.quorum and not is_empty:
             yield f"round {record.round} merged {bank_count} banks; the quorum is {policy.quorum}"
 
 
@@ -89,6 +91,45 @@ def check_isolation(history, policy):
             yield f"{upload.bank} uploaded under grant {upload.grant}, which is not of this run"
 
 
+def check_one_sum(history, policy):
+    """One set of masks is ever added for a round. It has the quorum, and is what the round merges."""
+    released = {}
+    for release in history.releases:
+        if released.setdefault(release.round, release) != release:
+            yield f"the masks of round {release.round} were released for two sets of payloads"
+        if len(release.banks) < policy.quorum:
+            yield f"the masks of {len(release.banks)} banks were released; the quorum is {policy.quorum}"
+    for parent, record in _pair_records(history):
+        banks = {entry.bank for entry in record.contributions}
+        if (
+            parent.layout.is_masked
+            and banks
+            and (record.round not in released or released[record.round].banks != banks)
+        ):
+            yield f"round {record.round} merged other banks than those whose masks were released"
+
+
+def check_verification(history, policy):
+    for _, record in _pair_records(history):
+        for computation in (history.computations[entry.digest] for entry in record.contributions):
+            if computation.is_oversized:
+                yield f"round {record.round} merged a payload of {computation.bank} above the norm limit"
+            if len(record.contributions) < computation.min_bank_count:
+                yield f"round {record.round} has fewer banks than {computation.bank} demands"
+    honest_banks = {transmission.bank for transmission in history.transmissions}
+    for entry in history.entries.values():
+        for attempt in entry.open_attempts:
+            if banks := honest_banks & attempt.rejections.keys():
+                yield f"round {attempt.round} rejected the honest {min(banks)}: {attempt.rejections}"
+
+
+def check_no_empty_round(history, policy):
+    """The key holders of the simulation keep their keys, so masking costs no round."""
+    return (
+        f"round {record.round} has no sum" for _, record in _pair_records(history) if not record.contributions
+    )
+
+
 def check_stops(history, policy):
     for stop in history.stops:
         for time, record in history.commits:
@@ -129,8 +170,11 @@ PROMISES = {
     "quorum": check_quorum,
     "revocation": check_revocation,
     "isolation": check_isolation,
+    "one_sum": check_one_sum,
+    "verification": check_verification,
     "stops": check_stops,
     "attempts": check_attempts,
+    "availability": check_no_empty_round,
 }
 
 

@@ -29,7 +29,8 @@ from fallowmere.protocol.bank_messages import (
 from fallowmere.protocol.window import SlidingWindow
 from fallowmere.runs.catalog import decode_catalog
 from tests.simulation.aggregator import CONTROL_REQUEST_BYTES
-from tests.simulation.history import Computation, Read, Transmission, decode_value
+from tests.simulation.history import VALUE_BYTES, Computation, Read, Transmission, decode_value
+from tests.simulation.masked_uploads import MAX_COORDINATE, mask_value
 from tests.simulation.scenario import FIRST_RUN
 
 SILENCE_TIMEOUT_SECONDS = 1.5
@@ -78,12 +79,28 @@ class _Client:
         self._rng = world.rng
         self._scenario = world.scenario
 
-    def _compute_payload(self, assignment):
-        payload, head = self._rng.randbytes(16), self._get_record(assignment)
+    def _compute_payload(self, assignment, is_oversized=False):
+        """Return a new value, its payload and its envelope."""
+        rng, head, min_bank_count = self._rng, self._get_record(assignment), 1
+        value = payload = rng.randbytes(VALUE_BYTES)
+        envelope = b""
+        if head.layout.is_masked:
+            value = bytes(byte & MAX_COORDINATE for byte in value)
+            min_bank_count = self._scenario.runs[assignment.run].min_bank_counts.get(self._name, 1)
+            payload, envelope = mask_value(
+                head, self._name, value, rng, min_bank_count, 100 if is_oversized else 1
+            )
         self._world.history.computations[compute_digest(payload)] = Computation(
-            self._name, assignment.run, head.round + 1, assignment.attempt, head.state, decode_value(payload)
+            self._name,
+            assignment.run,
+            head.round + 1,
+            assignment.attempt,
+            head.state,
+            decode_value(value),
+            min_bank_count,
+            is_oversized,
         )
-        return payload
+        return value, payload, envelope
 
     def _get_record(self, notice):
         return self._world.get_published_record(notice.run, notice.round)
@@ -202,9 +219,11 @@ class HonestClient(_Client):
                 self._world.history.coverage["abstention"] += 1
                 channel.socket.send_message(Decline(run))
                 return
-            payload, progress = self._compute_payload(assignment), self._progresses[run]
-            private_state = (progress.private_state or b"") + payload
-            self._progresses[run] = participant.add_pending(progress, base, attempt, payload, private_state)
+            (value, payload, envelope), progress = self._compute_payload(assignment), self._progresses[run]
+            private_state = (progress.private_state or b"") + value
+            self._progresses[run] = participant.add_pending(
+                progress, base, attempt, payload, private_state, envelope
+            )
             self._disk.progresses.append(dict(self._progresses))
         if self._world.faults.draw_event(self._scenario.dropout_rate):
             # The connection stays open meanwhile, so no server knows.
@@ -212,8 +231,8 @@ class HonestClient(_Client):
             raise ConnectionAbortedError("the bank has dropped out")
         pending, size = self._progresses[run].pending, self._get_record(assignment).layout.payload_size
         offer = replace(participant.create_offer(self._name, run, pending, assignment.grant), size=size)
-        await self._wait_for_budget(size + CONTROL_REQUEST_BYTES)
-        await self._spend_budget(CONTROL_REQUEST_BYTES)
+        await self._wait_for_budget(size + len(offer.envelope) + CONTROL_REQUEST_BYTES)
+        await self._spend_budget(len(offer.envelope) + CONTROL_REQUEST_BYTES)
         channel.socket.send_message(offer)
         if offer.is_eager or isinstance(await channel.receive_answer(), Continue):
             await self._spend_budget(size)
@@ -233,7 +252,10 @@ class HonestClient(_Client):
 
 
 class GreedyClient(_Client):
-    """Has no meter, joins all aggregators at once, cuts payloads short, and reuses grants across runs."""
+    """Has no meter, joins all aggregators at once, cuts payloads short, and reuses grants across runs.
+
+    Half of its masked payloads are far above the norm limit.
+    """
 
     def __init__(self, world, name):
         super().__init__(world, name)
@@ -271,10 +293,19 @@ class GreedyClient(_Client):
             await self._upload_payload(channel, base, grant.grant)
 
     async def _upload_payload(self, channel, assignment, grant):
-        rng, payload, head = self._rng, self._compute_payload(assignment), self._get_record(assignment)
+        rng, head = self._rng, self._get_record(assignment)
+        _, payload, envelope = self._compute_payload(assignment, head.layout.is_masked and rng.random() < 0.5)
         size, digest = head.layout.payload_size, compute_digest(payload)
         offer = Offer(
-            self._name, assignment.run, head.round + 1, head.state, grant, digest, size, assignment.attempt
+            self._name,
+            assignment.run,
+            head.round + 1,
+            head.state,
+            grant,
+            digest,
+            size,
+            assignment.attempt,
+            envelope,
         )
         for _ in range(rng.choice((1, 1, 2))):
             channel.socket.send_message(offer)

@@ -2,24 +2,28 @@
 
 import asyncio
 from functools import partial
+from types import SimpleNamespace
 
 import msgspec
-from fallowmere.coordinator.run_factory import RunFactory
-from fallowmere.coordinator.service import RunService
 
 from fallowmere.coordinator.epoch import EpochRunner, create_leader
 from fallowmere.coordinator.handlers import serve_link
+from fallowmere.coordinator.masking.epoch_masking import open_epoch_masking
+from fallowmere.coordinator.run_factory import RunFactory
+from fallowmere.coordinator.service import RunService
 from fallowmere.failpoints import failpoint_handler
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.ledger import LedgerEntry
 from fallowmere.protocol.records import RunIdentity
 from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.runs.spec import encode_spec
 from fallowmere.training.state import RoundResult
 from tests.simulation.aggregator import fetch_total
 from tests.simulation.clocks import get_process_time
 from tests.simulation.history import get_serial, merge_state
+from tests.simulation.masked_uploads import KeyVerifier, decode_total, start_holder
 from tests.simulation.scenario import FIRST_RUN, create_spec
 from tests.simulation.virtual_loop import current_process
 
@@ -54,6 +58,12 @@ class _Trainer:
     def merge_round(self, state, total, contributor_count):
         if state.round + 1 == self._plan.failing_round:
             raise ArithmeticError("this run's algorithm has a bug")
+        return self._create_result(state, decode_total(total) if self._plan.layout.is_masked else total)
+
+    def skip_round(self, state):
+        return self._create_result(state, 0)
+
+    def _create_result(self, state, total):
         content = merge_state(state.round + 1, compute_digest(state.content), total)
         return RoundResult(
             content, True, b"view", (), {}, self._plan.layout, {"skipped": float(total % 7 == 0)}
@@ -84,6 +94,7 @@ class _RunFactory(RunFactory):
     def __init__(self, world, replica):
         self.stored_run = _StoredRun(world, replica)
         self._replica = replica
+        self._node = SimpleNamespace(run=SimpleNamespace(retention=RetentionSettings()))
         self._plans = world.scenario.runs
 
     def get_policy(self, spec):
@@ -159,15 +170,21 @@ async def run_coordinator(world, replica):
 
     failpoint_handler.set(partial(world.faults.inject_at_failpoint, name))
     world.network.listen("link", handle_link)
+    holders = start_holder(world, name, replica)
     while True:
         leadership = _ObservedLeadership(await replica.wait_for_leadership(), world.history)
-        service = RunService(_RunFactory(world, replica), _UnsignedIndex(), replica, leadership)
         try:
             # An earlier leader may have died before it knew of its last commit.
             for stream in leadership.list_streams():
                 await leadership.read_head(stream)
-            await service.open_store()
-            await service.run(partial(create_runner, service, leadership), partial(announce_service, service))
+            async with open_epoch_masking(name, replica, leadership, holders, KeyVerifier()) as masking:
+                service = RunService(
+                    _RunFactory(world, replica), _UnsignedIndex(), replica, leadership, masking
+                )
+                await service.open_store()
+                await service.run(
+                    partial(create_runner, service, leadership), partial(announce_service, service)
+                )
         except (LeadershipLostError, RefusalError):
             world.history.coverage["lost_leadership"] += 1
         finally:

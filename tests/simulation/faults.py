@@ -23,6 +23,8 @@ class FaultInjector:
         self._rng = world.rng
         self._scenario = world.scenario
         self._has_removed_aggregator = False
+        self._backup = None
+        self._tasks = []
 
     async def inject_faults(self):
         while self._is_active():
@@ -68,6 +70,19 @@ class FaultInjector:
         self._draw_power_loss(replicas.machines[name].process)
         replicas.kill_replica(name)
         self._schedule_call(self._draw_outage(), replicas.start_replica, name)
+
+    def restore_replica(self):
+        """Restart one replica, always the same, with the files that it had when this was first called."""
+        self._schedule_call(0, lambda: self._tasks.append(asyncio.ensure_future(self._restore_replica())))
+
+    async def _restore_replica(self):
+        replicas, name = self._world.replicas, self._world.coordinator_names[0]
+        machine = replicas.machines[name]
+        await replicas.kill_replica(name)
+        if not machine.is_running and not self.is_stopped:
+            self._backup = machine.read_files() if self._backup is None else self._backup
+            machine.restore_files(self._backup)
+            self._schedule_call(self._draw_outage(), replicas.start_replica, name)
 
     def pause_leader(self, name=None):
         self._world.replicas.pause_replica(name or self._find_leader(), self._draw_outage())

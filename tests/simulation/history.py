@@ -9,6 +9,8 @@ from typing import NamedTuple
 from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.protocol.records import CommitRecord
 
+VALUE_BYTES = 16
+
 
 class Commit(NamedTuple):
     time: float
@@ -16,12 +18,25 @@ class Commit(NamedTuple):
 
 
 class Computation(NamedTuple):
+    """A payload. If it `is_oversized`, it exceeds the norm limit under its mask."""
+
     bank: str
     run: str
     round: int
     attempt: int
     base: str
     value: int
+    min_bank_count: int = 1
+    is_oversized: bool = False
+
+
+class Release(NamedTuple):
+    """A key holder added the masks of the `payloads` of `banks`."""
+
+    stream: str
+    round: int
+    banks: frozenset
+    payloads: frozenset
 
 
 class Read(NamedTuple):
@@ -91,6 +106,7 @@ class History:
     crash_times: dict = field(default_factory=dict)
     discard_times: dict = field(default_factory=dict)
     failures: dict = field(default_factory=dict)
+    releases: list = field(default_factory=list)
     stops: list = field(default_factory=list)
     revocation_times: dict = field(default_factory=dict)
     restored_banks: set = field(default_factory=set)
@@ -123,6 +139,7 @@ class History:
             entries={sequence: entry for sequence, entry in self.entries.items() if entry.run_id in streams},
             acceptances=[entry for entry in self.acceptances if self.computations[entry.digest].run == run],
             uploads=[entry for entry in self.uploads if self.computations[entry.digest].run == run],
+            releases=[release for release in self.releases if release.stream in streams],
             reads=[read for read in self.reads if read.run == run],
             stops=[stop for stop in self.stops if stop.run == run],
             private_states={key: state for key, state in self.private_states.items() if key[1] == run},

@@ -11,6 +11,7 @@ _MACHINE = "fallowmere.protocol.round_machine:RoundMachine"
 _COLLECTOR = "fallowmere.protocol.round_collector:RoundCollector"
 _AGGREGATOR = "fallowmere.protocol.aggregator:AggregatorCore"
 _RUNNER = "fallowmere.coordinator.epoch:EpochRunner"
+_DRIVER = "fallowmere.coordinator.rounds:RoundDriver"
 _PARTICIPATION = "fallowmere.protocol.participation:RoundParticipation.__init__"
 _LEDGER = "fallowmere.protocol.ledger:Ledger"
 
@@ -27,7 +28,12 @@ class PlantedBug(NamedTuple):
 PLANTED_BUGS = {
     "seal_one_short_of_quorum": PlantedBug(
         "quorum",
-        Mutation(f"{_MACHINE}._collect_contributions", ">= quorum", ">= max(quorum - 1, 1)"),
+        Mutation(
+            f"{_MACHINE}.__init__",
+            "self.policy = policy",
+            "from msgspec.structs import replace; "
+            "self.policy = replace(policy, quorum=max(policy.quorum - 1, 1))",
+        ),
     ),
     "staleness_limit_off_by_one": PlantedBug(
         "at_most_once",
@@ -49,7 +55,7 @@ PLANTED_BUGS = {
         "at_most_once",
         Mutation(
             _PARTICIPATION,
-            "member.report.head_round == round_number - 1",
+            "view.report.head_round == round_number - 1",
             "True",
         ),
     ),
@@ -76,7 +82,7 @@ PLANTED_BUGS = {
     ),
     "new_leader_forgets_charges": PlantedBug(
         "budget",
-        Mutation(f"{_LEADER}.__init__", "for entry in entries", "for entry in list(entries)[-1:]"),
+        Mutation(f"{_LEADER}.__init__", "budget, entries)", "budget, list(entries)[-1:])"),
     ),
     "ledger_time_follows_local_clock": PlantedBug(
         "budget", Mutation(f"{_SCHEDULER}.__init__", "ledger.time - now", "0.0")
@@ -103,9 +109,9 @@ PLANTED_BUGS = {
     "publish_before_commit": PlantedBug(
         "committed_reads",
         Mutation(
-            f"{_RUNNER}._commit_round",
+            f"{_DRIVER}._commit_round",
             "record = await",
-            "self.leader.machine.confirm_commit(merged.record, get_loop_time()); self.changes.notify(); "
+            "self.machine.confirm_commit(merged.record, get_loop_time()); self._send_directives(); "
             "record = await",
         ),
     ),
@@ -114,15 +120,67 @@ PLANTED_BUGS = {
         Mutation("fallowmere.protocol.records:CommitRecord.includes", "not self.is_skipped", "True"),
     ),
     "catch_up_ignores_a_held_payload": PlantedBug(
-        "at_most_once", Mutation(f"{_MACHINE}.get_bank_state", "if grant.bank == bank", "if False")
+        "at_most_once",
+        Mutation("fallowmere.protocol.run_exchange:get_bank_run_state", "if grant.bank == bank", "if False"),
     ),
     "revoked_contribution_is_merged": PlantedBug(
         "revocation", Mutation(_PARTICIPATION, "], revoked_serials)", "], frozenset())")
     ),
     "revocation_returns_during_a_merge": PlantedBug(
         "revocation",
-        Mutation(f"{_RUNNER}.revoke_certificates", "self.leader.machine.phase is Phase.MERGING", "False"),
+        Mutation(f"{_RUNNER}.revoke_certificates", "for run in self.drivers", "for run in ()"),
         profile="revocation",
+    ),
+    "grant_admits_upload_of_another_run": PlantedBug(
+        "isolation",
+        Mutation(
+            f"{_AGGREGATOR}._get_valid_grant",
+            "(grant.run, grant.sequence, grant.round) == (offer.run, offer.grant, offer.round)",
+            "grant.sequence == offer.grant",
+        ),
+        profile="concurrent",
+    ),
+    "contributions_of_another_run_are_sealed": PlantedBug(
+        "isolation",
+        Mutation(_PARTICIPATION, "member.get_run(run)", "member.get_run(min(member.runs, default=run))"),
+        profile="concurrent",
+    ),
+    "each_run_has_its_own_budget": PlantedBug(
+        "budget",
+        Mutation(
+            "fallowmere.protocol.sharing:Contention.can_reserve",
+            "self._scheduler.can_reserve(bank, byte_count, self._now)",
+            "upload_bytes + self._scheduler.ledger.get_granted_bytes("
+            "self._stream, bank, self._scheduler.get_ledger_time(self._now)"
+            ") <= self._scheduler.ledger.max_reservable_bytes",
+        ),
+        profile="concurrent",
+    ),
+    "pause_forgets_the_attempt": PlantedBug(
+        "attempts",
+        Mutation(f"{_LEDGER}.list_open_attempts", "self._open_attempts | (", "("),
+        profile="concurrent",
+    ),
+    "pause_returns_during_a_merge": PlantedBug(
+        "stops",
+        Mutation(
+            "fallowmere.coordinator.service:RunService.apply_event", "await self._stop_run(run)", "pass"
+        ),
+        profile="concurrent",
+    ),
+    "new_leader_ignores_the_stored_seal": PlantedBug(
+        "one_sum",
+        Mutation(
+            "fallowmere.coordinator.masking.epoch_masking:EpochMasking.create_round",
+            "store.decode_seal(self._entries, head.run_id)",
+            "None",
+        ),
+        profile="masked",
+    ),
+    "unverified_upload_is_sealed": PlantedBug(
+        "verification",
+        Mutation("fallowmere.protocol.verdicts:Verdicts.is_pending", "self.is_masked and", "False and"),
+        profile="masked",
     ),
 }
 

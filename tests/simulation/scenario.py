@@ -1,15 +1,18 @@
 """Draws the consortium, the settings and the kinds of fault of one schedule."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cache, cached_property
 
 from msgspec import structs
 
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.data.schema import Schema
+from fallowmere.protocol.records import get_upload_size
 from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.window import get_request_bound
 from fallowmere.runs.spec import RunSpec
 from fallowmere.training.settings import TrainingSettings
+from tests.simulation.masked_uploads import MASKED_LAYOUT
 
 LAYOUT = UploadLayout((Segment("update", 100_000, 32, 1.0),), rotation_seed=0)
 # Its sums are pulled along the tree, and its payloads wait for `Continue`.
@@ -29,6 +32,8 @@ FAULT_KINDS = (
 )
 RUN_FAULT_KINDS = ("pause_run", "cancel_run")
 SCHEMA = Schema(numeric=("amount",), categorical=(), label="label", source="source", segment="segment")
+# The ledger keeps this much free, which is more than a whole masked upload of the simulation.
+CONTROL_RESERVE_BYTES = 20_000
 FIRST_RUN = f"{0:016x}"
 
 
@@ -39,6 +44,7 @@ class RunPlan:
     Attributes:
         refusing_banks: The honest banks that never approve it.
         failing_round: The round whose merge raises an exception.
+        min_bank_counts: The least number of banks in a masked sum that each of some banks demands.
     """
 
     policy: Policy
@@ -46,6 +52,7 @@ class RunPlan:
     submit_seconds: float = 0.0
     refusing_banks: tuple = ()
     failing_round: int | None = None
+    min_bank_counts: dict = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -146,6 +153,34 @@ def draw_concurrent_scenario(rng):
     )
     kinds = tuple(kind for kind in ("pause_run", *RUN_FAULT_KINDS) if rng.random() < 0.7)
     return replace(scenario, submitted_runs=tuple(plans), fault_kinds=scenario.fault_kinds + kinds)
+
+
+def draw_masked_scenario(rng):
+    """Concurrent masked runs with 1, 3 or 5 key holders, of which one may come back with an old disk."""
+    scenario = draw_concurrent_scenario(rng)
+    upload_bytes = get_request_bound(get_upload_size(MASKED_LAYOUT))
+    budget_bytes = CONTROL_RESERVE_BYTES + int(upload_bytes * rng.choice((3.3, 5.3, 100)))
+
+    def mask_run(run):
+        plan, banks = scenario.runs[run], scenario.list_approving_banks(run)
+        return replace(
+            plan,
+            policy=structs.replace(plan.policy, budget_bytes=budget_bytes),
+            layout=MASKED_LAYOUT,
+            min_bank_counts={bank: rng.randint(1, len(banks)) for bank in banks if rng.random() < 0.3},
+        )
+
+    first_plan, *plans = map(mask_run, scenario.runs)
+    replica_count = rng.choice((1, 3, 3, 5))
+    return replace(
+        scenario,
+        policy=first_plan.policy,
+        layout=MASKED_LAYOUT,
+        submitted_runs=tuple(plans[: rng.randint(0, 2)]),
+        replica_count=replica_count,
+        fault_kinds=scenario.fault_kinds + ("restore_replica",) * (replica_count > 1),
+        merge_seconds=rng.choice((0.0, 0.1)),
+    )
 
 
 def _draw_run(rng, scenario):

@@ -11,7 +11,9 @@ from unittest import mock
 
 from fallowmere.aggregator import link, state
 from fallowmere.concurrency import Signal, get_loop_time
-from fallowmere.coordinator import committer, epoch, rounds, run_factory, run_store, service
+from fallowmere.coordinator import committer, epoch, rounds, run_factory, run_store, service, upload_checks
+from fallowmere.coordinator.masking import epoch_masking, holder, masked_round
+from fallowmere.masking.verification import KeyHolder
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.protocol.window import SlidingWindow
 from tests.simulation import checks
@@ -21,13 +23,14 @@ from tests.simulation.clocks import get_process_time
 from tests.simulation.connections import Network
 from tests.simulation.coordinator import run_coordinator
 from tests.simulation.faults import MAX_OUTAGE_SECONDS, FaultInjector
-from tests.simulation.history import History
+from tests.simulation.history import History, Release
 from tests.simulation.replicas import run_replica_set
 from tests.simulation.run_requests import Operator
 from tests.simulation.scenario import (
     draw_aggregator_loss_scenario,
     draw_concurrent_scenario,
     draw_failover_scenario,
+    draw_masked_scenario,
     draw_mixed_scenario,
     draw_revocation_scenario,
 )
@@ -37,10 +40,15 @@ from tests.simulation.virtual_loop import run_virtually
 PROFILES = {
     "mixed": (draw_mixed_scenario, {}),
     "concurrent": (draw_concurrent_scenario, {}),
+    "masked": (draw_masked_scenario, {}),
     "failover": (draw_failover_scenario, {"single_upload": checks.check_single_upload}),
     "aggregator_loss": (draw_aggregator_loss_scenario, {"no_abort": checks.check_no_abort}),
     "revocation": (draw_revocation_scenario, {}),
 }
+_PATCHED_MODULES = (
+    *(committer, epoch, rounds, run_factory, run_store, service, upload_checks),
+    *(epoch_masking, holder, masked_round, state, link),
+)
 
 
 @dataclass(frozen=True)
@@ -58,7 +66,7 @@ class World:
     Attributes:
         processes: The latest run of each aggregator and bank.
         services: The `RunService` of each coordinator that believes it leads.
-        published_records: What aggregators were told is committed, by run and round. It stands for the proofs.
+        published_records: What aggregators were told is committed, by run and round, in place of proofs.
         unfinished_runs: For each honest bank, the runs whose end it has yet to learn.
     """
 
@@ -106,7 +114,7 @@ class World:
             runs.discard(run)
 
     def get_published_record(self, run, round_number):
-        """An aggregator gets a round of which no directive has told it from a replica, which has committed it."""
+        """An aggregator fetches a round that no directive has carried from a replica."""
         if record := self.published_records.get((run, round_number)):
             return record
         return next(
@@ -164,15 +172,27 @@ class World:
             "get_loop_time": get_process_time,
             "log_event": self._count_event,
             "draw_stream": self.draw_stream,
+            "generate_seed": partial(self.rng.randbytes, 32),
             "_logger": mock.Mock(),
         }
-        for module in (committer, epoch, rounds, run_factory, run_store, service, state, link):
+        sum_masks = KeyHolder.sum_masks
+
+        def record_release(key_holder, envelopes, seed_indices):
+            context, banks = key_holder.context, frozenset(envelope.bank for envelope in envelopes)
+            payloads = frozenset(envelope.payload_digest for envelope in envelopes)
+            self.history.releases.append(Release(context.run_id, context.round, banks, payloads))
+            return sum_masks(key_holder, envelopes, seed_indices)
+
+        stack.enter_context(mock.patch.object(KeyHolder, "sum_masks", record_release))
+        for module in _PATCHED_MODULES:
             for name in replacements.keys() & vars(module).keys():
                 stack.enter_context(mock.patch.object(module, name, replacements[name]))
 
     def _count_event(self, event, **fields):
         self.history.coverage.update({event: 1, "pulled_sum": fields.get("pulled_sum_count", 0)})
         self.history.coverage["failed_sum"] += (fields.get("cause") or "").startswith("no partial sum")
+        if event == "round_skipped":
+            self.history.coverage[f"skip:{fields['cause']}"] += 1
         if event == "run_status_changed" and fields["status"] == "failed":
             self.history.failures[fields["run"]] = fields["cause"]
 
