@@ -64,6 +64,7 @@ EXACT_CODES = "exact_codes"
 VERSION_ONE_SPELLINGS = "version_one_spellings"
 FITTED_HELD_OUT_ROWS = "fitted_held_out_rows"
 SPLIT_BY_FEATURES = "split_by_features"
+POSITIVE_SHARES = "positive_shares"
 FEATURE_SPLIT_VERSION, SPLIT_VERSION = 2, 3
 _UPGRADED_VERSION = 1
 
@@ -76,6 +77,7 @@ _OPTIONAL_ARRAYS = (
     VERSION_ONE_SPELLINGS,
     FITTED_HELD_OUT_ROWS,
     SPLIT_BY_FEATURES,
+    POSITIVE_SHARES,
 )
 _BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
@@ -135,6 +137,7 @@ class Scaling:
         version_one_spellings: [1] if categories have `Spelling.VERSION_ONE`.
         fitted_held_out_rows: [1] if the model descends from a baseline of format version 1, with its split.
         split_by_features: [1] if the model descends from one whose schema had no `id`, and its own has one.
+        positive_shares: The share of each column's nonzero values that are positive, or 0.5 if it has none.
     """
 
     center: NDArray[np.float32]
@@ -154,6 +157,7 @@ class Scaling:
     common_codes: NDArray[np.float32] | None = None
     fitted_held_out_rows: NDArray[np.float32] | None = None
     split_by_features: NDArray[np.float32] | None = None
+    positive_shares: NDArray[np.float32] | None = None
 
     @property
     def spelling(self) -> Spelling:
@@ -347,6 +351,7 @@ def fit_scaling(histograms: NDArray[np.floating]) -> Scaling:
         segment_buckets=reserve_spare_slot(list_buckets(fine_segments)),
         source_buckets=list_buckets(fine_sources),
         encoding_version=np.array([SPLIT_VERSION], np.float32),
+        positive_shares=np.array([_compute_positive_share(*column) for column in columns], np.float32),
     )
 
 
@@ -422,6 +427,11 @@ def compute_magnitude(values: Vector, weights: Vector) -> float:
     if not (is_nonzero := values != 0).any():
         return 0.0
     return float(np.exp(np.average(np.log(np.abs(values[is_nonzero])), weights=weights[is_nonzero])))
+
+
+def _compute_positive_share(values: Vector, weights: Vector) -> float:
+    is_nonzero = values != 0
+    return float(np.average(values[is_nonzero] > 0, weights=weights[is_nonzero])) if is_nonzero.any() else 0.5
 
 
 def _encode_flags(flags: NDArray[np.bool_]) -> NDArray[np.float32] | None:

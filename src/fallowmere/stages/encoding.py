@@ -17,6 +17,7 @@ from fallowmere.data.bank import compute_index_histograms
 from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.scaling import (
     ENCODING_VERSION,
+    POSITIVE_SHARES,
     Scaling,
     create_identity_scaling,
     fit_scaling,
@@ -63,7 +64,7 @@ def start_encoding(
     A plain vocabulary is discarded, and the salt changes, because the coordinator has seen its values.
     """
     stage = EncodingState(
-        ENCODING_VERSION not in scaling, choose_token_capacity(budget_bytes), is_key_optional
+        ENCODING_VERSION not in scaling, choose_token_capacity(budget_bytes), is_key_optional, fits_signs=True
     )
     if has_encrypted_vocabulary(scaling):
         return stage, scaling
@@ -128,7 +129,10 @@ class EncodingServer:
     def _fit_scaling(self, scaling: Arrays, sums: Arrays) -> Arrays:
         join_sums = join_masked_histograms if MOMENTS in sums else join_histograms
         if not _has_numeric_part(scaling):
-            return fit_scaling(join_sums(sums)).to_arrays()
+            arrays = fit_scaling(join_sums(sums)).to_arrays()
+            if self.stage.fits_signs is not True:
+                del arrays[POSITIVE_SHARES]
+            return arrays
         if self.stage.needs_histograms:
             return upgrade_scaling(Scaling.from_arrays(scaling), join_sums(sums)).to_arrays()
         return scaling

@@ -21,12 +21,14 @@ class EncodingState(msgspec.Struct, frozen=True, tag="encoding"):
         is_key_optional: Whether banks may lack a category key, as in a run that began with format version 1.
             The vocabulary then stays empty unless every contributor has one.
         tied_fingerprints: The keys of the previous census, if it is repeated because none had the most banks.
+        fits_signs: Whether the scaling gets `positive_shares`. Earlier releases' rounds replay without them.
     """
 
     needs_histograms: bool
     token_capacity: int
     is_key_optional: bool = False
     tied_fingerprints: tuple[int, ...] = ()
+    fits_signs: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=True):
