@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fallowmere.aggregator.accumulator import Accumulator
+from fallowmere.aggregator.payload_readers import PlainReader
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.codec.payload import encode_payload
@@ -22,7 +23,7 @@ PAYLOADS = {
 
 
 def create_offer(bank, payload):
-    return Offer(bank, 1, "0" * 64, 1, compute_digest(payload), len(payload))
+    return Offer(bank, "run", 1, "0" * 64, 1, compute_digest(payload), len(payload))
 
 
 def assert_sum_equals(accumulator, banks):
@@ -35,7 +36,7 @@ def assert_sum_equals(accumulator, banks):
 
 @pytest.fixture
 def accumulator(tmp_path):
-    with closing(Accumulator(1, LAYOUT, tmp_path)) as accumulator:
+    with closing(Accumulator(1, PlainReader(LAYOUT), tmp_path)) as accumulator:
         for bank in ("bank-0", "bank-1", "bank-2", "bank-1"):
             accumulator.store_payload(create_offer(bank, PAYLOADS[bank]), PAYLOADS[bank])
         accumulator.add_pending_payloads()

@@ -41,7 +41,7 @@ async def test_bank_detects_that_only_its_uplink_is_cut(deployment, stack):
 async def test_new_connection_learns_of_an_assignment_that_its_bank_has_not_answered(deployment, stack):
     await deployment.start_run(stack, [], ["coordinator-0", "leaf", *BANKS])
     node = load_node(deployment.get_bundle("bank-a"))
-    url = f"{node.run.get_server('leaf').url}{SESSION_PATH}?job={node.run.get_policy().job}"
+    url = f"{node.run.get_server('leaf').url}{SESSION_PATH}"
     session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
 
     async def fetch_lost_grant_bytes():
@@ -116,9 +116,9 @@ async def test_waiting_session_of_a_revoked_bank_gets_only_heartbeats(deployment
         deployment.start_member(name)
     await deployment.wait_until(lambda: "unavailable" in list_failures(deployment))
     node = load_node(deployment.get_bundle("bank-a"))
-    url = f"{node.run.get_server('leaf').url}{SESSION_PATH}?job={node.run.get_policy().job}&{WAIT_PARAMETER}"
+    url = f"{node.run.get_server('leaf').url}{SESSION_PATH}?{WAIT_PARAMETER}"
     async with create_session(node.credentials, Role.AGGREGATOR) as session, session.ws_connect(url) as link:
-        await send_frame(link, ModelRequest())
+        await send_frame(link, ModelRequest(node.run.get_spec().id))
         deployment.start_member("coordinator-0")
         frames = [frame async for frame in link if frame.type is WSMsgType.BINARY]
     assert {msgspec.msgpack.decode(frame.data)[0] for frame in frames} - {"Refused"} == {"Heartbeat"}

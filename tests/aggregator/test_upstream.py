@@ -26,7 +26,7 @@ async def test_old_download_continues_only_while_a_bank_awaits_it(monkeypatch):
     upstream = Upstream(create_run(), None, None)
     awaited_blob = asyncio.create_task(upstream.get_blob("view-0"))
     for index in range(5):
-        upstream.publish(SimpleNamespace(client_blobs=(f"view-{index}",)), {})
+        upstream.publish("run", SimpleNamespace(client_blobs=(f"view-{index}",)), {})
         for _ in range(20):
             await asyncio.sleep(0)
     assert active_digests == {"view-0", "view-3", "view-4"}

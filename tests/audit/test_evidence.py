@@ -82,7 +82,8 @@ def get_records(run):
 def store_records(run, records, replicas=REPLICAS):
     """Write `records` as a valid hash chain."""
     for index in range(1, len(records)):
-        records[index] = replace(records[index], parent=compute_record_digest(records[index - 1]))
+        parent = compute_record_digest(records[index - 1])
+        records[index] = replace(records[index], parent=parent, log_parent=parent)
     for replica in replicas:
         (run / replica / "commits.jsonl").write_bytes(
             b"".join(encode_record(record) + b"\n" for record in records)

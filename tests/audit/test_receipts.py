@@ -1,11 +1,13 @@
 """What the audit finds about a bank whose own log was lost with its disk."""
 
+from functools import partial
+
 import pytest
 
 from fallowmere.audit.event_logs import CaughtUp, NodeLog, ProcessLog, UploadAccepted
 from fallowmere.audit.leaders import collect_leader_evidence
 from fallowmere.audit.reads import ReadChecker
-from fallowmere.audit.receipts import ReceiptChecker
+from fallowmere.audit.receipts import ReceiptChecker, check_accepted_bytes
 from fallowmere.audit.report import Findings, Promise
 from fallowmere.audit.settings_history import Budget, RoundLimits, SettingsHistory
 from fallowmere.protocol.settings import RetentionSettings, RoundSettings
@@ -16,11 +18,22 @@ POLICY = SettingsHistory(
 )
 
 
-def create_process(*uploads):
+def get_budget(run, round_number):
+    return POLICY.get_budget(round_number)
+
+
+def create_process(*uploads, run=""):
     """Return the log of an aggregator process that accepted each (time, round, digest, attempt)."""
     events = [
         UploadAccepted(
-            time=0, monotonic=time, bank="a", round=number, digest=digest, attempt=attempt, size=30_000
+            time=0,
+            monotonic=time,
+            run=run,
+            bank="a",
+            round=number,
+            digest=digest,
+            attempt=attempt,
+            size=30_000,
         )
         for time, number, digest, attempt in uploads
     ]
@@ -47,8 +60,15 @@ def test_second_payload_for_a_round(digest, attempt, is_restarted, violation_cou
 @pytest.mark.parametrize(("interval_seconds", "violation_count"), [(2, 1), (3, 0)])
 def test_budget_over_all_aggregators(interval_seconds, violation_count):
     uploads = [(number * interval_seconds, number, "digest", 0) for number in range(10)]
-    checker = ReceiptChecker([NodeLog([create_process(*uploads[start::2])]) for start in (0, 1)], POLICY)
-    assert len(list_violations(checker.check_budget)) == violation_count
+    logs = [NodeLog([create_process(*uploads[start::2])]) for start in (0, 1)]
+    assert len(list_violations(partial(check_accepted_bytes, "a", logs, get_budget))) == violation_count
+
+
+@pytest.mark.parametrize(("run_count", "violation_count"), [(1, 0), (2, 1)])
+def test_budget_over_runs_that_each_keep_it(run_count, violation_count):
+    uploads = [(3 * number, number, "digest", 0) for number in range(10)]
+    logs = [NodeLog([create_process(*uploads, run=f"run-{index}")]) for index in range(run_count)]
+    assert len(list_violations(partial(check_accepted_bytes, "a", logs, get_budget))) == violation_count
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.refusals import Reason, RefusalError
-from tests.protocol.script import Script, start_round
+from tests.protocol.script import RUN, Script, start_round
 
 
 @pytest.fixture
@@ -61,7 +61,7 @@ def test_grant_expires_without_word_from_the_leader(script):
 
 def test_grant_does_not_survive_a_restart(script):
     offer = script.create_offer("a")
-    script.cores["left"] = AggregatorCore(script.policy, "left again")
+    script.cores["left"] = AggregatorCore(script.budget, "left again")
     assert get_reason(script.admit_offer, offer) is Reason.UNAVAILABLE
     script.advance()
     assert get_reason(script.admit_offer, offer) is Reason.INVALID_GRANT
@@ -94,7 +94,7 @@ def test_statement_is_resent_until_recorded_and_charged_once(script):
     core.meter_bytes("z", 20, script.now)
     assert core.create_report(script.now).statement == lost_statement
     script.advance(3)
-    assert script.leader.get_status(script.now).usage_by_bank["z"] == 120
+    assert script.get_status().usage_by_bank["z"] == 120
 
 
 @pytest.mark.parametrize(("aggregator", "declared_attempt"), [("left", 0), ("left", 2), ("right", 0)])
@@ -117,7 +117,7 @@ def test_contribution_has_the_attempt_of_its_computation():
     assert script.create_offer("a").attempt == 1
     admission = script.admit_offer(replace(offer, grant=script.create_offer("a").grant))
     script.cores["right"].accept_upload(admission, script.now)
-    assert [entry.attempt for entry in script.cores["right"].list_contributions()] == [0]
+    assert [entry.attempt for entry in script.cores["right"].collectors[RUN].list_contributions()] == [0]
 
 
 def test_messages_do_not_grow_with_idle_banks():
@@ -140,8 +140,8 @@ def test_batch_closes_when_the_last_bank_delivers_or_at_the_cutoff():
     core = script.cores["left"]
     script.now += 4
     script.upload("a")
-    assert core.get_batch_deadline(script.now) == float("inf")
+    assert core.get_batch_deadline(RUN, script.now) == float("inf")
     script.upload("b")
-    assert core.get_batch_deadline(script.now) == pytest.approx(script.now + 1, abs=0.05)
+    assert core.get_batch_deadline(RUN, script.now) == pytest.approx(script.now + 1, abs=0.05)
     script.upload("c")
-    assert core.get_batch_deadline(script.now) == script.now
+    assert core.get_batch_deadline(RUN, script.now) == script.now

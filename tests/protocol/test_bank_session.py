@@ -4,19 +4,32 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.codec.view_parts import ViewPart
-from fallowmere.protocol.bank_messages import Decline, Join, PendingUpload
-from fallowmere.protocol.bank_session import (
-    BankSession,
+from fallowmere.protocol.aggregator import RunEnd
+from fallowmere.protocol.bank_messages import (
+    MAX_RUNS_PER_CONNECTION,
+    Cancellation,
+    CatalogUpdate,
+    Charges,
+    Decline,
+    Enroll,
+    Join,
+    PendingUpload,
+    RefuseRun,
+    RunUnavailable,
+)
+from fallowmere.protocol.bank_session import BankSession
+from fallowmere.protocol.messages import BankRunState, BankState
+from fallowmere.protocol.records import Contribution
+from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.session_actions import (
     SendAssignment,
-    SendCancellation,
     SendCatchUp,
+    SendModel,
     SendOutcome,
     SendPrefetch,
 )
-from fallowmere.protocol.messages import BankState
-from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.work_share import WorkShareEstimator
-from tests.protocol.script import Script
+from tests.protocol.script import RUN, Script
 
 PARTS = (ViewPart("old part", 0), ViewPart("new part", 2))
 
@@ -30,6 +43,31 @@ def script():
     return script
 
 
+def open_session(script, bank="a", *enrollments, has_charges=True):
+    session = BankSession(script.cores["left"], bank, Join(has_charges))
+    for enroll in enrollments or [Enroll(RUN, is_caught_up=True)]:
+        session.enroll(enroll)
+    return session
+
+
+def answer_queries(script, session, state):
+    """Return the actions of `session` after the leader has answered its open queries with `state`."""
+    core = script.cores["left"]
+    answers = dict.fromkeys(core.create_report(script.now).queries, BankState((), state))
+    directive = replace(script.leader.get_directive("left", script.now), bank_states=answers)
+    core.receive_directive(directive, script.now)
+    return session.advance(script.now)
+
+
+def list_actions(script, session, seconds=0.5):
+    """Return what `session` sends in `seconds`."""
+    actions = session.advance(script.now)
+    for _ in range(round(seconds / 0.05)):
+        script.advance(0.05)
+        actions += session.advance(script.now)
+    return actions
+
+
 def commit_without_bank_a(script, **changes):
     script.upload("bc")
     script.advance(1)
@@ -38,7 +76,7 @@ def commit_without_bank_a(script, **changes):
 
 
 def test_contributor_gets_the_outcome_and_the_next_assignment_with_one_blob(script):
-    session = BankSession(script.cores["left"], "a", Join(0, is_caught_up=True))
+    session = open_session(script)
     assert [type(action) for action in session.advance(script.now)] == [SendAssignment]
     assert session.advance(script.now) == []
     offer = script.create_offer("a")
@@ -46,60 +84,179 @@ def test_contributor_gets_the_outcome_and_the_next_assignment_with_one_blob(scri
     session.receive_answer(offer, script.now)
     commit_without_bank_a(script, view="view 1", view_parts=PARTS[:1])
     outcome, assignment = session.advance(script.now)
-    assert (outcome, assignment.round, assignment.blobs) == (SendOutcome(1), 1, ("view 1",))
+    assert (outcome, assignment.round, assignment.blobs) == (SendOutcome(RUN, 1), 1, ("view 1",))
 
 
 def test_late_bank_is_told_once_and_is_not_selected_until_it_answers(script):
-    session = BankSession(script.cores["left"], "a", Join(0, is_caught_up=True))
+    session = open_session(script)
     session.advance(script.now)
     commit_without_bank_a(script)
-    assert session.advance(script.now) == [SendCancellation(1)]
+    assert session.advance(script.now) == [Cancellation(RUN, 1)]
     assert session.advance(script.now) == []
-    assert script.cores["left"].candidate_count == 2
-    session.receive_answer(Decline(), script.now)
+    assert len(script.cores["left"].collectors[RUN].candidates) == 2
+    session.receive_answer(Decline(RUN), script.now)
     session.advance(script.now)
-    assert script.cores["left"].candidate_count == 3
+    assert len(script.cores["left"].collectors[RUN].candidates) == 3
 
 
 def test_upcoming_bank_gets_one_prefetch_at_a_time_with_only_the_parts_it_lacks(script):
-    core = script.cores["left"]
-    session = BankSession(core, "z", Join(0, is_caught_up=True))
+    collector, session = script.cores["left"].collectors[RUN], open_session(script, "z")
     assert session.advance(script.now) == []
-    core.directive = replace(core.directive, upcoming_banks=frozenset("z"))
-    assert session.advance(script.now) == [SendPrefetch(0, ("view",))]
-    core.collector.head = replace(core.head, round=3, view="view 3", view_parts=PARTS)
+    collector.directive = replace(collector.directive, upcoming_banks=frozenset("z"))
+    assert session.advance(script.now) == [SendPrefetch(RUN, 0, ("view",))]
+    collector.head = replace(collector.head, round=3, view="view 3", view_parts=PARTS)
     assert session.advance(script.now) == []
-    session.confirm_prefetch()
-    assert session.advance(script.now) == [SendPrefetch(3, ("new part", "view 3"))]
+    session.confirm_prefetch(RUN)
+    assert session.advance(script.now) == [SendPrefetch(RUN, 3, ("new part", "view 3"))]
 
 
 def test_bank_gets_nothing_before_its_catch_up_nor_a_round_below_the_leaders(script):
-    session = BankSession(script.cores["left"], "a", Join(0))
+    session, state = open_session(script, "a", Enroll(RUN)), BankRunState(21, None, None)
     assert session.advance(script.now) == []
-    assert session.accept_bank_state(BankState(21, (), None, None))
-    assert session.advance(script.now) == []
+    assert answer_queries(script, session, state) == [SendCatchUp(RUN, state, None)]
+    assert list_actions(script, session) == []
 
 
 @pytest.mark.parametrize(
     ("pending", "state", "is_answered"),
     [
-        (None, BankState(0, (), None, unresolved_attempt=0), False),
-        (None, BankState(0, (), Contribution("a", "first", 0), None), False),
-        (PendingUpload(1, "other"), BankState(0, (), Contribution("a", "first", 0), None), False),
-        (PendingUpload(1, "first"), BankState(0, (), Contribution("a", "first", 0), None), True),
+        (None, BankRunState(0, None, unresolved_attempt=0), False),
+        (None, BankRunState(0, Contribution("z", "first", 0), None), False),
+        (PendingUpload(1, "other"), BankRunState(0, Contribution("z", "first", 0), None), False),
+        (PendingUpload(1, "first"), BankRunState(0, Contribution("z", "first", 0), None), True),
     ],
 )
 def test_catch_up_waits_while_a_forgotten_payload_can_exist(script, pending, state, is_answered):
-    session = BankSession(script.cores["left"], "a", Join(0, pending=pending))
-    assert bool(session.accept_bank_state(state)) == bool(session.advance(script.now)) == is_answered
+    session = open_session(script, "z", Enroll(RUN, pending=pending))
+    session.advance(script.now)
+    assert bool(answer_queries(script, session, state)) == is_answered
+    assert script.cores["left"].collectors[RUN].candidates.is_offered("z") == is_answered
 
 
 def test_outcome_in_the_catch_up_is_not_sent_again(script):
     commit_without_bank_a(script)
-    session = BankSession(script.cores["left"], "a", Join(0, pending=PendingUpload(1, "digest")))
-    state = BankState(1, (), None, None)
-    assert session.accept_bank_state(state) == SendCatchUp(state, pending_round=1)
-    assert SendOutcome(1) not in session.advance(script.now)
+    actions = list_actions(script, open_session(script, "a", Enroll(RUN, pending=PendingUpload(1, "digest"))))
+    assert (type(actions[0]), actions[0].pending_round) == (SendCatchUp, 1)
+    assert SendOutcome(RUN, 1) not in actions
+
+
+def test_bank_that_is_ahead_of_the_leader_is_told_so_once(script):
+    (action,) = list_actions(
+        script, open_session(script, "z", Enroll(RUN, highest_round=7, is_caught_up=True))
+    )
+    assert action.state.head_round == 0
+
+
+def test_starting_bank_gets_the_catalog_and_then_its_charges_and_catch_up_from_one_directive(script):
+    script.cores["left"].set_catalog(b"catalog", {RUN: None})
+    session, state = open_session(script, "z", Enroll(RUN), has_charges=False), BankRunState(0, None, None)
+    assert session.advance(script.now) == [CatalogUpdate(b"catalog")]
+    assert answer_queries(script, session, state) == [Charges(()), SendCatchUp(RUN, state, None)]
+
+
+def test_bank_in_two_runs_has_one_assignment_at_a_time_and_a_view_of_each():
+    script = Script(cohort_size=1, quorum=1)
+    script.add_run("other", cohort_size=1, quorum=1)
+    session = open_session(script, "a", Enroll(RUN, is_caught_up=True), Enroll("other", is_caught_up=True))
+    views = {}
+    for _ in range(2):
+        actions = list_actions(script, session)
+        (assignment,) = (action for action in actions if isinstance(action, SendAssignment))
+        assert assignment.run not in views
+        views[assignment.run] = assignment.blobs
+        session.receive_answer(Decline("other" if assignment.run == RUN else RUN), script.now)
+        assert not any(isinstance(action, SendAssignment) for action in list_actions(script, session))
+        session.receive_answer(Decline(assignment.run), script.now)
+    assert views.keys() == {RUN, "other"}
+    assert views[next(iter(views))] == ("view",)
+
+
+def test_grant_of_one_run_admits_no_upload_to_another_with_the_same_state(script):
+    script.add_run("other")
+    assert script.heads["other"].state == script.head.state
+    with pytest.raises(RefusalError) as caught:
+        script.admit_offer(replace(script.create_offer("a"), run="other"))
+    assert caught.value.reason is Reason.INVALID_GRANT
+
+
+def test_pause_cancels_the_assignment_and_the_enrollment_outlasts_it():
+    script = Script(cohort_size=1, quorum=1)
+    script.cores["left"].set_catalog(b"catalog", {RUN: None})
+    session = open_session(script)
+    assert isinstance(list_actions(script, session)[-1], SendAssignment)
+    script.pause_run()
+    assert list_actions(script, session) == [Cancellation(RUN, 1)]
+    assert not script.cores["left"].collectors
+    session.receive_answer(Decline(RUN), script.now)
+    assert list_actions(script, session) == []
+    assert not session.is_waiting
+    script.resume_run()
+    assert [type(action) for action in list_actions(script, session)] == [SendAssignment]
+
+
+def test_upload_that_spans_a_pause_is_refused(script):
+    admission = script.admit_offer(script.create_offer("a"))
+    script.pause_run()
+    script.advance()
+    script.resume_run()
+    script.advance()
+    with pytest.raises(RefusalError, match="stopped during the upload"):
+        script.cores["left"].accept_upload(admission, script.now)
+
+
+@pytest.mark.parametrize(
+    ("end", "expected_action"),
+    [
+        (RunEnd(5, "model"), SendModel("ended", 5, "model")),
+        (RunEnd(5, None, "cancelled"), RunUnavailable("ended", "cancelled")),
+    ],
+)
+def test_enrollment_in_an_ended_run_gets_the_pending_outcome_after_a_fence(script, end, expected_action):
+    script.cores["left"].set_catalog(b"catalog", {RUN: None, "ended": end})
+    session = open_session(script, "z", Enroll("ended", highest_round=2, pending=PendingUpload(3, "digest")))
+    assert session.advance(script.now) == [CatalogUpdate(b"catalog")]
+    expected_catch_up = SendCatchUp("ended", BankRunState(5, None, None), pending_round=3)
+    assert list_actions(script, session) == [expected_catch_up, expected_action]
+
+
+def test_unlisted_run_is_unavailable_unless_the_fence_reveals_it(script):
+    core = script.cores["left"]
+    core.set_catalog(b"catalog", {RUN: None})
+    session = open_session(script, "z", Enroll("new"), Enroll("unknown"))
+    session.advance(script.now)
+    script.add_run("new")
+    actions = list_actions(script, session)
+    assert {(type(action), action.run) for action in actions} == {
+        (SendCatchUp, "new"),
+        (RunUnavailable, "unknown"),
+    }
+    assert not core.create_report(script.now).queries
+
+
+def test_refusal_reaches_the_leader_as_one_line_until_the_bank_enrolls(script):
+    core, session = script.cores["left"], open_session(script, "z")
+
+    def get_reported_change():
+        session.advance(script.now)
+        return core.create_report(script.now).runs[RUN].candidate_changes.candidates["z"]
+
+    session.refuse_run(RefuseRun(RUN, "awaiting_approval", "it reads\n\x1b[2Jthe column"))
+    assert get_reported_change() == "awaiting approval: it reads  [2Jthe column"
+    session.enroll(Enroll(RUN, is_caught_up=True))
+    assert get_reported_change().work_seconds == 0
+    session.close()
+    assert get_reported_change() is None
+
+
+def test_connection_with_too_many_runs_is_refused_and_leaves_no_query(script):
+    core = script.cores["left"]
+    core.set_catalog(b"catalog", {})
+    session = open_session(script, "z", *(Enroll(str(index)) for index in range(MAX_RUNS_PER_CONNECTION)))
+    session.advance(script.now)
+    with pytest.raises(RefusalError, match="at most 256 runs"):
+        session.enroll(Enroll(RUN))
+    session.close()
+    assert not core.create_report(script.now).queries
 
 
 def test_slow_bank_shrinks_its_work_until_it_fits_and_recovers():
@@ -121,21 +278,21 @@ def test_slow_bank_shrinks_its_work_until_it_fits_and_recovers():
 
 
 def test_ledger_keeps_a_payload_that_may_have_been_sent_into_a_cut_link(script):
-    session = BankSession(script.cores["left"], "a", Join(0, is_caught_up=True))
+    session = open_session(script)
     session.advance(script.now)
-    expected_bytes = script.leader.get_status(script.now).usage_by_bank["a"]
+    expected_bytes = script.get_status().usage_by_bank["a"]
     commit_without_bank_a(script)
     for act in (lambda: session.advance(script.now), session.close):
         act()
         for _ in range(3):
             script.advance(1)
-        assert script.leader.get_status(script.now).usage_by_bank["a"] == expected_bytes > 0
+        assert script.get_status().usage_by_bank["a"] == expected_bytes > 0
 
 
 @pytest.mark.parametrize(("view", "expected_parts"), [("view 1", ()), ("lost view 1", ("old part",))])
 def test_bank_with_the_view_of_a_lost_round_gets_the_whole_view(script, view, expected_parts):
     commit_without_bank_a(script, view="view 1")
     commit_without_bank_a(script, view="view 2", view_parts=PARTS[:1])
-    session = BankSession(script.cores["left"], "a", Join(1, 1, is_caught_up=True, view=view))
+    session = open_session(script, "a", Enroll(RUN, 1, 1, view, is_caught_up=True))
     (action,) = session.advance(script.now)
     assert action.blobs == (*expected_parts, "view 2")

@@ -6,11 +6,13 @@ from msgspec.structs import replace
 from fallowmere.aggregator.final_statements import FINAL_STATEMENTS_FILE_NAME, keep_final_statements
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.protocol.aggregator import Admission, AggregatorCore
-from fallowmere.protocol.bank_messages import Decline, Join
-from fallowmere.protocol.bank_session import BankSession, SendOutcome
+from fallowmere.protocol.bank_messages import Decline, Enroll, Join
+from fallowmere.protocol.bank_session import BankSession
+from fallowmere.protocol.messages import Query
 from fallowmere.protocol.refusals import Reason
+from fallowmere.protocol.session_actions import SendOutcome
 from fallowmere.protocol.window import REQUEST_OVERHEAD_BYTES, get_request_bound
-from tests.protocol.script import LAYOUT, get_serial, start_round
+from tests.protocol.script import LAYOUT, RUN, get_serial, start_round
 from tests.protocol.test_aggregator import get_reason
 
 LARGE_LAYOUT = UploadLayout((Segment("update", 1_000_000, 32, 1.0),), rotation_seed=0)
@@ -20,7 +22,8 @@ EAGER_LAYOUT = UploadLayout((Segment("update", 249_900, 32, 1.0),), rotation_see
 
 def open_session(script, bank="a"):
     """Return a session of `bank`, and its assignment."""
-    session = BankSession(script.get_core(bank), bank, Join(0, is_caught_up=True))
+    session = BankSession(script.get_core(bank), bank, Join(has_charges=True))
+    session.enroll(Enroll(RUN, is_caught_up=True))
     (assignment,) = session.advance(script.now)
     return session, assignment
 
@@ -80,8 +83,8 @@ def test_bank_and_aggregator_agree_on_the_attempt_of_a_payload():
     offer, (_, assignment) = script.create_offer("a"), open_session(script)
     core = script.cores["left"]
     core.accept_upload(script.admit_offer(replace(offer, attempt=assignment.attempt)), script.now)
-    assert script.leader.attempt == 1
-    assert [entry.attempt for entry in core.list_contributions()] == [assignment.attempt]
+    assert script.machine.attempt == 1
+    assert [entry.attempt for entry in core.collectors[RUN].list_contributions()] == [assignment.attempt]
 
 
 def test_bank_that_holds_a_stale_payload_to_be_fresh_waits_for_the_next_attempt():
@@ -113,7 +116,7 @@ def test_catch_up_has_all_bytes_that_the_aggregator_had_received():
     core.meter_bytes("z", 100, script.now)
     script.send_report("left")
     core.meter_bytes("z", 20, script.now)
-    query_id = core.open_query("z")
+    query_id = core.open_query(Query("z"))
     script.advance()
     assert sum(byte_count for _, byte_count in core.get_bank_state(query_id).charges) == 120
 
@@ -129,7 +132,7 @@ def test_clean_restart_of_an_aggregator_leaves_only_the_bytes_sent(tmp_path, res
     if is_damaged:
         path.write_text(path.read_text().replace("1234", "1"))
     for index in range(restart_count):
-        core = script.cores["left"] = AggregatorCore(script.policy, f"left {index}")
+        core = script.cores["left"] = AggregatorCore(script.budget, f"left {index}")
         with keep_final_statements(core, tmp_path):
             core.meter_bytes("z", 10, script.now)
             if index == restart_count - 1:
@@ -143,7 +146,7 @@ def test_clean_restart_of_an_aggregator_leaves_only_the_bytes_sent(tmp_path, res
 
 def test_status_tells_when_the_open_grants_of_a_crashed_aggregator_expire():
     script = start_round("ab", budget_bytes=int(1.4 * LAYOUT.payload_size))
-    script.cores["left"] = AggregatorCore(script.policy, "left again")
+    script.cores["left"] = AggregatorCore(script.budget, "left again")
     script.connect("ab")
     script.advance(30)
     script.advance(script.get_status().resume_seconds - 0.2)
@@ -156,26 +159,26 @@ def test_status_tells_when_the_open_grants_of_a_crashed_aggregator_expire():
 def test_bank_that_declines_for_its_budget_gets_the_outcome_of_its_payload():
     script = start_round()
     session, _ = open_session(script)
-    session.receive_answer(Decline(), script.now)
+    session.receive_answer(Decline(RUN), script.now)
     script.upload("bc")
     script.advance(1)
     assert script.commit() == "bc"
     script.advance()
-    assert session.advance(script.now)[:1] == [SendOutcome(1)]
+    assert session.advance(script.now)[:1] == [SendOutcome(RUN, 1)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small budget has no connection reserve")
 def test_control_bytes_of_a_small_budget_stay_charged_after_an_aggregator_crashes():
     script = start_round(budget_bytes=1_000_000)
     script.cores["right"].meter_bytes("z", 2200, script.now)
-    script.cores["right"] = AggregatorCore(script.policy, "right again")
+    script.cores["right"] = AggregatorCore(script.budget, "right again")
     script.advance(3)
     assert script.get_status().usage_by_bank.get("z") == 2200
 
 
 def test_query_for_the_leaders_round_adds_no_bank_to_the_status():
     script = start_round()
-    query_id = script.cores["left"].open_query("")
+    query_id = script.cores["left"].open_query(Query("", RUN))
     script.advance()
     assert script.cores["left"].get_bank_state(query_id)
     assert list(script.get_status().banks) == list("abc")
@@ -186,7 +189,7 @@ def test_uploads_leave_room_for_the_handshakes_that_a_crashed_aggregator_has_not
     # One connection in every 3 seconds of the window.
     handshake_bytes = 1200 * 2200
     script.cores["right"].meter_bytes("a", handshake_bytes, script.now)
-    script.cores["right"] = AggregatorCore(script.policy, "right again")
+    script.cores["right"] = AggregatorCore(script.budget, "right again")
     while script.get_assigned_banks():
         script.run_round()
         script.advance(2)

@@ -7,6 +7,7 @@ import pytest
 from aiohttp import web
 
 from fallowmere.aggregator.accumulator import Accumulator
+from fallowmere.aggregator.payload_readers import PlainReader
 from fallowmere.aggregator.sums import handle_sum_request
 from fallowmere.codec.integer_sum import CHUNK_BYTES, IntegerSum
 from fallowmere.codec.layout import Segment, UploadLayout
@@ -66,13 +67,13 @@ async def fetch_through_tree(tmp_path):
             return stack.enter_async_context(create_session(credentials, Role.AGGREGATOR))
 
         async def start_aggregator(name, handler=None):
-            accumulator = Accumulator(1, LAYOUT, tmp_path)
+            accumulator = Accumulator(1, PlainReader(LAYOUT), tmp_path)
             stack.callback(accumulator.close)
             for bank, payload in PAYLOADS.items():
                 accumulator.store_payload(
-                    Offer(bank, 1, "0" * 64, 1, compute_digest(payload), len(payload)), payload
+                    Offer(bank, "run", 1, "0" * 64, 1, compute_digest(payload), len(payload)), payload
                 )
-            state = SimpleNamespace(get_accumulator=lambda _: accumulator)
+            state = SimpleNamespace(get_accumulator=lambda *_: accumulator)
             node = SimpleNamespace(name=name, run=SimpleNamespace(parents=RUN.parents, aggregator_urls=urls))
             app = web.Application()
             app.router.add_post(
@@ -86,7 +87,7 @@ async def fetch_through_tree(tmp_path):
         async def fetch(leaf_handler=None):
             await start_aggregator(LEAF.name, leaf_handler)
             await start_aggregator(BRANCH.name)
-            requests = build_sum_requests(1, HOLDINGS, RUN.parents, HOLDINGS)
+            requests = build_sum_requests("run", 1, HOLDINGS, RUN.parents, HOLDINGS)
             return await fetch_total(await open_session(RUN.coordinators[0].name), urls, requests, LAYOUT)
 
         yield fetch

@@ -22,9 +22,7 @@ METRICS_PATH = "/metrics"
 WAIT_PARAMETER = "wait"
 
 BLOB_ROUTE = BLOBS_PATH + "/{digest:[0-9a-f]{64}}"
-# In place of a round's number, this stands for the latest committed round that the coordinator knows.
-HEAD_ROUND = "head"
-COMMIT_ROUTE = COMMITS_PATH + "/{run:[0-9a-f]{16}}/{round:[0-9]{1,15}|" + HEAD_ROUND + "}"
+COMMIT_ROUTE = COMMITS_PATH + "/{run:[0-9a-f]{16}}/{round:[0-9]{1,15}}"
 PROOF_ROUTE = PROOFS_PATH + "/{run:[0-9a-f]{16}}/{round:[0-9]{1,15}}"
 
 MAX_SERVER_MESSAGE_BYTES = 4 << 20
