@@ -70,7 +70,7 @@ def test_grant_does_not_survive_a_restart(script):
 def test_repeated_grant_is_not_usable_twice():
     script = Script()
     script.connect("ab")
-    script.advance(0.1)
+    script.advance(0.05)
     core, offer = script.cores["left"], script.create_offer("a")
     core.finish_upload(script.admit_offer(offer))
     repeated = script.leader.get_directive("left", script.now)

@@ -147,6 +147,8 @@ def test_clean_restart_of_an_aggregator_leaves_only_the_bytes_sent(tmp_path, res
 def test_status_tells_when_the_open_grants_of_a_crashed_aggregator_expire():
     script = start_round("ab", budget_bytes=int(1.4 * LAYOUT.payload_size))
     script.cores["left"] = AggregatorCore(script.budget, "left again")
+    script.send_report("left")
+    script.send_directive("left")
     script.connect("ab")
     script.advance(30)
     script.advance(script.get_status().resume_seconds - 0.2)

@@ -6,11 +6,11 @@ from fallowmere.aggregator.revocations import PROOF_FILE_NAME, RevocationReporte
 from fallowmere.config import load_node
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.transport.identity import CredentialLoader
-from fallowmere.transport.signatures import RoundSigner
+from fallowmere.transport.signatures import Signer
 from fallowmere.transport.tls import load_context
 from tests.support.bundles import create_run, get_member_credentials
 from tests.support.commands import run_command
-from tests.transport.test_signatures import JOB, Record
+from tests.transport.test_signatures import SPEC, Record
 
 
 @pytest.fixture
@@ -22,7 +22,7 @@ def node(tmp_path):
 def test_aggregator_verifies_a_proof_while_the_authority_file_is_empty(node, tmp_path):
     credentials = get_member_credentials(tmp_path, "coordinator-0")
     credentials.revocations.add([7])
-    proof = RoundSigner(credentials, JOB).sign_record(Record())
+    proof = Signer(credentials).sign_record(Record(), SPEC)
     reporter = RevocationReporter(node)
     node.credentials.ca_path.write_bytes(b"")
     reporter.receive_proof(proof)
