@@ -162,6 +162,7 @@ class Report(Struct, frozen=True, kw_only=True):
         queries: What it needs to know about banks, by query id.
         failure: Why it cannot take uploads.
         runs: The runs of that directive, by id.
+        catalog_digest: The digest of the signed catalog that it has.
     """
 
     incarnation: str
@@ -174,6 +175,7 @@ class Report(Struct, frozen=True, kw_only=True):
     queries: dict[int, Query]
     failure: str | None
     runs: dict[str, RunReport]
+    catalog_digest: str = ""
 
 
 class RunDirective(Struct, frozen=True, kw_only=True):
@@ -220,7 +222,7 @@ class Directive(Struct, frozen=True, kw_only=True):
         number: Increases with each directive of this epoch.
         clock: The leader's monotonic clock.
         incarnation: The aggregator process that it is meant for.
-        catalog: The signed catalog, unless it is unchanged on this link.
+        catalog: The signed catalog, unless the aggregator has reported that it has it.
         suspension: Why the leader does not use this aggregator, whose banks must then move to another.
         sequence: The latest durable ledger sequence number.
         grants: The aggregator's open grants that it has not reported receiving.
