@@ -19,6 +19,10 @@ def decode_entry(encoded):
     return LogEntry(
         index=index,
         parent=parent,
+        stream="",
+        round=index,
+        stream_parent=parent,
+        is_final=False,
         epoch=1,
         state=f"state of {text}",
         is_snapshot=True,
@@ -30,15 +34,13 @@ def decode_entry(encoded):
     )
 
 
-CODEC = EntryCodec(lambda body: json.dumps(body).encode(), decode_entry)
+CODEC = EntryCodec(lambda body, *position: json.dumps([*position, body]).encode(), decode_entry)
 
 
 def create_chain(texts):
     entries = []
     for index, text in enumerate(texts):
-        entries.append(
-            decode_entry(CODEC.encode_body([index, entries[-1].digest if entries else None, text]))
-        )
+        entries.append(decode_entry(CODEC.encode_body(text, index, entries[-1].digest if entries else None)))
     return entries
 
 

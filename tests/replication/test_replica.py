@@ -60,7 +60,7 @@ async def test_single_replica_keeps_rounds_and_many_keys_across_a_restart(tmp_pa
     entries = {f"ledger/{index:05d}": b"%d" % index for index in range(2 * PAGE_KEY_COUNT + 5)}
     async with run_replicas(tmp_path, run) as replicas:
         _, leadership = await wait_for_leader(replicas)
-        assert await leadership.read_head() is None
+        assert await leadership.read_head("") is None
         await leadership.write({**entries, "ledger/deleted": b"x", "other/é": b""})
         await leadership.write({}, ["ledger/deleted"])
         records = [await commit_state(leadership, content) for content in (b"zero", b"one")]
@@ -68,13 +68,13 @@ async def test_single_replica_keeps_rounds_and_many_keys_across_a_restart(tmp_pa
         await leadership.write({"late": b""})
     async with run_replicas(tmp_path, run) as replicas:
         name, leadership = await wait_for_leader(replicas)
-        assert (leadership.epoch, await leadership.read_head()) == (2, records[1])
+        assert (leadership.epoch, await leadership.read_head("")) == (2, records[1])
         assert await leadership.read_prefix("ledger/") == entries
         assert await replicas[name].read_prefix("other/") == {"other/é": b""}
-        assert await replicas[name].get_record(0) == records[0]
+        assert await replicas[name].get_record("", 0) == records[0]
         assert await replicas[name].get_blob(records[1].state) == b"one"
         with pytest.raises(RefusalError, match="no committed round 2"):
-            await replicas[name].get_record(2)
+            await replicas[name].get_record("", 2)
         with pytest.raises(ValueError, match="expected 2"):
             await leadership.commit_round(
                 create_record(records[0], leadership.epoch, records[0].state), {}, {}, ()
@@ -131,7 +131,7 @@ async def test_round_is_invisible_until_a_majority_has_fsynced_it(tmp_path, monk
             await commit
         is_released.set()
         _, leadership = await wait_for_leader(replicas)
-        assert (await leadership.read_head()).state == compute_digest(b"state")
+        assert (await leadership.read_head("")).state == compute_digest(b"state")
         await wait_until(lambda: all(replica.head is not None for replica in replicas.values()))
 
 
@@ -148,7 +148,7 @@ async def test_blobs_are_replicated_repaired_and_pruned(tmp_path, monkeypatch):
         records = []
         for state in (b"0", b"1", b"2", b"3"):
             record = create_record(
-                await leadership.read_head(), leadership.epoch, compute_digest(state), anchor.state
+                await leadership.read_head(""), leadership.epoch, compute_digest(state), anchor.state
             )
             holders = await leadership.commit_round(record, {record.state: state}, {}, ())
             assert holders == sorted([leader_name, fast_name])
@@ -224,7 +224,7 @@ async def test_run_is_restored_from_one_state_directory(tmp_path, monkeypatch):
     async with run_replicas(tmp_path, run) as replicas:
         replica = replicas[empty_name]
         await wait_until(lambda: replica.head == records[-1])
-        assert [await replica.get_record(index) for index in range(6)] == records
+        assert [await replica.get_record("", index) for index in range(6)] == records
         assert await replica.read_prefix("") == {"key": b"value"}
         await wait_until(lambda: list_blobs(tmp_path / empty_name) == {record.state for record in records})
 

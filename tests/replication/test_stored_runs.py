@@ -35,7 +35,7 @@ async def test_round_that_is_only_staged_is_exported_audited_and_recovered(tmp_p
     assert read_verified(tmp_path / name / "blobs", record.state) == b"state"
     async with run_replicas(tmp_path, run) as replicas:
         await wait_for_leader(replicas)
-        assert (replicas[name].head, await replicas[name].read_state_chain(0)) == (record, [b"state"])
+        assert (replicas[name].head, await replicas[name].read_state_chain("", 0)) == (record, [b"state"])
 
 
 async def test_corrupt_deltas_are_repaired_before_the_replica_serves(tmp_path):
@@ -65,7 +65,7 @@ async def test_run_of_version_1_continues_with_deltas_and_every_round_stays_read
         await wait_until(lambda: all(replica.head == head for replica in replicas.values()))
         await wait_until(lambda: all(any((tmp_path / name).glob("snapshots/[0-9]*")) for name in replicas))
         for replica in replicas.values():
-            loaded = await replica.read_state_chain(head.round)
+            loaded = await replica.read_state_chain("", head.round)
             assert b"".join(loaded) == b"".join(chain)
             assert len(loaded) < len(chain)
     for name in replicas:

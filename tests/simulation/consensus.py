@@ -1,4 +1,4 @@
-"""One schedule of the replication layer: the real `Committer` on real replicas, under random faults.
+"""One schedule of the replication layer: real replicas under random faults.
 
 The state is a byte string to which each round appends, so the expected state of every round is known.
 """
@@ -10,13 +10,10 @@ import traceback
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
-from types import SimpleNamespace
 from unittest import mock
 
-from fallowmere.codec.layout import UploadLayout
 from fallowmere.concurrency import Signal, get_loop_time
-from fallowmere.coordinator import committer as committer_module
-from fallowmere.coordinator.committer import Committer
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import compute_record_digest
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.settings import RetentionSettings
@@ -28,50 +25,13 @@ from fallowmere.replication.mirror import STAGED_FILE_NAME
 from fallowmere.replication.reports import Phase
 from fallowmere.replication.sync import snapshots
 from fallowmere.replication.writes import EPOCH_KEY, decode_write
-from fallowmere.training.state import RoundResult
 from tests.simulation.consensus_faults import FaultScript
 from tests.simulation.replicas import run_replica_set
 from tests.simulation.virtual_loop import current_process, run_virtually
+from tests.support.records import create_record
 
 KEY_WINDOW = 5
 RECOVERY_TIMEOUT_SECONDS = 60.0
-_SEAL = SimpleNamespace(round=0, attempt=0, contributions=())
-_POLICY = SimpleNamespace(job="job", quorum=1, budget_bytes=0, is_final_round=lambda *_: False)
-
-
-@dataclass
-class ByteState:
-    content: bytes
-
-    def apply_result(self, result):
-        self.content = result.state if result.is_snapshot else self.content + result.state
-
-
-class ByteTrainer:
-    """The part of `ServerTrainer` that `Committer` calls. Every twentieth round or so is a snapshot."""
-
-    def __init__(self, rng, has_whole_states):
-        self._rng = rng
-        self._has_whole_states = has_whole_states
-
-    def check_job(self, job):
-        assert job == _POLICY.job
-
-    def create_initial_round(self, budget_bytes):
-        return self._create_result(self._rng.randbytes(8), is_snapshot=True)
-
-    def load_state(self, chain, view, parts):
-        return ByteState(b"".join(chain))
-
-    def merge_round(self, state, total, contributor_count):
-        if self._has_whole_states:
-            return self._create_result(state.content[-8:] + self._rng.randbytes(8), is_snapshot=True)
-        is_snapshot = self._rng.random() < 0.05
-        return self._create_result(state.content * is_snapshot + self._rng.randbytes(8), is_snapshot)
-
-    def _create_result(self, state, is_snapshot):
-        view, layout = self._rng.randbytes(8), UploadLayout((), 0)
-        return RoundResult(state, is_snapshot, view, (), {}, layout, {})
 
 
 @dataclass
@@ -90,6 +50,7 @@ class Workload:
         acknowledgements: Notified at the instant at which a write or commit returns.
         damaged_names: The replicas that have lost data and have not caught up since.
         foreign_names: The replicas that may have the directory of an abandoned history.
+        last_round: The log index of the latest acknowledged commit.
         is_paused: Leaders write keys, and commit no further round.
         needs_all_replicas: Whether a recovery includes every other replica, or only a majority.
     """
@@ -104,10 +65,10 @@ class Workload:
         self.needs_all_replicas = True
         self.replicas = None
         self.last_round = -1
+        self._states = {}
         self._rng = rng
         self._pause_seconds = pause_seconds
         self._digests = {}
-        self._states = {}
         self._chains = {}
         self._values = {}
         self._leaders = {}
@@ -142,11 +103,11 @@ class Workload:
             for machine in self.replicas.machines.values():
                 if machine.is_running and (head := machine.replica.head) is not None:
                     previous = self._served_rounds.get(machine.process, -1)
-                    self._served_rounds[machine.process] = head.round
+                    self._served_rounds[machine.process] = head.log_index
                     self.check_property(
-                        "committed_reads", head.round >= previous, f"{machine.name} went back"
+                        "committed_reads", head.log_index >= previous, f"{machine.name} went back"
                     )
-                    if head.round != previous:
+                    if head.log_index != previous:
                         self._check_record(head)
             await asyncio.sleep(0.05)
 
@@ -159,16 +120,13 @@ class Workload:
 
     def _check_record(self, record):
         digest = compute_record_digest(record)
-        is_same = self._digests.setdefault(record.round, digest) == digest
-        self.check_property("durability", is_same, f"round {record.round} has two records")
+        is_same = self._digests.setdefault(record.log_index, digest) == digest
+        self.check_property("durability", is_same, f"index {record.log_index} has two records")
 
     async def _run_epoch(self, replica, leadership):
-        process = current_process.get()
-        is_only_leader = self._leaders.setdefault(leadership.epoch, process) is process
-        self.check_property("single_leader", is_only_leader, f"epoch {leadership.epoch} has two leaders")
-        committer = Committer(_POLICY, ByteTrainer(self._rng, self.has_whole_states), replica, leadership)
-        head = await committer.load_head()
-        index = self._check_takeover(leadership.epoch, head, committer, await leadership.read_prefix("key/"))
+        self._check_leader(leadership)
+        head = await self._load_head(replica, leadership, "")
+        index = self._check_takeover(leadership.epoch, head, await leadership.read_prefix("key/"))
         while True:
             index += 1
             puts = {f"key/{index:06d}": self._rng.randbytes(4)}
@@ -176,29 +134,60 @@ class Workload:
             if self._rng.random() < 0.25 or self.is_paused:
                 await leadership.write(puts, deletes)
             else:
-                merged = await committer.merge_round(head, _SEAL, None)
-                self._expect_state(head, merged)
-                head = await committer.commit_merged(merged, puts, deletes)
-                self._check_commit(head)
+                head = await self._commit_round(
+                    leadership, *self._merge_round(leadership, head), puts, deletes
+                )
             self._check_values(puts)
             self._values.update(puts)
-            self._marks_by_epoch[leadership.epoch] = (head.round, index)
+            self._marks_by_epoch[leadership.epoch] = (head.log_index, index)
             self.acknowledgements.notify()
             await asyncio.sleep(self._rng.choice((0.0, 1.0, 2.0)) * self._pause_seconds)
 
-    def _expect_state(self, parent, merged):
-        state, record = ByteState(self._states[parent.state]), merged.record
-        state.apply_result(merged.result)
-        self._states[record.state] = state.content
-        self._chains[record.state] = {
-            record.state,
-            *(() if record.is_snapshot else self._chains[parent.state]),
-        }
+    def _check_leader(self, leadership):
+        process = current_process.get()
+        is_only_leader = self._leaders.setdefault(leadership.epoch, process) is process
+        self.check_property("single_leader", is_only_leader, f"epoch {leadership.epoch} has two leaders")
 
-    def _check_takeover(self, epoch, head, committer, entries):
+    async def _load_head(self, replica, leadership, stream):
+        """Return the head of `stream`, after committing round 0 if need be, and checking its state."""
+        if (head := await leadership.read_head(stream)) is None:
+            merged = self._merge_round(leadership, None, run_id=stream)
+            head = await self._commit_round(leadership, *merged, {}, ())
+        content = b"".join(await replica.read_state_chain(stream, head.round))
+        await replica.get_blob(head.view)
+        is_exact = content == self._states[head.state]
+        self.check_property("exact_state", is_exact, f"round {head.round} was loaded with another state")
+        self._check_record(head)
+        return head
+
+    def _merge_round(self, leadership, parent, **changes):
+        """Return the record after `parent` and its blobs. Every twentieth round or so is a snapshot."""
+        content = self._states[parent.state] if parent else b""
+        is_snapshot = parent is None or self.has_whole_states or self._rng.random() < 0.05
+        added, view = self._rng.randbytes(8), self._rng.randbytes(8)
+        content = (content[-8:] if self.has_whole_states else content) + added
+        state = content if is_snapshot else added
+        blobs = {compute_digest(blob): blob for blob in (state, view)}
+        record = create_record(
+            parent,
+            leadership.epoch,
+            *blobs,
+            **{"run_id": parent.run_id if parent else "", **changes},
+            is_snapshot=is_snapshot,
+            state_size=len(state),
+        )
+        self._states[record.state] = content
+        self._chains[record.state] = {record.state, *(() if is_snapshot else self._chains[parent.state])}
+        return record, blobs
+
+    async def _commit_round(self, leadership, record, blobs, puts, deletes):
+        record, _ = await leadership.commit_round(record, blobs, puts, deletes)
+        self._check_commit(record)
+        return record
+
+    def _check_takeover(self, epoch, head, entries):
         """Check what a new leader has loaded, and return the index of its latest key."""
         self.outcome.coverage["takeover"] += 1
-        self._check_record(head)
         self._check_values(entries)
         indexes = [int(key.removeprefix("key/")) for key in entries]
         index = max(indexes, default=-1)
@@ -206,16 +195,12 @@ class Workload:
             (mark for earlier, mark in self._marks_by_epoch.items() if earlier <= epoch), default=(0, -1)
         )
         self.check_property(
-            "durability", (head.round, index) >= acknowledged, f"epoch {epoch} lacks {acknowledged}"
+            "durability", (head.log_index, index) >= acknowledged, f"epoch {epoch} lacks {acknowledged}"
         )
         self.check_property(
             "durability", indexes == list(range(index + 1))[-KEY_WINDOW:], f"the keys are {indexes}"
         )
-        if head.round == 0:
-            self._states[head.state], self._chains[head.state] = committer._state.content, {head.state}
-        is_exact = committer._state.content == self._states[head.state]
-        self.check_property("exact_state", is_exact, f"round {head.round} was loaded with another state")
-        self._marks_by_epoch[epoch] = (head.round, index)
+        self._marks_by_epoch[epoch] = (head.log_index, index)
         return index
 
     def _check_values(self, entries):
@@ -224,11 +209,11 @@ class Workload:
 
     def _check_commit(self, record):
         self._check_record(record)
-        self.last_round = max(self.last_round, record.round)
+        self.last_round = max(self.last_round, record.log_index)
         self.outcome.coverage["commit"] += 1
         self.outcome.commit_times.append(get_loop_time())
-        self._acknowledged_states[record.round] = record.state
-        self._check_holders(record.round, self._chains[record.state])
+        self._acknowledged_states[record.log_index] = record.state
+        self._check_holders(record.log_index, self._chains[record.state])
 
     def _check_holders(self, round_number, chain):
         machines = self.replicas.machines.values()
@@ -270,8 +255,8 @@ class Workload:
             )
 
 
-async def _run_faults(rng, inject_faults, replica_count):
-    workload = Workload(rng, rng.choice((0.1, 0.3)))
+async def _run_faults(rng, inject_faults, replica_count, workload_type):
+    workload = workload_type(rng, rng.choice((0.1, 0.3)))
     names = [f"replica-{index}" for index in range(replica_count or rng.choice((3, 3, 3, 3, 3, 3, 3, 5)))]
     loop, retention = asyncio.get_running_loop(), RetentionSettings(recent_rounds=2)
     async with run_replica_set(names, rng, workload.run_coordinator, b"".join, retention) as replicas:
@@ -296,23 +281,27 @@ async def _run_faults(rng, inject_faults, replica_count):
 
 def run_consensus_schedule(seed, script_type=FaultScript, replica_count=None):
     """Return the outcome of the schedule `seed` of `script_type`."""
-    return run_scenario(lambda *arguments: script_type(*arguments).inject_faults(), seed, replica_count)
+    return run_scenario(
+        lambda *arguments: script_type(*arguments).inject_faults(),
+        seed,
+        replica_count,
+        script_type.workload_type or Workload,
+    )
 
 
-def check_scenario(inject_faults, seed_count=3, replica_count=3):
+def check_scenario(inject_faults, seed_count=3, replica_count=3, workload_type=Workload):
     """Assert that `run_scenario` finds no violation with any of the first `seed_count` seeds."""
     for seed in range(seed_count):
-        violations = run_scenario(inject_faults, seed, replica_count).violations
+        violations = run_scenario(inject_faults, seed, replica_count, workload_type).violations
         assert not violations, f"seed {seed}: {violations}"
 
 
-def run_scenario(inject_faults, seed, replica_count):
+def run_scenario(inject_faults, seed, replica_count, workload_type=Workload):
     """Return the outcome of `inject_faults(replicas, workload, rng)`, after which the replicas must recover.
 
     Limits are scaled down so that small states reach them.
     """
     with (
-        mock.patch.object(committer_module, "time", SimpleNamespace(time=get_loop_time)),
         mock.patch.object(leadership_module, "MAX_STAGED_BLOB_BYTES", 64),
         mock.patch.multiple(
             snapshots,
@@ -321,4 +310,6 @@ def run_scenario(inject_faults, seed, replica_count):
             MAX_DELTA_BYTES_IN_MEMORY=32,
         ),
     ):
-        return run_virtually(_run_faults(random.Random(seed), inject_faults, replica_count), seed)
+        return run_virtually(
+            _run_faults(random.Random(seed), inject_faults, replica_count, workload_type), seed
+        )

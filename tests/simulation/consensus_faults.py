@@ -11,6 +11,7 @@ class FaultScript:
     """Draws the conditions of one schedule, and then one to four faults of `fault_names`, or of all."""
 
     fault_names = None
+    workload_type = None
 
     def __init__(self, replicas, workload, rng):
         self._replicas = replicas

@@ -20,7 +20,7 @@ def mutate(target, original, replacement):
 PLANTED_BUGS = {
     "store_skips_older_deltas": (
         {"majority"},
-        mutate("sync.blobs:Blobs.ensure_chain", "known_index < entry.index - 1", "False"),
+        mutate("log.index:LogIndex.list_dependencies", "item > known_index", "False"),
     ),
     "store_accepts_torn_delta": (
         {"no_crash", "exact_state", "durability"},

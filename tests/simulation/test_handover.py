@@ -38,7 +38,7 @@ class Run:
                     await asyncio.sleep(TRAINING_SECONDS)
                     state = random.randbytes(8).ljust(STATE_BYTES)
                     record = create_record(
-                        await leadership.read_head(), leadership.epoch, compute_digest(state)
+                        await leadership.read_head(""), leadership.epoch, compute_digest(state)
                     )
                     await leadership.commit_round(record, {record.state: state}, {}, ())
                     self.commits.append((get_loop_time(), current_process.get().name, leadership.epoch))

@@ -55,7 +55,7 @@ def print_line(kind, **fields):
 
 
 async def write_until_lost(replica, leadership, options):
-    head = await leadership.read_head()
+    head = await leadership.read_head("")
     if head is not None:
         await replica.get_blob(head.state)
     entries = await leadership.read_prefix("key/")
@@ -73,7 +73,7 @@ async def write_until_lost(replica, leadership, options):
         digest = await asyncio.to_thread(compute_digest, state)
         start_time = time.monotonic()
         head = create_record(head, leadership.epoch, digest)
-        await leadership.commit_round(head, {digest: state}, {}, ())
+        head, _ = await leadership.commit_round(head, {digest: state}, {}, ())
         seconds = time.monotonic() - start_time
         print_line(
             "commit", epoch=head.epoch, round=head.round, digest=compute_record_digest(head), seconds=seconds

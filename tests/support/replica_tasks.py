@@ -66,6 +66,7 @@ async def wait_for_leader(replicas):
 
 async def commit_state(leadership, content, view=None, **changes):
     digest = compute_digest(content)
-    record = create_record(await leadership.read_head(), leadership.epoch, digest, view, **changes)
-    await leadership.commit_round(record, {digest: content}, {}, ())
-    return record
+    record = create_record(
+        await leadership.read_head(changes.get("run_id", "")), leadership.epoch, digest, view, **changes
+    )
+    return (await leadership.commit_round(record, {digest: content}, {}, ())).record
