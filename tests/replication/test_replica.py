@@ -150,7 +150,7 @@ async def test_blobs_are_replicated_repaired_and_pruned(tmp_path, monkeypatch):
             record = create_record(
                 await leadership.read_head(""), leadership.epoch, compute_digest(state), anchor.state
             )
-            holders = await leadership.commit_round(record, {record.state: state}, {}, ())
+            record, holders = await leadership.commit_round(record, {record.state: state}, {}, ())
             assert holders == sorted([leader_name, fast_name])
             records.append(record)
 

@@ -7,6 +7,7 @@ from fallowmere.replication.archive import ARCHIVE_DIRECTORY_NAME
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import read_commits
 from tests.simulation.consensus_faults import FaultScript
+from tests.simulation.consensus_streams import StreamWorkload
 from tests.simulation.scenario_steps import wait_until
 
 PERMANENT_SECONDS = 1e6
@@ -129,10 +130,24 @@ class PermanentLinkFaultScript(FaultScript):
             await asyncio.sleep(5.0)
 
 
+class StreamScript(FaultScript):
+    """The mixed faults, while several masked runs commit, end and begin."""
+
+    workload_type = StreamWorkload
+
+
+class RestoredStreamScript(AbandonedHistoryScript):
+    """A restore or an override loses seals whose masks are released."""
+
+    workload_type = StreamWorkload
+
+
 SCRIPTS = {
     "mixed": FaultScript,
     "lost-staged-write": LostStagedWriteScript,
     "whole-states": WholeStateScript,
     "abandoned-history": AbandonedHistoryScript,
+    "streams": StreamScript,
+    "restored-streams": RestoredStreamScript,
     "permanent-link-fault": PermanentLinkFaultScript,
 }

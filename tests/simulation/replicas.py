@@ -127,6 +127,27 @@ class ReplicaSet:
         if with_member:
             self.etcd.pause_member(name, seconds)
 
+    async def call_process(self, source, target_name, answer_request):
+        """Return the result of `answer_request(replica)` in the process `target_name`, over the links."""
+        target = self.machines[target_name]
+
+        async def translate_refusal(replica):
+            try:
+                return await answer_request(replica)
+            except RefusalError as error:
+                return (PeerNotFoundError if error.reason is Reason.NOT_FOUND else PeerError)(str(error))
+
+        def handle_request(reply):
+            if not target.is_running:
+                reply(PeerError("connection refused"))
+            else:
+                task = target.process.spawn(translate_refusal(target.replica))
+                task.add_done_callback(
+                    lambda _: reply(PeerError("connection reset") if task.cancelled() else task.result())
+                )
+
+        return await self.links.send_request(source, target_name, handle_request)
+
     def find_leader(self):
         """Return the name of the running replica that leads in the latest epoch, or None."""
         reports = [item.replica.get_status().report for item in self.machines.values() if item.is_running]
@@ -152,9 +173,7 @@ class ReplicaSet:
             yield Environment(
                 name=machine.name,
                 storage=storage,
-                peers={
-                    other.name: _ModelPeer(self.links, self._rng, machine.name, other) for other in others
-                },
+                peers={other.name: _ModelPeer(self, self._rng, machine.name, other) for other in others},
                 etcd=ModelLauncher(self.etcd, machine.name),
                 revocations=Revocations(),
                 compact_chain=self._compact_chain,
@@ -203,8 +222,9 @@ def is_writing(machine, kind):
 class _ModelPeer:
     """The `PeerApi` of `target`. A request that was sent may arrive although its caller has died since."""
 
-    def __init__(self, links, rng, source, target):
-        self._links = links
+    def __init__(self, replicas, rng, source, target):
+        self._replicas = replicas
+        self._links = replicas.links
         self._rng = rng
         self._source = source
         self._target = target
@@ -216,27 +236,14 @@ class _ModelPeer:
         await consume(split_chunks(await self._call_method("read_blob", digest)))
 
     async def _call_method(self, method, *arguments):
-        target = self._target
         if method in ("stage_write", "store_blob", "receive_probe"):
             arguments = (*arguments[:-1], self._send_body(b"".join([chunk async for chunk in arguments[-1]])))
 
         async def answer_request(replica):
-            try:
-                with replica.serve_peer(self._source, method.startswith("read_")) as service:
-                    return await getattr(service, method)(*arguments)
-            except RefusalError as error:
-                return (PeerNotFoundError if error.reason is Reason.NOT_FOUND else PeerError)(str(error))
+            with replica.serve_peer(self._source, method.startswith("read_")) as service:
+                return await getattr(service, method)(*arguments)
 
-        def handle_request(reply):
-            if not target.is_running:
-                reply(PeerError("connection refused"))
-            else:
-                task = target.process.spawn(answer_request(target.replica))
-                task.add_done_callback(
-                    lambda _: reply(PeerError("connection reset") if task.cancelled() else task.result())
-                )
-
-        return await self._links.send_request(self._source, target.name, handle_request)
+        return await self._replicas.call_process(self._source, self._target.name, answer_request)
 
     def _send_body(self, body):
         """Return the chunks as the target reads them, some time after the request's header."""

@@ -165,8 +165,8 @@ def test_seed_does_not_serve_without_a_blob_whose_only_holder_has_become_unreach
         seed.witness_path.unlink()
         await restart_replicas(replicas)
         await wait_until(lambda: seed.name in replicas.etcd.running)
+        replicas.etcd.pause_member(seed.name, 0.6)
         await asyncio.sleep(0.1)
-        replicas.etcd.pause_member(seed.name, 0.5)
         await replicas.kill_replica(holder.name)
         await asyncio.sleep(5.0)
         assert get_status(seed).report.phase is not Phase.SERVING

@@ -1,6 +1,5 @@
 """The masking of all runs during one leader epoch: the interface that the epoch runner calls."""
 
-import asyncio
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from functools import partial
@@ -46,7 +45,7 @@ class EpochMasking:
         """Prepare `record`, masked or not. Its commit deletes the secret and the envelopes of its round."""
         self._confirm_commit(record.run_id, record.round - 1)
         puts: Entries = {}
-        if record.layout.is_masked and record.model is None:
+        if record.layout.is_masked:
             challenge = generate_seed()
             masking = RoundMasking(hash_challenge(challenge), await self._directory.select_holders())
             record = replace(record, masking=encode_masking(masking))
@@ -58,7 +57,7 @@ class EpochMasking:
         return PreparedCommit(record, puts | self._directory.take_key_entries(), deletes)
 
     def discard_run(self, run_id: str) -> list[str]:
-        """Forget a run that has ended. Return the keys to delete, unless it has a final record."""
+        """Forget a run that has ended, and return the keys to delete."""
         keys = {*self._list_keys(run_id), *self._prepared.pop(run_id, (0, {}))[1]}
         self._entries = {key: value for key, value in self._entries.items() if key not in keys}
         return sorted(keys)
@@ -86,10 +85,12 @@ class EpochMasking:
 
     async def _write_seal(self, run_id: str, seal: Seal) -> list[str]:
         writes = store.encode_seal(seal, run_id)
-        # Recorded first: a cancelled caller's writes go on, and the round must not get another seal.
+        # Recorded first: a cancelled caller's write goes on, and the round must not get another seal.
         for puts in writes:
             self._entries.update(puts)
-        return (await asyncio.shield(asyncio.gather(*map(self._leadership.write, writes))))[-1]
+        for puts in writes[:-1]:
+            await self._leadership.write(puts)
+        return await self._leadership.write(writes[-1])
 
 
 @asynccontextmanager

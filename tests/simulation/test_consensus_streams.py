@@ -1,0 +1,147 @@
+"""Concurrent masked runs lose nothing and release one sum for each round, and planted bugs are caught."""
+
+import asyncio
+from contextlib import ExitStack
+
+import pytest
+
+from fallowmere.coordinator.masking import store
+from tests.simulation.consensus import check_scenario, run_consensus_schedule
+from tests.simulation.consensus_streams import StreamWorkload
+from tests.simulation.history_faults import RestoredStreamScript, StreamScript
+from tests.simulation.scenario_steps import get_machines, restart_replicas
+from tests.simulation.test_consensus_bugs import mutate
+from tests.support.mutation import Mutation
+
+SCHEDULE_COUNT, MAX_PLANTED_SCHEDULE_COUNT = 20, 100
+MASKING = "fallowmere.coordinator.masking"
+# Each bug, with the schedules and the property that it must violate.
+PLANTED_BUGS = {
+    "new_leader_ignores_stored_seal": (
+        (StreamScript, "one_sum"),
+        Mutation(
+            f"{MASKING}.epoch_masking:EpochMasking.create_round",
+            "store.decode_seal(self._entries, head.run_id)",
+            "None",
+        ),
+    ),
+    "release_before_acknowledgement": (
+        (StreamScript, "one_sum"),
+        mutate(
+            "leadership:Leadership._write_changes",
+            "return await self._wait_for_majority(*await self._propose_write(changes, {}, None))",
+            "self._start_task(self._propose_write(changes, {}, None)); return self._peers.replica_names",
+        ),
+    ),
+    "restore_keeps_history_id": (
+        (RestoredStreamScript, "one_sum"),
+        mutate("sync.history:History.export_mirror", "not is_continuous", "False"),
+    ),
+    "commit_keeps_envelopes": (
+        (StreamScript, "envelopes_deleted"),
+        Mutation(
+            f"{MASKING}.epoch_masking:EpochMasking.prepare_commit",
+            "self._list_keys(record.run_id)",
+            "self._list_keys(record.run_id) * (record.model is None)",
+        ),
+    ),
+    "catch_up_omits_other_streams": (
+        (StreamScript, "majority"),
+        mutate(
+            "log.index:LogIndex.list_dependencies",
+            "sorted(later_streams - ",
+            "sorted((later_streams & {entry.stream}) - ",
+        ),
+    ),
+    "snapshot_of_another_stream": (
+        (StreamScript, "exact_state"),
+        mutate(
+            "log.index:LogIndex.list_state_chain",
+            "list(indexes[base_round:])",
+            "list(range(indexes[base_round], index + 1))",
+        ),
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    ("script_type", "expected_coverage"),
+    [
+        (StreamScript, {"wipe", "rollback", "completed_seal", "ended_run"}),
+        (RestoredStreamScript, {"full_restore", "override", "skipped_round"}),
+    ],
+)
+def test_schedules_violate_no_property(script_type, expected_coverage):
+    outcomes = [run_consensus_schedule(seed, script_type) for seed in range(SCHEDULE_COUNT)]
+    assert {seed: outcome.violations for seed, outcome in enumerate(outcomes) if outcome.violations} == {}
+    assert {name for outcome in outcomes for name in outcome.coverage} >= expected_coverage
+
+
+@pytest.mark.parametrize("bug", PLANTED_BUGS)
+def test_planted_bug_is_caught(bug):
+    (script_type, property_name), *mutations = PLANTED_BUGS[bug]
+    with ExitStack() as stack:
+        for mutation in mutations:
+            stack.enter_context(mutation.apply())
+        outcomes = (run_consensus_schedule(seed, script_type) for seed in range(MAX_PLANTED_SCHEDULE_COUNT))
+        assert any(property_name in outcome.violations for outcome in outcomes)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3, 5])
+def test_no_round_is_skipped_for_a_dead_minority_or_for_restarted_processes(replica_count):
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        machines = get_machines(replicas)
+        for machine in machines[: replica_count // 2]:
+            await replicas.kill_replica(machine.name)
+        await workload.wait_for_recovery(
+            [item.name for item in machines[replica_count // 2 :]], round_count=6
+        )
+        for machine in machines:
+            replicas.start_replica(machine.name)
+        await workload.wait_for_recovery()
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery(round_count=6)
+        assert workload.skip_reasons == []
+
+    check_scenario(inject_faults, 2, replica_count, StreamWorkload)
+
+
+@pytest.mark.parametrize(("replaced_count", "is_skipped"), [(1, False), (2, True), (3, True)])
+def test_round_is_skipped_only_if_a_majority_of_its_keys_is_replaced(replaced_count, is_skipped):
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        for machine in get_machines(replicas)[:replaced_count]:
+            workload.key_versions[machine.name] += 1
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery(round_count=8)
+        assert len(workload.skip_reasons) == 2 * is_skipped
+        assert all("lost or invalid" in reason for reason in workload.skip_reasons)
+
+    check_scenario(inject_faults, 2, 3, StreamWorkload)
+
+
+def test_round_is_skipped_if_its_holders_are_no_majority_of_the_running_replicas():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        workload.is_paused = True
+        await asyncio.sleep(2.0)
+        leader, rekeyed, dead = get_machines(replicas)
+        workload.key_versions[rekeyed.name] += 1
+        await replicas.kill_replica(rekeyed.name)
+        replicas.start_replica(rekeyed.name)
+        await asyncio.sleep(4.0)
+        await replicas.kill_replica(dead.name)
+        workload.is_paused = False
+        await workload.wait_for_recovery([leader.name, rekeyed.name], round_count=8)
+        assert len(workload.skip_reasons) == 2
+        replicas.start_replica(dead.name)
+
+    check_scenario(inject_faults, 2, 3, StreamWorkload)
+
+
+def test_seal_that_needs_several_writes_survives_faults(monkeypatch):
+    monkeypatch.setattr(store, "SEAL_PART_BYTES", 1000)
+    outcomes = [run_consensus_schedule(seed, StreamScript) for seed in range(6)]
+    assert not any(outcome.violations for outcome in outcomes)
+    assert any("completed_seal" in outcome.coverage for outcome in outcomes)
