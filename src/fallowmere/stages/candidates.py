@@ -25,6 +25,8 @@ from fallowmere.stages.bilevel import list_download_segments
 DELIVERED = "evaluation/delivered"  # A warm start's parent, or the choice of the latest evaluation.
 PROPOSAL = "evaluation/proposal"  # The weighted average of the checkpoints.
 CHANGE = "evaluation/correction_change"  # What the trusted rows add to the CORRECTION of DELIVERED.
+NEW_FOREST = "evaluation/new_forest"  # The trees that this run has grown, until they have a weight.
+DELIVERED_FOREST = "evaluation/forest"  # Those of a warm start's parent, or of the latest evaluation.
 EMPTY = np.zeros(0, np.float32)
 
 
