@@ -23,7 +23,7 @@ class StoredReplica:
         self.records = read_commits(directory)[0]
         self._blobs = {self.records[0].state: (directory / "initial-state.bin").read_bytes()}
 
-    async def get_record(self, round_number):
+    async def get_record(self, stream, round_number):
         return self.records[round_number]
 
     async def get_blob(self, digest):

@@ -9,33 +9,39 @@ import pytest
 
 from fallowmere.concurrency import get_loop_time
 from fallowmere.coordinator.epoch import EpochRunner
-from tests.protocol.script import PARENTS, Script
+from tests.protocol.script import PARENTS, RUN, Script
 from tests.simulation.virtual_loop import run_virtually
 
 
 def test_stale_link_does_not_mark_a_reconnected_aggregator_down():
     async def check_links():
         script = Script()
-        runner, core = EpochRunner(script.leader, Mock(), None, None, None), script.cores["left"]
+        runner, core = EpochRunner(script.leader, Mock(), None, None), script.cores["left"]
         stale_link, link = runner.open_link("left", 1), runner.open_link("left", 1)
         runner.receive_report(link, core.create_report(0.0))
         with pytest.raises(ConnectionAbortedError, match="newer link"):
             runner.receive_report(stale_link, core.create_report(0.0))
         for closed_link, expected in ((stale_link, ("left",)), (link, ())):
             runner.close_link(closed_link)
-            assert script.leader.get_status(get_loop_time()).live_aggregators == expected
+            assert script.leader.get_scheduler_status(get_loop_time()).live_aggregators == expected
 
     asyncio.run(check_links())
 
 
-def test_each_link_gets_an_unchanged_proof_once():
+def test_each_link_gets_an_unchanged_proof_and_catalog_once():
     async def check_proofs():
         script = Script()
-        runner = EpochRunner(script.leader, Mock(), None, None, lambda record: b"proof")
+        runner = EpochRunner(script.leader, Mock(), None, lambda: b"catalog")
+        script.pause_run()
+        runner.add_run(RUN, Mock(policy=script.policy), script.head, lambda record: b"proof")
         for _ in range(2):
             link = runner.open_link("left", 1)
             runner.receive_report(link, script.cores["left"].create_report(0.0))
-            assert [runner.create_directive(link).proof for _ in range(2)] == [b"proof", b""]
+            directives = [runner.create_directive(link) for _ in range(2)]
+            assert [(item.runs[RUN].proof, item.catalog) for item in directives] == [
+                (b"proof", b"catalog"),
+                (b"", b""),
+            ]
 
     asyncio.run(check_proofs())
 
@@ -50,7 +56,7 @@ def test_leader_resigns_if_it_reaches_only_some_aggregators_and_they_are_full(na
             write=mock.AsyncMock(),
             wait_until_lost=asyncio.Event().wait,
         )
-        runner = EpochRunner(script.leader, leadership, None, None, None)
+        runner = EpochRunner(script.leader, leadership, None, None)
         links, task = [runner.open_link(name, 1) for name in names], asyncio.create_task(runner.run())
         for _ in range(100):
             for link in links:
