@@ -6,9 +6,11 @@ from unittest import mock
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.concurrency import get_loop_time
 from fallowmere.coordinator.epoch import EpochRunner
+from fallowmere.hashing import compute_digest
 from tests.protocol.script import PARENTS, RUN, Script
 from tests.simulation.virtual_loop import run_virtually
 
@@ -28,7 +30,7 @@ def test_stale_link_does_not_mark_a_reconnected_aggregator_down():
     asyncio.run(check_links())
 
 
-def test_each_link_gets_an_unchanged_proof_and_catalog_once():
+def test_each_link_gets_an_unchanged_proof_once_and_the_catalog_until_it_is_reported():
     async def check_proofs():
         script = Script()
         runner = EpochRunner(script.leader, Mock(), None, lambda: b"catalog")
@@ -37,11 +39,11 @@ def test_each_link_gets_an_unchanged_proof_and_catalog_once():
         for _ in range(2):
             link = runner.open_link("left", 1)
             runner.receive_report(link, script.cores["left"].create_report(0.0))
-            directives = [runner.create_directive(link) for _ in range(2)]
-            assert [(item.runs[RUN].proof, item.catalog) for item in directives] == [
-                (b"proof", b"catalog"),
-                (b"", b""),
-            ]
+            assert [runner.create_directive(link).runs[RUN].proof for _ in range(2)] == [b"proof", b""]
+            assert runner.create_directive(link).catalog == b"catalog"
+            report = script.cores["left"].create_report(0.0)
+            runner.receive_report(link, replace(report, catalog_digest=compute_digest(b"catalog")))
+            assert runner.create_directive(link).catalog == b""
 
     asyncio.run(check_proofs())
 

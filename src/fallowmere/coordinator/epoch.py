@@ -18,6 +18,7 @@ from fallowmere.coordinator.keys import (
 )
 from fallowmere.coordinator.rounds import RecordSigner, RoundDriver, TotalFetcher
 from fallowmere.events import log_event
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.actions import (
     Action,
     Commit,
@@ -49,7 +50,7 @@ class Link:
 
     aggregator: str
     serial: int
-    sent_catalog: bytes = b""
+    catalog_digest: str = ""
 
 
 async def create_leader(
@@ -166,6 +167,7 @@ class EpochRunner:
         # Another replica may reach an aggregator that can store uploads.
         if report.failure is None or self.leader.scheduler.has_all_aggregators(get_loop_time()):
             self._reset_silence()
+        link.catalog_digest = report.catalog_digest
         for run, driver in self.drivers.items():
             if run in report.runs:
                 driver.receive_report(link.aggregator, report.runs[run])
@@ -186,9 +188,8 @@ class EpochRunner:
             for run, part in directive.runs.items()
         }
         catalog = self._sign_catalog()
-        directive = replace(directive, runs=runs, catalog=b"" if catalog == link.sent_catalog else catalog)
-        link.sent_catalog = catalog
-        return directive
+        has_catalog = compute_digest(catalog) == link.catalog_digest
+        return replace(directive, runs=runs, catalog=b"" if has_catalog else catalog)
 
     async def revoke_certificates(self, serials: Iterable[int]) -> None:
         """Durably revoke `serials`. No commit after the return has a contribution by or through them."""
