@@ -1,18 +1,18 @@
-"""Real servers, and banks whose uploads end early. The catch-up shows what a bank without a disk learns."""
+"""Real servers, and banks whose uploads end early. `Charges` shows what a bank without a disk learns."""
 
 import asyncio
 
 import msgspec
 import pytest
 
-from fallowmere.protocol.bank_messages import CatchUp, Chunk, Join, Receipt, Response
+from fallowmere.protocol.bank_messages import Charges, Chunk, Join, Receipt, Response
 from fallowmere.protocol.refusals import Reason
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.transport.client import create_session
 from fallowmere.transport.frames import receive_frame, send_frame
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import SESSION_PATH
-from tests.guards.consortium import Bank, Consortium, get_reason
+from tests.guards.consortium import Bank, Consortium, Upload, get_reason
 from tests.support.bundles import get_member_credentials
 from tests.support.deployment import Deployment
 
@@ -34,11 +34,11 @@ async def consortium(tmp_path):
 
 async def fetch_usage(consortium, bank):
     credentials = get_member_credentials(consortium.deployment.output_directory, bank)
-    url = f"{consortium.run.get_server('leaf').url}{SESSION_PATH}?job={consortium.policy.job}"
+    url = f"{consortium.run.get_server('leaf').url}{SESSION_PATH}"
     async with create_session(credentials, Role.AGGREGATOR) as session, session.ws_connect(url) as socket:
-        await send_frame(socket, Join(0))
+        await send_frame(socket, Join())
         while not isinstance(
-            message := await receive_frame(socket, msgspec.msgpack.Decoder(Response)), CatchUp
+            message := await receive_frame(socket, msgspec.msgpack.Decoder(Response)), Charges
         ):
             pass
     return sum(byte_count for _, byte_count in message.charges)
@@ -56,7 +56,7 @@ async def test_answered_upload_is_charged_in_full_until_its_last_byte_arrives(co
         # Without a quorum of banks there is no further grant, whose charge would hide a missing one.
         await witness.disconnect()
         await asyncio.sleep(1)
-        await bank.send_offer(payload, **changes)
+        await bank.send_offer(Upload(payload), **changes)
         await bank.send_message(Chunk(memoryview(payload)[:10], is_last=False))
         assert await get_reason(bank.receive_message(Receipt)) in reasons
     await asyncio.sleep(2)
