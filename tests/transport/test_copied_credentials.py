@@ -10,7 +10,6 @@ from fallowmere.transport.signatures import Signer
 from fallowmere.transport.tls import load_context
 from tests.support.bundles import create_run, get_member_credentials
 from tests.support.commands import run_command
-from tests.transport.test_signatures import SPEC, Record
 
 
 @pytest.fixture
@@ -19,10 +18,10 @@ def node(tmp_path):
     return load_node(get_bundle_directory(tmp_path, "aggregator-0"), state_directory=tmp_path)
 
 
-def test_aggregator_verifies_a_proof_while_the_authority_file_is_empty(node, tmp_path):
+def test_aggregator_verifies_a_catalog_while_the_authority_file_is_empty(node, tmp_path):
     credentials = get_member_credentials(tmp_path, "coordinator-0")
     credentials.revocations.add([7])
-    proof = Signer(credentials).sign_record(Record(), SPEC)
+    proof = Signer(credentials).sign_catalog(b"catalog")
     reporter = RevocationReporter(node)
     node.credentials.ca_path.write_bytes(b"")
     reporter.receive_proof(proof)
