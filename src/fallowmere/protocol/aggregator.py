@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.accounts import Accounts
 from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.messages import (
@@ -59,6 +60,7 @@ class AggregatorCore:
     def __init__(self, budget: BudgetSettings, incarnation: str) -> None:
         self.collectors: dict[str, RoundCollector] = {}
         self.catalog = b""
+        self._catalog_digest = ""
         self.revision = 0
         self.directive: Directive | None = None
         self.failure: str | None = None
@@ -88,6 +90,7 @@ class AggregatorCore:
     def set_catalog(self, catalog: bytes, listed_runs: Mapping[str, RunEnd | None]) -> None:
         """Relay the signed `catalog`. `listed_runs` has its runs, with None for an unfinished one."""
         self.catalog, self._listed_runs = catalog, listed_runs
+        self._catalog_digest = compute_digest(catalog)
         self.revision += 1
 
     def get_run_end(self, run: str) -> RunEnd | None:
@@ -137,6 +140,7 @@ class AggregatorCore:
             statement=self._accounts.get_statement(),
             queries=dict(self._queries),
             failure=self.failure,
+            catalog_digest=self._catalog_digest,
             runs={
                 run: collector.create_report(self._find_working_banks(run, now), now)
                 for run, collector in self.collectors.items()
