@@ -169,13 +169,17 @@ class Replica:
         with self._open_read() as components:
             return await components.history.read_prefix(prefix)
 
-    async def wait_for_value(self, prefix: str, find_value: Callable[[Entries], _Value | None]) -> _Value:
-        """Return what `find_value` finds in this disk's entries under `prefix`, as soon as it finds anything.
+    async def wait_for_value(self, find_value: Callable[[Entries], _Value | None]) -> _Value:
+        """Return what `find_value` finds in this disk's entries of `RESIDENT_PREFIX`, once it finds anything.
 
-        It may get only the entries of the latest write, which may never be acknowledged.
+        They include the latest write, which may never be acknowledged.
         """
         with self._open_read() as components:
-            return await components.history.wait_for_value(prefix, find_value)
+            return await components.history.wait_for_value(find_value)
+
+    def is_reachable(self, name: str) -> bool:
+        """Return whether `name` is this replica, or a peer that answers."""
+        return name == self._name or (self._components is not None and name in self._components.peers.reports)
 
     def watch_peer(self, name: str) -> AbstractAsyncContextManager[object]:
         """Return a context that raises `PeerError` when the replica `name` becomes unreachable."""

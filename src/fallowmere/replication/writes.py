@@ -19,6 +19,8 @@ HISTORY_KEY = "history"
 BARRIER_KEY = "barrier"
 DATA_PREFIX = "data/"
 REVOKED_PREFIX = "revoked/"
+# Each replica also keeps these entries in memory. A read of the mirror queues behind its fsyncs.
+RESIDENT_PREFIX = "masking/"
 
 CHUNK_BYTES = 256 << 10
 _HEADER_SIZE = DIGEST_LENGTH + 8

@@ -92,9 +92,9 @@ class HolderDirectory:
         return self._replica.is_serving(name)
 
     async def call_holder(self, name: str, request: Callable[[HolderApi], Awaitable[_Result]]) -> _Result:
-        """Repeat `request` whenever `name` is serving, until it answers."""
+        """Repeat `request` whenever `name` is reachable, until it answers."""
         while True:
-            if self.is_serving(name):
+            if self._replica.is_reachable(name):
                 with suppress(RefusalError, PeerError, TimeoutError):
                     async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS), self._replica.watch_peer(name):
                         return await request(self._holders[name])
@@ -114,7 +114,7 @@ class HolderDirectory:
             await asyncio.sleep(KEY_POLL_SECONDS)
 
     def _has_all_reachable_keys(self) -> bool:
-        return all(name in self._held_keys for name in self.names if self.is_serving(name))
+        return all(name in self._held_keys for name in self.names if self._replica.is_reachable(name))
 
     def _has_majority_of_keys(self) -> bool:
         return sum(bool(holder.public_key) for holder in self._list_holders()) >= get_majority(

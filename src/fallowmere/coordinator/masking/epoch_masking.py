@@ -20,7 +20,7 @@ from fallowmere.masking.streams import generate_seed
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.replica import Replica
-from fallowmere.replication.writes import Entries
+from fallowmere.replication.writes import RESIDENT_PREFIX, Entries
 
 
 class PreparedCommit(NamedTuple):
@@ -32,7 +32,7 @@ class PreparedCommit(NamedTuple):
 
 
 class EpochMasking:
-    """Draws each round's secret, and opens the round. `entries` are the stored ones of `store.PREFIX`."""
+    """Draws each round's secret, and opens the round. `entries` are the stored ones of masking."""
 
     def __init__(self, leadership: Leadership, directory: HolderDirectory, entries: Entries) -> None:
         self._leadership = leadership
@@ -102,7 +102,7 @@ async def open_epoch_masking(
     verifier: HolderKeyVerifier,
 ) -> AsyncIterator[EpochMasking]:
     """Yield the masking of the epoch of `leadership`, which the replica `name` holds."""
-    entries = await leadership.read_prefix(store.PREFIX)
+    entries = await leadership.read_prefix(RESIDENT_PREFIX)
     directory = HolderDirectory(name, replica, holders, verifier, store.decode_keys(entries))
     async with open_task_group() as tasks:
         task = tasks.create_task(directory.poll_keys())

@@ -14,7 +14,7 @@ from fallowmere.coordinator.masking.messages import (
     OpeningRequest,
     RoundReference,
 )
-from fallowmere.coordinator.masking.store import decode_seal, decode_secret, get_run_prefix
+from fallowmere.coordinator.masking.store import decode_seal, decode_secret
 from fallowmere.events import log_event
 from fallowmere.masking.envelopes import EnvelopeError
 from fallowmere.masking.keys import AnnouncedKey, CertifiedEnvelope, decode_envelope
@@ -119,7 +119,7 @@ class LocalHolder:
             seal = decode_seal(entries, reference.run_id)
             return seal if seal and seal.digest == digest else None
 
-        seal = await self._wait_for_value(reference, find_seal, "seal")
+        seal = await self._wait_for_value(find_seal, "seal")
         history_id = self._replica.get_history_id()
         answer = await _compute_in_thread(held, held.release_masks, seal, request.release, history_id)
         fields = {"run": reference.run, "run_id": reference.run_id, "round": held.secret.context.round}
@@ -156,7 +156,7 @@ class LocalHolder:
 
         if held := self._find_round(reference):
             return held
-        secret = await self._wait_for_value(reference, find_secret, "secret")
+        secret = await self._wait_for_value(find_secret, "secret")
         # Another request may have loaded it meanwhile.
         if held := self._find_round(reference):
             return held
@@ -170,11 +170,11 @@ class LocalHolder:
         return held
 
     async def _wait_for_value(
-        self, reference: RoundReference, find_value: Callable[[Entries], _Value | None], description: str
+        self, find_value: Callable[[Entries], _Value | None], description: str
     ) -> _Value:
         try:
             async with asyncio.timeout(STORAGE_TIMEOUT_SECONDS):
-                return await self._replica.wait_for_value(get_run_prefix(reference.run_id), find_value)
+                return await self._replica.wait_for_value(find_value)
         except TimeoutError:
             raise RefusalError(Reason.UNAVAILABLE, f"this replica lacks the round's {description}") from None
 

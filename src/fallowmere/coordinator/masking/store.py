@@ -12,16 +12,15 @@ import msgspec
 
 from fallowmere.masking.keys import AnnouncedKey
 from fallowmere.masking.seals import RoundSecret, Seal
-from fallowmere.replication.writes import Entries
+from fallowmere.replication.writes import RESIDENT_PREFIX, Entries
 
-PREFIX = "masking/"
 SEAL_PART_BYTES = 2 << 20
-_KEY_PREFIX = PREFIX + "keys/"
+_KEY_PREFIX = RESIDENT_PREFIX + "keys/"
 
 
 def get_run_prefix(run_id: str) -> str:
     """Return the prefix of all entries of a run."""
-    return f"{PREFIX}runs/{run_id}/"
+    return f"{RESIDENT_PREFIX}runs/{run_id}/"
 
 
 def encode_key(key: AnnouncedKey) -> Entries:

@@ -29,6 +29,7 @@ from fallowmere.replication.writes import (
     GENERATION_KEY,
     HEAD_KEY,
     HISTORY_KEY,
+    RESIDENT_PREFIX,
     REVOKED_PREFIX,
     Changes,
     Entries,
@@ -67,6 +68,7 @@ class History:
         self.id = ""
         self._unverified_digest: str | None = None
         self._is_archived = False
+        self._resident_entries: Entries = {}
         self._revocations = environment.revocations
         self._peers = peers
         self._signal = signal
@@ -127,23 +129,13 @@ class History:
         entries = await self.storage.read_entries(DATA_PREFIX + prefix)
         return {key.removeprefix(DATA_PREFIX): value for key, value in entries.items()}
 
-    async def wait_for_value(self, prefix: str, find_value: Callable[[Entries], _Value | None]) -> _Value:
-        """Return the first result of `find_value` for the entries under `prefix`, including staged ones."""
+    async def wait_for_value(self, find_value: Callable[[Entries], _Value | None]) -> _Value:
+        """Return the first result of `find_value` for the resident entries, with the staged write applied."""
         while True:
-            state, staged = self.storage.state, self.storage.staged_write
-            changes = {
-                key.removeprefix(DATA_PREFIX): value
-                for key, value in (staged.changes if staged else {}).items()
-                if key.startswith(DATA_PREFIX + prefix)
-            }
-            # The staged write alone needs no read, which would queue behind the mirror's fsync.
-            if (result := find_value(_omit_deleted(changes))) is not None:
+            entries, staged = self._resident_entries, self.storage.staged_write
+            if (result := find_value(_apply_resident(entries, staged.changes if staged else {}))) is not None:
                 return result
-            if (
-                result := find_value(_omit_deleted({**await self.read_prefix(prefix), **changes}))
-            ) is not None:
-                return result
-            while self.storage.state == state:
+            while entries is self._resident_entries and staged is self.storage.staged_write:
                 await self._signal.next_change.wait()
 
     async def read_mirrored_head(self) -> LogEntry | None:
@@ -212,6 +204,7 @@ class History:
         await self.storage.replace_entries(position.watermark, entries)
         self._unverified_digest, self._is_archived = None, False
         self.id = entries.get(HISTORY_KEY, b"").decode()
+        self._resident_entries = _apply_resident({}, entries)
         self.position = position
         self._signal.notify()
 
@@ -219,6 +212,7 @@ class History:
         """Move the mirror on to `position` by `changes`, after `log_ancestors`."""
         self._revocations.add(parse_revoked_serials(changes))
         await self.storage.apply_changes(position.watermark, changes)
+        self._resident_entries = _apply_resident(self._resident_entries, changes)
         self.position = position
         self._signal.notify()
 
@@ -321,8 +315,14 @@ class History:
         raise DataUnavailableError(f"no reachable replica has the commit record of round {last_index}")
 
 
-def _omit_deleted(changes: Changes) -> Entries:
-    return {key: value for key, value in changes.items() if value is not None}
+def _apply_resident(entries: Entries, changes: Changes) -> Entries:
+    """Return `entries` after those of `changes` that are resident, without the data prefix."""
+    resident = {
+        key.removeprefix(DATA_PREFIX): value
+        for key, value in changes.items()
+        if key.startswith(DATA_PREFIX + RESIDENT_PREFIX)
+    }
+    return {key: value for key, value in (entries | resident).items() if value is not None}
 
 
 def _split_entries(entries: Changes) -> Iterator[Changes]:
