@@ -19,8 +19,11 @@ from fallowmere.masking.planning import PlanSettings, plan_layout, update_estima
 from fallowmere.masking.rows import update_row_scores
 from fallowmere.row_values import RowValues
 from fallowmere.stages.interface import RunState, ServerStage, StageResult
+from fallowmere.stages.states import StageState, TreeState
 
 OVERFLOW_METRIC = "masked_sum_overflowed"
+# A split's gain depends on small differences of large sums.
+_TREE_PRECISION_BITS = 8
 _ROW_SCORES_PREFIX = "masking/row_scores/"
 # The tables send a half, a quarter and so on of their usual rows until this many uploads fit the budget.
 _MIN_UPLOAD_COUNT, _MAX_HALVING_COUNT = 3, 6
@@ -34,17 +37,22 @@ class MaskingState(msgspec.Struct, frozen=True):
         cohort_size: That of the leader which planned the next round.
         contributor_count: The number of payloads in the last sum, or 0.
         estimates: See `planning.NormEstimates`.
+        spent_bytes: The payload bytes of a bank that was in every sum.
     """
 
     stages: tuple[str, ...]
     cohort_size: int
     contributor_count: int = 0
     estimates: dict[str, float] = {}
+    spent_bytes: int = 0
 
     def record_sum(self, total: MaskedSum) -> "MaskingState":
         """Return this state after a round whose sum is the readable `total`."""
         estimates = update_estimates(self.estimates, total.measure_mean_norms())
-        return replace(self, contributor_count=total.payload_count, estimates=estimates)
+        spent_bytes = self.spent_bytes + total.layout.payload_size
+        return replace(
+            self, contributor_count=total.payload_count, estimates=estimates, spent_bytes=spent_bytes
+        )
 
 
 class _TableUsage(NamedTuple):
@@ -72,13 +80,17 @@ def _list_table_usage(layout: UploadLayout, scaling: Arrays, schema: Schema) -> 
     return tables | {EFFECTS: categories, EMBEDDING: categories, HEAD: segments}
 
 
-def mask_layout(layout: UploadLayout, masking: MaskingState, state: RunState, schema: Schema) -> UploadLayout:
+def mask_layout(
+    layout: UploadLayout, masking: MaskingState, state: RunState, schema: Schema, stage: StageState
+) -> UploadLayout:
     """Return the masked form of `layout`, that of the round after `state`."""
     usage = _list_table_usage(layout, state.scaling, schema)
     scores = {name: _get_row_scores(state.arrays, item) for name, item in usage.items()}
     settings = PlanSettings(
         contributor_count=masking.contributor_count or masking.cohort_size, cohort_size=masking.cohort_size
     )
+    if isinstance(stage, TreeState):
+        settings = replace(settings, max_precision_bits=_TREE_PRECISION_BITS)
     for _ in range(1 + _MAX_HALVING_COUNT):
         masked = plan_layout(layout, state.round, settings, masking.estimates, scores).source
         if not usage or _MIN_UPLOAD_COUNT * masked.payload_size <= state.limits.budget_bytes:

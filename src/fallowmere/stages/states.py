@@ -6,6 +6,7 @@ import msgspec
 
 # Reported while an evaluation is next: its remaining rounds. docs/stages.md lists its other metrics.
 EVALUATION_ROUNDS_METRIC = "evaluation_rounds_left"
+TREE_STAGE = "trees"
 
 
 class ConversionState(msgspec.Struct, frozen=True, tag="conversion"):
@@ -47,7 +48,7 @@ class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=T
     has_evaluated_convergence: bool = False
 
 
-EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction", "baseline"]
+EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction", "mixture", "baseline"]
 
 
 class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
@@ -84,9 +85,36 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
             "weighting": len(self.training.checkpoint_rounds),
             "comparison": len(self.shares),
             "correction": 0,
+            "mixture": 1,
             "baseline": 1,
         }
         return 1 + other_counts[self.steps[0]]
 
 
-StageState: TypeAlias = ConversionState | EncodingState | TrainingState | EvaluationState
+class TreeState(msgspec.Struct, frozen=True, tag=TREE_STAGE):
+    """The next round is the step `step` of the shared trees; see `stages.trees`.
+
+    Attributes:
+        evaluation: The stage that follows, and weights the trees.
+        round_count, completed_round_count: The rounds of boosting.
+        spare_round_count: How many more rounds may be skipped before the stage ends with the trees so far.
+        entity: The categorical column from which each bank derives private statistics, if any.
+        norm_limit: That of the next round's histograms.
+    """
+
+    evaluation: EvaluationState
+    round_count: int
+    spare_round_count: int
+    step: Literal["categories", "bins", "boosting"] = "categories"
+    completed_round_count: int = 0
+    entity: int | None = None
+    norm_limit: float = 1.0
+
+    @property
+    def remaining_round_count(self) -> int:
+        """The rounds until the end of `evaluation`."""
+        preparation_count = {"categories": 2, "bins": 1, "boosting": 0}[self.step]
+        return preparation_count + self.round_count - self.completed_round_count + len(self.evaluation.steps)
+
+
+StageState: TypeAlias = ConversionState | EncodingState | TrainingState | EvaluationState | TreeState

@@ -6,7 +6,7 @@ from typing import Literal, TypeAlias, get_args
 from fallowmere.bilevel.problem import EMBEDDING, SCORED_BLOCKS
 from fallowmere.data.schema import Schema
 from fallowmere.models.fraud import ModelSize
-from fallowmere.stages.states import ConversionState, StageState
+from fallowmere.stages.states import TREE_STAGE, EncodingState, EvaluationState, TrainingState
 from fallowmere.training.job import create_model
 from fallowmere.training.settings import TrainingSettings
 
@@ -20,16 +20,20 @@ MAX_MASKED_TABLE_SIZE = 2**17
 MAX_MASKED_MATRIX_COUNT = 24
 
 
-def choose_aggregations(settings: TrainingSettings, schema: Schema) -> dict[str, Aggregation]:
+def choose_aggregations(
+    settings: TrainingSettings, schema: Schema, *, has_trees: bool = False
+) -> dict[str, Aggregation]:
     """Return the aggregation of each stage, by its tag. This imports a custom model.
 
     Only the default algorithm is masked: a baseline's updates are too large, and have no known norms.
+    With `has_trees`, a masked built-in model also gets shared trees, unless the run has a `rounds.count`.
     """
-    is_masked = settings.algorithm == "default" and (
-        settings.model in get_args(ModelSize) or _can_afford_masks(settings, schema)
-    )
-    tags = (state.__struct_config__.tag for state in get_args(StageState) if state is not ConversionState)
-    return dict.fromkeys(tags, "masked" if is_masked else "plain")
+    is_builtin = settings.model in get_args(ModelSize)
+    is_masked = settings.algorithm == "default" and (is_builtin or _can_afford_masks(settings, schema))
+    tags = [state.__struct_config__.tag for state in (EncodingState, TrainingState, EvaluationState)]
+    if has_trees and is_masked and is_builtin:
+        tags.append(TREE_STAGE)
+    return dict.fromkeys(map(str, tags), "masked" if is_masked else "plain")
 
 
 def _can_afford_masks(settings: TrainingSettings, schema: Schema) -> bool:

@@ -27,6 +27,7 @@ from fallowmere.hashing import Buffer
 from fallowmere.masking.fixed_point import EncodedUpload, encode_upload
 from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.streams import KeyStream, generate_seed, hash_fields
+from fallowmere.models.fraud import FraudModel
 from fallowmere.privacy.census import FINGERPRINT_SEGMENT, PARENT_SEGMENT, TOKEN_SEGMENT, decrypt_scaling
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.privacy.migration import ALIAS_SEGMENT
@@ -35,7 +36,8 @@ from fallowmere.stages.conversion import ConversionBank
 from fallowmere.stages.encoding import EncodingBank
 from fallowmere.stages.evaluation import EvaluationBank
 from fallowmere.stages.interface import NUMERICAL_ERRORS, Bank, BankStage, BankTask
-from fallowmere.stages.states import ConversionState, EncodingState, EvaluationState, TrainingState
+from fallowmere.stages.states import ConversionState, EncodingState, EvaluationState, TrainingState, TreeState
+from fallowmere.stages.tree_bank import TreeBank, TreeCache
 from fallowmere.training.blobs import (
     JobDigests,
     ModelHeader,
@@ -59,7 +61,7 @@ _PUBLIC_SEGMENTS = {TOKEN_SEGMENT, FINGERPRINT_SEGMENT, PARENT_SEGMENT, ALIAS_SE
 
 
 class ClientTrainer:
-    """One bank's side of training. It holds neither parameters nor rows between calls."""
+    """One bank's side of training. Between calls it holds only the rows on which shared trees grow."""
 
     def __init__(
         self,
@@ -86,6 +88,7 @@ class ClientTrainer:
         self._job = JobDigests(settings, schema)
         self._learner = learner or create_learner(settings, schema)
         self._probe = ModelProbe(settings.model, self._learner.model, schema)
+        self._tree_cache: TreeCache | None = None
 
     def train_on_view(
         self,
@@ -231,6 +234,8 @@ class ClientTrainer:
             return None, pack_private_state(self._job, private)
 
     def _create_stage(self, view: View) -> BankStage:
+        if not isinstance(view.stage, TreeState):
+            self._tree_cache = None
         match stage := view.stage:
             case ConversionState():
                 return ConversionBank()
@@ -243,6 +248,13 @@ class ClientTrainer:
                 learner = self._get_checked_learner(view)
                 assert isinstance(learner.algorithm, Fallowmere)
                 return EvaluationBank(stage, learner.model, learner.algorithm)
+            case TreeState():
+                learner = self._get_checked_learner(view)
+                assert isinstance(learner.algorithm, Fallowmere)
+                assert isinstance(learner.model, FraudModel)
+                if self._tree_cache is None or self._tree_cache.last_round != stage.evaluation.last_round:
+                    self._tree_cache = TreeCache(stage.evaluation.last_round)
+                return TreeBank(stage, learner.model, learner.algorithm, self._schema, self._tree_cache)
 
     def _get_checked_learner(self, view: View) -> Learner:
         """Return the learner of `view`, or raise `InputError` if a custom model no longer fits it."""

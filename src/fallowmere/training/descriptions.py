@@ -10,7 +10,7 @@ from safetensors.numpy import load_file
 
 from fallowmere.data.schema import Schema
 from fallowmere.hashing import compute_digest
-from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.settings import DEFAULT_BUDGET_HOURS, TrainingSettings
 
 WARM_START_DIGEST_KEY = "warm_start_digest"
 
@@ -19,8 +19,9 @@ _MAX_VALUE_LENGTH = 200
 
 def describe_settings(settings: TrainingSettings, schema: Schema) -> dict[str, str]:
     """Return the JSON text of each value that is set, by its key in `run.toml`."""
+    hours = None if settings.budget_hours == DEFAULT_BUDGET_HOURS else settings.budget_hours
     tables: dict[str, Mapping[str, object]] = {
-        "training": msgspec.structs.asdict(settings) | {"options": None},
+        "training": msgspec.structs.asdict(settings) | {"options": None, "budget_hours": hours},
         "training.options": settings.options,
         "schema": msgspec.structs.asdict(schema),
     }

@@ -33,12 +33,16 @@ from fallowmere.stages.masked_rounds import MaskingState, mask_layout, merge_mas
 from fallowmere.stages.schedule import EvaluatedTrainingServer, find_delivered_model
 from fallowmere.stages.states import (
     EVALUATION_ROUNDS_METRIC,
+    TREE_STAGE,
     ConversionState,
     EncodingState,
     EvaluationState,
     StageState,
     TrainingState,
+    TreeState,
 )
+from fallowmere.stages.tree_schedule import TreeBudget, TreePlanningServer
+from fallowmere.stages.trees import TreeServer
 from fallowmere.stages.upload_layouts import UploadBits
 from fallowmere.training.blobs import JobDigests, ModelHeader, pack_model
 from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
@@ -63,6 +67,8 @@ from fallowmere.training.warm_start import (
 )
 
 _Metrics = dict[str, float]
+# Labelling and binning its rows takes a bank about as long as scoring this many models.
+_TREE_PREPARATION_COST = 4.0
 
 
 class ServerTrainer:
@@ -244,13 +250,28 @@ class ServerTrainer:
                 return EvaluatedTrainingServer(training, stage, model, algorithm, header.round_count or None)
             case EvaluationState():
                 assert isinstance(algorithm, Fallowmere)
-                return EvaluationServer(stage, model, algorithm)
+                evaluation, masking = EvaluationServer(stage, model, algorithm), header.masking
+                if not masking or TREE_STAGE not in masking.stages or header.round_count:
+                    return evaluation
+                column_count = len(self._schema.numeric) + 2 * len(self._schema.categorical)
+                budget = TreeBudget(
+                    header.budget_bytes,
+                    self._settings.budget_hours,
+                    masking.spent_bytes,
+                    masking.cohort_size,
+                    column_count,
+                )
+                return TreePlanningServer(evaluation, budget)
+            case TreeState():
+                assert isinstance(algorithm, Fallowmere)
+                return TreeServer(stage, algorithm, self._schema, self._settings.seed)
 
     def _pack_model(self, header: StateHeader, arrays: Arrays, scaling: Arrays) -> Buffer:
         version_one_state = arrays if header.needs_conversion else None
         algorithm, arrays = self._get_algorithm(header), self._convert_arrays(header, arrays)
         state = RunState(header.round, arrays, scaling, header.limits)
-        delivered = header.stage and find_delivered_model(header.stage, header.round_count or None, state)
+        stage = header.stage.evaluation if isinstance(header.stage, TreeState) else header.stage
+        delivered = stage and find_delivered_model(stage, header.round_count or None, state)
         return pack_model(
             ModelHeader(self._settings, self._schema, header.round, header.dimensions, header.probe_scores),
             delivered or algorithm.get_model(arrays),
@@ -286,7 +307,7 @@ class ServerTrainer:
             segments, view = server_stage.create_segments(run_state), server_stage.create_view(run_state)
             layout = UploadLayout(segments, derive_seed(self._settings.seed, "rotation", header.round))
             if header.masking and _is_masked(header, stage):
-                layout = mask_layout(layout, header.masking, run_state, self._schema)
+                layout = mask_layout(layout, header.masking, run_state, self._schema, stage)
             view_header = ViewHeader(
                 header.job,
                 header.round,
@@ -303,14 +324,7 @@ class ServerTrainer:
                 state.header.view_digests,
                 list_candidate_rows(state, delta),
             )
-            if CONVERGED in arrays:
-                has_ended = arrays[CONVERGED][0] != 0 and not isinstance(stage, EvaluationState)
-                metrics = metrics | {CONVERGED_METRIC: float(has_ended)}
-            if isinstance(stage, EvaluationState):
-                metrics = metrics | {
-                    EVALUATION_ROUNDS_METRIC: float(len(stage.steps)),
-                    NEXT_MODEL_COUNT_METRIC: float(stage.model_count),
-                }
+            metrics = metrics | _describe_next_round(stage, arrays)
         header = replace(header, layout=layout, view_digests=publication.array_digests)
         blob = encode_delta(dataclasses.replace(delta, header=header, backlogs=publication.backlogs))
         return RoundResult(
@@ -326,3 +340,19 @@ class ServerTrainer:
 
 def _is_masked(header: StateHeader, stage: StageState) -> bool:
     return header.masking is not UNSET and stage.__struct_config__.tag in header.masking.stages
+
+
+def _describe_next_round(stage: StageState, arrays: Arrays) -> _Metrics:
+    """Return the metrics by which the leader ends a run, or schedules its next round."""
+    metrics: _Metrics = {}
+    if CONVERGED in arrays:
+        has_ended = arrays[CONVERGED][0] != 0 and not isinstance(stage, EvaluationState | TreeState)
+        metrics[CONVERGED_METRIC] = float(has_ended)
+    if isinstance(stage, EvaluationState):
+        metrics[EVALUATION_ROUNDS_METRIC] = float(len(stage.steps))
+        metrics[NEXT_MODEL_COUNT_METRIC] = float(stage.model_count)
+    if isinstance(stage, TreeState):
+        metrics[EVALUATION_ROUNDS_METRIC] = float(stage.remaining_round_count)
+        if stage.step != "boosting":
+            metrics[NEXT_MODEL_COUNT_METRIC] = _TREE_PREPARATION_COST
+    return metrics

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from fallowmere.data.schema import Schema
 
 HeadMode = Literal["auto", "global", "local"]
+DEFAULT_BUDGET_HOURS = 1.0
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -32,6 +33,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         download_bits: Bits per downloaded value of the large arrays, 1 to 8, or 32 for no compression.
         options: Hyperparameters of `algorithm` that differ from its defaults.
         warm_start: Path of an exported model to start from. Only coordinators read it.
+        budget_hours: The multiple of a bank's upload budget from which the shared trees are planned.
     """
 
     algorithm: str = "default"
@@ -44,6 +46,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     download_bits: int = 4
     options: dict[str, bool | int | float | str] = {}
     warm_start: str | None = None
+    budget_hours: float = DEFAULT_BUDGET_HOURS
 
     def __post_init__(self) -> None:
         convert_fields(self)
@@ -52,6 +55,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
                 raise SettingError(f"{name} must be 1 to 8 or 32, not {bits}")
         if self.local_steps is not None and self.local_steps < 1:
             raise SettingError(f"local_steps must be at least 1, not {self.local_steps}")
+        if self.budget_hours <= 0:
+            raise SettingError(f"budget_hours must be positive, not {self.budget_hours}")
         if not 0 <= self.seed < 2**63:
             raise SettingError(f"seed must be between 0 and 2**63 - 1, not {self.seed}")
 
@@ -88,5 +93,8 @@ def compute_job_digest(settings: TrainingSettings, schema: "Schema") -> str:
 
     `warm_start` is left out: it is a local path, and its content is part of the committed state.
     """
-    job = (PAYLOAD_FORMAT_VERSION, msgspec.structs.replace(settings, warm_start=None), schema)
-    return compute_digest(msgspec.json.encode(job, order="deterministic"))
+    fields = msgspec.to_builtins(msgspec.structs.replace(settings, warm_start=None), order="deterministic")
+    if settings.budget_hours == DEFAULT_BUDGET_HOURS:  # Earlier releases had no such field.
+        del fields["budget_hours"]
+    job = (PAYLOAD_FORMAT_VERSION, fields, msgspec.to_builtins(schema, order="deterministic"))
+    return compute_digest(msgspec.json.encode(job))

@@ -68,6 +68,7 @@ class Simulator:
         parent: Buffer | None = None,
         baseline: Buffer | None = None,
         is_masked: bool = False,
+        has_trees: bool = False,
         cohort_size: int | None = None,
     ) -> None:
         """Train `learner`, or by default the model and the algorithm that `settings` names.
@@ -75,13 +76,13 @@ class Simulator:
         The evaluation ends with round `round_count`. By default it follows the algorithm's convergence, and
         its last round has the metric `converged`. By default, `category_key` follows from the seed.
         With `is_masked`, the stages that a cluster masks have the masked codec, planned for `cohort_size`.
-        The masks themselves are left out, because they cancel exactly.
+        The masks themselves are left out, because they cancel exactly. `has_trees` needs `is_masked`.
         """
         load_codec_kernels(settings)
         self.schema = load_schema(data_directory / SCHEMA_FILE_NAME)
         self.bank_ids = list_banks(data_directory)
         self.learner = learner or create_learner(settings, self.schema)
-        aggregations = choose_aggregations(settings, self.schema) if is_masked else {}
+        aggregations = choose_aggregations(settings, self.schema, has_trees=has_trees) if is_masked else {}
         self.server = ServerTrainer(
             settings,
             self.schema,

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fallowmere.trees.kernels import Bins, Floats, add_to_histograms
+from fallowmere.trees.kernels import Bins, Floats, load_kernels
 from fallowmere.trees.plan import Plan
 from fallowmere.trees.tree import Tree, compute_logits
 
@@ -87,7 +87,7 @@ def compute_upload(
         slots = np.full(len(query.tree.columns), -1, np.int32)
         slots[query.leaves] = np.arange(len(query.leaves))
         row_slots = slots.take(query.tree.find_leaves(bins))
-        add_to_histograms(histograms, bins, row_slots, derivatives, query.columns, query.cells)
+        load_kernels().add_to_histograms(histograms, bins, row_slots, derivatives, query.columns, query.cells)
     return upload
 
 

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from fallowmere.trees.binning import BIN_COUNT, Binning
-from fallowmere.trees.kernels import Floats, Integers, compute_gains, split_column
+from fallowmere.trees.kernels import Floats, Integers, load_kernels
 from fallowmere.trees.plan import Plan, Query
 from fallowmere.trees.tree import Tree
 
@@ -53,10 +53,16 @@ class TreeOptions(msgspec.Struct, frozen=True, kw_only=True):
 
 @dataclass(frozen=True, eq=False)
 class GrowingTree:
-    """A tree that has been queried in `age` rounds. `priorities` has each node's Hessian sum, or less."""
+    """A tree that has been queried in `age` rounds.
+
+    Attributes:
+        priorities: Each node's Hessian sum, or less.
+        magnitudes: Each node's Hessian sum plus the absolute value of its gradient sum.
+    """
 
     tree: Tree
     priorities: Floats
+    magnitudes: Floats
     age: int = 0
 
 
@@ -67,18 +73,20 @@ class ForestState:
     Attributes:
         merits: For each column, a moving average of its relative gain for each uploaded cell. Columns are
             drawn in proportion to it.
+        root_magnitude: That of the latest root.
     """
 
     binning: Binning
     merits: Floats
+    root_magnitude: float
     trees: tuple[Tree, ...] = ()
     growing: tuple[GrowingTree, ...] = ()
     round: int = 0
 
 
-def initialize_forest(binning: Binning, options: TreeOptions) -> ForestState:
-    """Return the state before the first round."""
-    return _start_trees(ForestState(binning, np.ones(len(binning.ranks), np.float32)), options)
+def initialize_forest(binning: Binning, options: TreeOptions, hessian: float = 0.0) -> ForestState:
+    """Return the state before the first round, in which the Hessians of all rows add up to `hessian`."""
+    return _start_trees(ForestState(binning, np.ones(len(binning.ranks), np.float32), hessian), options)
 
 
 def plan_round(state: ForestState, options: TreeOptions) -> Plan:
@@ -86,34 +94,35 @@ def plan_round(state: ForestState, options: TreeOptions) -> Plan:
     rng = np.random.default_rng([options.seed, state.round])
     queries = []
     for growing in state.growing:
-        leaves = growing.tree.leaves
-        if _is_ready_for_values(growing, state.round, options):
-            cells, starts = np.zeros((1, BIN_COUNT), np.int32), np.array([0, 1], np.int32)
-            queries.append(Query(growing.tree, leaves, np.zeros(1, np.int32), cells, starts))
-            continue
-        leaves = leaves[np.argsort(-growing.priorities[leaves], kind="stable")[: options.leaf_count]]
-        leaves = leaves[growing.priorities[leaves] >= 2 * _MIN_HESSIAN]
-        order = np.argsort(rng.standard_exponential(len(state.merits)) / state.merits)
-        columns = np.sort(order[: options.column_count]).astype(np.int32)
-        shifts = rng.random(len(columns), np.float32)
-        cells, starts = state.binning.assign_cells(columns, shifts, options.cell_count)
-        queries.append(Query(growing.tree, leaves, columns, cells, starts))
+        leaves, columns, cell_count = growing.tree.leaves, np.zeros(1, np.int32), 1
+        if not _is_ready_for_values(growing, state.round, options):
+            leaves = leaves[np.argsort(-growing.priorities[leaves], kind="stable")[: options.leaf_count]]
+            leaves = leaves[growing.priorities[leaves] >= 2 * _MIN_HESSIAN]
+            order = np.argsort(rng.standard_exponential(len(state.merits)) / state.merits)
+            columns, cell_count = np.sort(order[: options.column_count]).astype(np.int32), options.cell_count
+        scales, shifts = growing.magnitudes[leaves] + options.penalty, rng.random(len(columns), np.float32)
+        queries.append(Query(growing.tree, leaves, scales, state.binning, columns, shifts, cell_count))
     return Plan(tuple(queries))
 
 
 def merge_sum(state: ForestState, plan: Plan, total: Floats, options: TreeOptions) -> ForestState:
     """Return the next state, given `total`, an estimate of the sum of all banks' answers to `plan`."""
     trees, growing_trees, merits = list(state.trees), [], state.merits.copy()
+    root_magnitude = state.root_magnitude
     for growing, query, sums in zip(state.growing, plan.queries, plan.split_upload(total), strict=True):
         if _is_ready_for_values(growing, state.round, options):
             trees.append(_fit_values(query, sums[:, 0], options))
             continue
         is_categorical = state.binning.is_categorical[query.columns]
         penalties = options.penalty, options.category_penalty, _MIN_HESSIAN
-        gains = compute_gains(sums, query.starts, is_categorical, *penalties)
+        gains = load_kernels().compute_gains(sums, query.starts, is_categorical, *penalties)
         growing_trees.append(_split_leaves(growing, query, sums, gains, state.binning, options))
         _update_merits(merits, query, gains)
-    state = ForestState(state.binning, merits, tuple(trees), tuple(growing_trees), state.round + 1)
+        if growing.age == 0:
+            root_magnitude = float(np.abs(sums[0, : query.starts[1]].sum(axis=0)).sum())
+    state = ForestState(
+        state.binning, merits, root_magnitude, tuple(trees), tuple(growing_trees), state.round + 1
+    )
     return _start_trees(state, options)
 
 
@@ -124,7 +133,9 @@ def _is_ready_for_values(growing: GrowingTree, round_index: int, options: TreeOp
 def _start_trees(state: ForestState, options: TreeOptions) -> ForestState:
     if state.round + options.split_round_count >= options.round_count and state.round:
         return state
-    root = GrowingTree(Tree.create_root(), np.ones(1, np.float32))
+    root = GrowingTree(
+        Tree.create_root(), np.ones(1, np.float32), np.full(1, state.root_magnitude, np.float32)
+    )
     return replace(state, growing=state.growing + (root,) * options.trees_per_round)
 
 
@@ -140,22 +151,21 @@ def _split_leaves(
 ) -> GrowingTree:
     is_split = gains.max(axis=1, initial=0) > options.min_gain
     indices: Integers = gains[is_split].argmax(axis=1)
-    is_right, hessians = (
-        np.zeros((len(indices), BIN_COUNT), np.bool_),
-        np.zeros((len(indices), 2), np.float32),
-    )
+    is_right = np.zeros((len(indices), BIN_COUNT), np.bool_)
+    gradients, hessians = np.zeros((2, len(indices), 2), np.float32)
     for position, (index, leaf_sums) in enumerate(zip(indices, sums[is_split], strict=True)):
         start, end = query.starts[index : index + 2]
         histogram, is_categorical = leaf_sums[start:end], binning.is_categorical[query.columns[index]]
-        _, right_cells = split_column(
+        _, right_cells = load_kernels().split_column(
             histogram, is_categorical, options.penalty, options.category_penalty, _MIN_HESSIAN
         )
         is_right[position] = right_cells[query.cells[index] - start]
-        hessians[position] = np.bincount(right_cells, histogram[:, 1], 2)
+        gradients[position], hessians[position] = (np.bincount(right_cells, item, 2) for item in histogram.T)
+    magnitudes = np.concatenate([growing.magnitudes, (np.abs(gradients) + hessians).ravel()])
     priorities = np.concatenate([growing.priorities, hessians.ravel()])
     priorities[query.leaves[~is_split]] *= _FAILURE_DECAY
     tree = growing.tree.split_leaves(query.leaves[is_split], query.columns[indices], is_right)
-    return GrowingTree(tree, priorities, growing.age + 1)
+    return GrowingTree(tree, priorities, magnitudes, growing.age + 1)
 
 
 def _update_merits(merits: Floats, query: Query, gains: Floats) -> None:

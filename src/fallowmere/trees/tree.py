@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fallowmere.trees.binning import BIN_COUNT
-from fallowmere.trees.kernels import LEAF_COLUMN, Bins, Flags, Floats, Integers, find_leaves
+from fallowmere.trees.kernels import LEAF_COLUMN, Bins, Flags, Floats, Integers, load_kernels
 
 
 @dataclass(frozen=True, eq=False)
@@ -37,7 +37,10 @@ class Tree:
 
     def find_leaves(self, bins: Bins) -> Integers:
         """Return the leaf of each row of `bins`."""
-        return find_leaves(bins, self.columns, self.children, self.is_right, self.depth)
+        leaves: Integers = load_kernels().find_leaves(
+            bins, self.columns, self.children, self.is_right, self.depth
+        )
+        return leaves
 
     def split_leaves(self, leaves: Integers, columns: Integers, is_right: Flags) -> "Tree":
         """Return this tree with two children for each of `leaves`, which are appended in that order."""

@@ -1,0 +1,151 @@
+"""The server's side of the shared boosted trees (journal/shared-trees.md). All its rounds are masked.
+
+    categories   The banks count their categories, and measure which column is an entity such as a card.
+    bins         They count the rows in each bin of each column.
+    boosting     They sum the derivatives of their loss in the cells that the round's queries name.
+
+The trees learn the posterior labels of the delivered network. An evaluation step then weights the two.
+"""
+
+import dataclasses
+import math
+from dataclasses import dataclass
+from typing import cast
+
+import numpy as np
+from msgspec.structs import replace
+
+from fallowmere.bilevel.default.algorithm import Fallowmere
+from fallowmere.bilevel.problem import Arrays, Vector
+from fallowmere.bilevel.segments import Dense
+from fallowmere.codec.layout import BFLOAT_BITS, UNCOMPRESSED_BITS, Segment
+from fallowmere.codec.payload import list_bucket_edges
+from fallowmere.data.schema import Schema
+from fallowmere.masking.masked_sum import UploadSum
+from fallowmere.stages import tree_arrays
+from fallowmere.stages.bilevel import list_download_segments
+from fallowmere.stages.candidates import CHANGE, DELIVERED, EMPTY, NEW_FOREST, has_array
+from fallowmere.stages.interface import RunState, StageResult, StageView
+from fallowmere.stages.states import TreeState
+from fallowmere.stages.tree_arrays import (
+    BIN_MASSES,
+    CATEGORY_COUNTS,
+    CATEGORY_RANKS,
+    ENTITY_GAINS,
+    GROWTH,
+    HESSIAN,
+    HISTOGRAMS,
+    MAX_FRAUD_MASS,
+    QUERIES,
+)
+from fallowmere.trees.binning import BIN_COUNT, COUNTED_ID_COUNT, rank_categories
+from fallowmere.trees.forest import Forest, pack_forest
+from fallowmere.trees.plan import Plan
+from fallowmere.trees.server import ForestState, TreeOptions, initialize_forest, merge_sum, plan_round
+from fallowmere.trees.statistics import choose_entity
+
+_MAX_ENTITY_GAIN = 500.0  # In nats.
+# The histograms' limit is this multiple of the 90th percentile of the last round's norms. A bank above it
+# scales its gradients and Hessians alike, which only lowers its weight.
+_LIMIT_FACTOR, _IGNORED_SHARE = 2.0, 0.1
+_MAX_LEARNING_RATE = 0.3
+
+
+@dataclass(frozen=True)
+class TreeServer:
+    """Implements `ServerStage`."""
+
+    stage: TreeState
+    algorithm: Fallowmere
+    schema: Schema
+    seed: int
+
+    def create_segments(self, state: RunState) -> tuple[Segment, ...]:
+        """Return the segments of the next step."""
+        count = len(self.schema.categorical)
+        match self.stage.step:
+            case "categories":
+                limit = math.sqrt(sum(1 + index**2 for index in range(count)))
+                return (
+                    Segment(CATEGORY_COUNTS, 2 * COUNTED_ID_COUNT, UNCOMPRESSED_BITS, limit),
+                    Segment(ENTITY_GAINS, count, UNCOMPRESSED_BITS, _MAX_ENTITY_GAIN),
+                )
+            case "bins":
+                count += len(self.schema.numeric) + (0 if self.stage.entity is None else count + 1)
+                return (
+                    Segment(BIN_MASSES, count * BIN_COUNT, UNCOMPRESSED_BITS, math.sqrt(count)),
+                    Segment(HESSIAN, 1, UNCOMPRESSED_BITS, MAX_FRAUD_MASS),
+                )
+            case "boosting":
+                size = self._read_plan(state.arrays).size
+                return (Segment(HISTOGRAMS, size, BFLOAT_BITS, self.stage.norm_limit),)
+
+    def create_view(self, state: RunState) -> StageView:
+        """Return the network that labels the rows, and the trees so far. The algorithm's view stays."""
+        names = DELIVERED, CHANGE, CATEGORY_RANKS, BIN_MASSES, QUERIES, *tree_arrays.list_blocks(state.arrays)
+        arrays = {name: state.arrays[name] for name in names if has_array(state.arrays, name)}
+        declarations = {name: Dense(array.size, UNCOMPRESSED_BITS) for name, array in arrays.items()}
+        return StageView(
+            self.algorithm.get_view(state.arrays) | arrays,
+            {**list_download_segments(self.algorithm, state.arrays), **declarations},
+        )
+
+    def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
+        """Complete the step. Each skipped round of boosting uses up one of the spare rounds."""
+        stage = self.stage
+        if not total.payload_count:
+            if stage.spare_round_count:
+                return StageResult(
+                    replace(stage, spare_round_count=stage.spare_round_count - 1), is_applied=False
+                )
+            return dataclasses.replace(self._finish_forest(state.arrays, {}), is_applied=False)
+        sums = total.decode()
+        match stage.step:
+            case "categories":
+                ranks = rank_categories(sums[CATEGORY_COUNTS].reshape(-1, 2), len(self.schema.categorical))
+                stage = replace(stage, step="bins", entity=choose_entity(sums[ENTITY_GAINS]))
+                return StageResult(stage, {CATEGORY_RANKS: cast(Vector, ranks)})
+            case "bins":
+                binning = tree_arrays.read_binning(sums, self.schema)
+                forest = initialize_forest(binning, self._options, max(float(sums[HESSIAN][0]), 0))
+                stage = replace(stage, step="boosting", norm_limit=min(1.0, 4 / total.payload_count))
+                return StageResult(stage, {BIN_MASSES: sums[BIN_MASSES]} | self._pack_growth(forest))
+            case "boosting":
+                return self._grow_trees(state.arrays, total)
+
+    @property
+    def _options(self) -> TreeOptions:
+        default, round_count = TreeOptions(), self.stage.round_count
+        rate = min(default.learning_rate * default.round_count / round_count, _MAX_LEARNING_RATE)
+        return TreeOptions(round_count=round_count, learning_rate=rate, seed=self.seed)
+
+    def _read_plan(self, arrays: Arrays) -> Plan:
+        return tree_arrays.unpack_plan(arrays[QUERIES], tree_arrays.read_binning(arrays, self.schema))
+
+    def _pack_growth(self, forest: ForestState) -> Arrays:
+        plan = plan_round(forest, self._options)
+        return {GROWTH: tree_arrays.pack_growth(forest), QUERIES: tree_arrays.pack_plan(plan)}
+
+    def _grow_trees(self, arrays: Arrays, total: UploadSum) -> StageResult:
+        stage, binning = self.stage, tree_arrays.read_binning(arrays, self.schema)
+        plan = tree_arrays.unpack_plan(arrays[QUERIES], binning)
+        forest = tree_arrays.unpack_growth(arrays[GROWTH], binning, stage.completed_round_count)
+        forest = merge_sum(forest, plan, total.decode()[HISTOGRAMS] * plan.list_scales(), self._options)
+        changes = tree_arrays.append_trees(arrays, forest.trees)
+        if not forest.growing:
+            return self._finish_forest(arrays, changes)
+        norms, limit = list_bucket_edges(total.get_norm_histograms()[HISTOGRAMS]), stage.norm_limit
+        if norms:
+            limit = _LIMIT_FACTOR * norms[min(math.ceil(_IGNORED_SHARE * len(norms)), len(norms) - 1)]
+        stage = replace(stage, completed_round_count=forest.round, norm_limit=limit)
+        return StageResult(stage, changes | self._pack_growth(forest))
+
+    def _finish_forest(self, arrays: Arrays, changes: Arrays) -> StageResult:
+        """Hand the complete trees to the evaluation, and clear this stage's arrays."""
+        arrays = arrays | changes
+        names = CATEGORY_RANKS, BIN_MASSES, GROWTH, QUERIES, *tree_arrays.list_blocks(arrays)
+        result: Arrays = dict.fromkeys(names, EMPTY)
+        if trees := tree_arrays.read_trees(arrays):
+            ranks = np.asarray(arrays[CATEGORY_RANKS], np.uint8)
+            result[NEW_FOREST] = cast(Vector, pack_forest(Forest(ranks, self.stage.entity, trees)))
+        return StageResult(self.stage.evaluation, result)

@@ -1,0 +1,117 @@
+"""The loops over rows and histogram cells. No fast-math, so a replay gives the same bits."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.trees.kernels import Bins, Flags, Floats, Integers
+
+# Rows descend a tree in groups, so that the processor overlaps their dependent loads.
+_GROUP_SIZE = 64
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def _compile_kernel(function: _Function) -> _Function:
+    return cast(_Function, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+
+
+@_compile_kernel
+def find_leaves(bins: Bins, columns: Integers, children: Integers, is_right: Flags, depth: int) -> Integers:
+    """Return the leaf of each row of `bins` in a tree with the arrays of `Tree`."""
+    nodes = np.zeros(len(bins), np.int32)
+    for start in range(0, len(bins), _GROUP_SIZE):
+        for _ in range(depth):
+            for row in range(start, min(start + _GROUP_SIZE, len(bins))):
+                node = np.uint32(nodes[row])
+                # A leaf is its own child, and sends no bin to the right.
+                nodes[row] = children[node] + is_right[node, bins[row, np.uint32(max(columns[node], 0))]]
+    return nodes
+
+
+@_compile_kernel
+def add_to_histograms(
+    histograms: Floats, bins: Bins, slots: Integers, derivatives: Floats, columns: Integers, cells: Integers
+) -> None:
+    """Add each row's two `derivatives` to `histograms[slot, cell]` for each of `columns`.
+
+    `cells` maps [index in `columns`, bin] to a cell. A row with a negative slot is left out.
+    """
+    for row in range(len(bins)):
+        if slots[row] >= 0:
+            histogram, gradient, hessian = histograms[slots[row]], derivatives[row, 0], derivatives[row, 1]
+            for index in range(len(columns)):
+                cell = np.uint32(cells[index, bins[row, np.uint32(columns[index])]])
+                histogram[cell, 0] += gradient
+                histogram[cell, 1] += hessian
+
+
+@_compile_kernel
+def find_best_prefix(
+    histogram: Floats, order: NDArray[np.intp], penalty: float, parent_penalty: float, min_hessian: float
+) -> tuple[float, int]:
+    """Return the gain and the length of the prefix of the cells `order` that is best split from the rest."""
+    total_gradient = total_hessian = 0.0
+    for cell in range(len(histogram)):
+        total_gradient += histogram[cell, 0]
+        total_hessian += histogram[cell, 1]
+    parent_score = total_gradient**2 / (max(total_hessian, 0.0) + parent_penalty)
+    gradient = hessian = best_gain = 0.0
+    best_length = 0
+    for index in range(len(order)):
+        gradient += histogram[order[index], 0]
+        hessian += histogram[order[index], 1]
+        other_gradient, other_hessian = total_gradient - gradient, total_hessian - hessian
+        if min(hessian, other_hessian) >= min_hessian:
+            score = gradient**2 / (hessian + penalty) + other_gradient**2 / (other_hessian + penalty)
+            if score - parent_score > best_gain:
+                best_gain, best_length = score - parent_score, index + 1
+    return best_gain, best_length
+
+
+@_compile_kernel
+def split_column(
+    histogram: Floats, is_categorical: bool, penalty: float, category_penalty: float, min_hessian: float
+) -> tuple[float, Flags]:
+    """Return the gain of one column's best split, and the cells on its right. Cell 0 holds the nulls.
+
+    Categories are ordered by their shrunken Newton steps (Fisher, 1958), from either end. Nulls are tried on
+    both sides of a numeric threshold.
+    """
+    best_gain, is_right = 0.0, np.ones(len(histogram), np.bool_)
+    for variant in range(2):
+        order = np.arange(variant, len(histogram))
+        if is_categorical:
+            steps = histogram[:, 0] / (np.maximum(histogram[:, 1], 0) + penalty / 2)
+            order = np.argsort(steps if variant else -steps, kind="mergesort")
+            order = order[histogram[order, 1] > 2 * min_hessian]
+        side_penalty = penalty + category_penalty * is_categorical
+        gain, length = find_best_prefix(histogram, order, side_penalty, penalty, min_hessian)
+        if gain > best_gain:
+            best_gain = gain
+            is_right[:] = True
+            is_right[order[:length]] = False
+    return best_gain, is_right
+
+
+@_compile_kernel
+def compute_gains(
+    histograms: Floats,
+    starts: Integers,
+    is_categorical: Flags,
+    penalty: float,
+    category_penalty: float,
+    min_hessian: float,
+) -> Floats:
+    """Return [node, column] gains of `split_column`. Column i has the cells from `starts[i]` to the next."""
+    gains = np.empty((len(histograms), len(is_categorical)), np.float32)
+    for node in range(len(histograms)):
+        for index in range(len(is_categorical)):
+            histogram = histograms[node, starts[index] : starts[index + 1]]
+            gains[node, index] = split_column(
+                histogram, is_categorical[index], penalty, category_penalty, min_hessian
+            )[0]
+    return gains
