@@ -45,7 +45,7 @@ class Script:
         upload_log: The bank of every upload so far.
     """
 
-    def __init__(self, layout=LAYOUT, masking=b"", **policy_changes):
+    def __init__(self, layout=LAYOUT, masking=b"", groups=(), **policy_changes):
         self.now = 0.0
         self.policies, self.heads, self.seals, self.failures = {}, {}, {}, {}
         policy = replace(POLICY, **policy_changes)
@@ -58,6 +58,7 @@ class Script:
         self.upload_log = ""
         self.leader = None
         self._aggregators = {}
+        self._groups = groups
         self.elect_leader()
         self.add_run(RUN, layout, masking, **policy_changes)
 
@@ -87,6 +88,7 @@ class Script:
             parents=PARENTS,
             rng=random.Random(0),
             now=self.now,
+            groups=self._groups,
         )
         for run in runs:
             self.leader.add_run(run, self.policies[run], self.heads[run], self.now)
@@ -121,8 +123,11 @@ class Script:
         return self.cores[self._aggregators[bank]]
 
     def get_assigned_banks(self, run=RUN):
+        return "".join(self.list_assigned_banks(run))
+
+    def list_assigned_banks(self, run=RUN):
         grants = (self.get_core(bank).get_grant(bank, self.now) for bank in self._aggregators)
-        return "".join(sorted(grant.bank for grant in grants if grant and grant.run == run))
+        return sorted(grant.bank for grant in grants if grant and grant.run == run)
 
     def create_offer(self, bank):
         """Return the offer of a payload that `bank` computes now."""

@@ -1,10 +1,14 @@
 """Slow banks, and aggregators that are slow, cut off or failing."""
 
+import random
+from collections import Counter
+
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.codec.layout import Segment, UploadLayout
-from fallowmere.protocol.cohorts import EXTENDED_ROUND_INTERVAL
-from tests.protocol.script import RUN, STEP_SECONDS, start_round
+from fallowmere.protocol.cohorts import EXTENDED_ROUND_INTERVAL, CohortPlanner
+from tests.protocol.script import PARENTS, POLICY, RUN, STEP_SECONDS, start_round
 
 DENSE_LAYOUT = UploadLayout((Segment("update", 5_000_000, 1, 1.0),), rotation_seed=0)
 
@@ -183,3 +187,34 @@ def test_extended_round_waits_for_a_slow_bank_whose_time_varies():
     script = start_round("abs", timeout_seconds=120.0)
     run_timed_rounds(script, {"a": 1, "b": 1, "s": 3}, 15)
     assert run_timed_rounds(script, {"a": 1, "b": 1, "s": 5}, 1)[0][0] == "abs"
+
+
+@pytest.mark.parametrize(("leaf_seconds", "expected_names"), [((1.2, 1.2), []), ((1.2, 4.0), ["right"])])
+def test_leaves_are_not_suspended_for_the_time_that_a_large_view_takes_through_the_root(
+    leaf_seconds, expected_names
+):
+    script = start_round("", layout=DENSE_LAYOUT, cohort_size=24, quorum=24)
+    work_seconds = {}
+    for name, banks, seconds in zip(
+        PARENTS, ("abcdefgh", "ijklmnop", "qrstuvwx"), (*leaf_seconds, 0.5), strict=True
+    ):
+        script.connect(banks, name)
+        work_seconds |= dict.fromkeys(banks, seconds)
+    run_timed_rounds(script, work_seconds, 11)
+    script.advance()
+    assert [name for name, _ in script.suspensions] == expected_names
+
+
+def test_slow_banks_of_a_large_consortium_get_as_many_turns_as_the_others():
+    slow_banks, banks = [f"slow-{index}" for index in range(8)], [f"bank-{index}" for index in range(72)]
+    planner = CohortPlanner(replace(POLICY, bank_count=80, cohort_size=8, quorum=5), random.Random(0), ())
+    planner.quorum_durations.add_sample(1.0)
+    for bank in (*banks, *slow_banks):
+        planner.observe_bank(bank, 2.0 if bank in slow_banks else 1.0)
+    counts = Counter()
+    for round_number in range(1, 481):
+        cohort = planner.select_first_banks(round_number, lambda bank: True)
+        merged = [bank for bank in cohort if bank in banks or planner.get_wait_seconds(bank, round_number)]
+        planner.observe_round(cohort, merged)
+        counts.update(merged if round_number > 80 else ())
+    assert min(counts[bank] for bank in slow_banks) >= 0.8 * min(counts[bank] for bank in banks)

@@ -1,7 +1,12 @@
 """Which masked uploads a round seals. Unless stated: cohort 3, quorum 2."""
 
+import pytest
+from msgspec.structs import replace
+
+from fallowmere.codec.mask_plan import MaskPlan
 from fallowmere.protocol.status import Participation, Phase
-from tests.protocol.script import RUN, start_round
+from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC
+from tests.protocol.script import LAYOUT, RUN, start_round
 
 MASKING = b"challenge digest and holders"
 
@@ -141,3 +146,40 @@ def test_verdict_of_an_earlier_round_has_no_effect():
     script.machine.reject_upload(1, "a", "too large")
     script.advance()
     assert script.get_assigned_banks() == "abc"
+
+
+@pytest.mark.parametrize(
+    ("previous", "uploaders", "quorum", "expected_difference"),
+    [
+        ("abcdefgh", "abcdefgh", 2, 0),
+        ("abcdefgh", "abcdefg", 2, 3),
+        ("abcdefg", "abcdefgh", 2, 0),
+        ("abcdefg", "bcdefgh", 2, 3),
+        ("abcdefgh", "abcd", 2, 4),
+        ("abcdefgh", "abcdefg", 6, 1),
+    ],
+)
+def test_repeated_sum_differs_in_no_bank_or_in_three_unless_the_quorum_forbids_it(
+    previous, uploaders, quorum, expected_difference
+):
+    script = start_checks("abcdefgh", previous, cohort_size=8, quorum=quorum)
+    accept_uploads(script, previous)
+    script.advance(0.5)
+    script.commit(metrics={REPEATED_SUM_METRIC: 1.0})
+    script.advance()
+    script.upload(uploaders)
+    script.advance(0.05)
+    accept_uploads(script, uploaders)
+    script.advance(0.5)
+    assert len(set(script.commit()) ^ set(previous)) == expected_difference
+
+
+def test_top_ups_never_exceed_what_the_masked_sum_holds():
+    layout = replace(LAYOUT, masking=MaskPlan((), (), max_contributor_count=4))
+    script = start_checks("abcdefghij", layout=layout, cohort_size=2, timeout_seconds=100.0)
+    accept_uploads(script, "abcdefghij", min_bank_count=5)
+    for _ in range(10):
+        script.upload(script.get_assigned_banks())
+        script.advance()
+        accept_uploads(script, "abcdefghij", min_bank_count=5)
+    assert (len(script.upload_log), script.seal) == (4, None)

@@ -22,7 +22,10 @@ def test_payload_keeps_its_attempt_and_is_reused_until_it_is_stale():
     policy = resolve_policy(rounds, BudgetSettings(), job="job", bank_count=3)
     progress = participant.accept_round(PENDING, 4, "state 4")
     pending = participant.get_reusable_payload(progress, 3, policy)
-    assert (pending.payload, participant.create_offer("bank", pending, grant=9).attempt) == (b"payload", 1)
+    assert (pending.payload, participant.create_offer("bank", "run", pending, grant=9).attempt) == (
+        b"payload",
+        1,
+    )
     assert participant.get_reusable_payload(progress, 4, policy) is None
 
 

@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterable, Sequence
 from itertools import islice
 
 from fallowmere.protocol.deadlines import RecentDurations
+from fallowmere.protocol.groups import Groups, GroupSelector, split_groups
 from fallowmere.protocol.selection import LOOKAHEAD_ROUND_COUNT, Predicate, Selector
 from fallowmere.protocol.settings import MAX_COHORT_SIZE, Policy
 
@@ -47,13 +48,19 @@ class CohortPlanner:
         model_count: The `NEXT_MODEL_COUNT_METRIC` of the round that is being selected; 0 in training.
     """
 
-    def __init__(self, policy: Policy, rng: random.Random, previous_cohort: Sequence[str]) -> None:
-        """Continue the tenures of `previous_cohort`, whose banks have the current view."""
+    def __init__(
+        self, policy: Policy, rng: random.Random, previous_cohort: Sequence[str], groups: Groups = ()
+    ) -> None:
+        """Continue the tenures of `previous_cohort`, whose banks have the current view. Keep `groups` whole."""
         self.quorum_durations = RecentDurations()
         self.model_count = 0
         self._policy = policy
-        self._selector = Selector(rng, previous_cohort)
-        self._selector.select_cohort(len(previous_cohort))
+        self._selector: Selector | GroupSelector
+        if policy.has_spare_banks and (groups := split_groups(groups, policy.cohort_size)):
+            self._selector = GroupSelector(rng, groups, previous_cohort)
+        else:
+            self._selector = Selector(rng, previous_cohort)
+            self._selector.select_cohort(len(previous_cohort))
         self._delivery_rate = 1.0
         self._work_seconds: dict[str, float] = {}
         self._missed_counts: Counter[str] = Counter()
@@ -109,11 +116,13 @@ class CohortPlanner:
         """Return the banks with which round `round_number` starts."""
         is_ordinary = self._exclude_slow_banks(round_number, is_available)
         banks = self._selector.select_cohort(self.selection_count, is_ordinary)
+        if isinstance(self._selector, GroupSelector):
+            banks += self._selector.extend_cohort(self._policy.quorum - len(banks), is_ordinary)
         slow_count = self._policy.quorum - len(banks)
         if self._awaits_all_banks:
             slow_count = len(self._slow_banks)
         elif _is_extended_round(round_number):
-            slow_count = max(slow_count, self._max_slow_count)
+            slow_count = max(slow_count, self._extended_slow_count)
         banks += _rotate_banks(self._slow_banks, slow_count, is_available)
 
         def is_new(bank: str) -> bool:
@@ -134,7 +143,7 @@ class CohortPlanner:
         selected_banks: Iterable[str],
         is_available: Predicate,
     ) -> list[str]:
-        """Return up to `count` more banks, with slow ones only to reach `required_count`.
+        """Return up to `count` more banks, or whole groups, with slow ones only to reach `required_count`.
 
         `selected_banks` has the bank of each grant of the round so far. A bank with one grant comes first,
         because it may have a payload. A bank with more comes last, so that it cannot keep the others out.
@@ -146,9 +155,17 @@ class CohortPlanner:
         def is_new(bank: str) -> bool:
             return bank not in grant_counts and is_available(bank)
 
-        banks = preferred + self._selector.extend_cohort(
-            max(count - len(preferred), 0), self._exclude_slow_banks(round_number, is_new)
+        new_count, is_ordinary = (
+            max(count - len(preferred), 0),
+            self._exclude_slow_banks(round_number, is_new),
         )
+        if isinstance(self._selector, GroupSelector):
+            # The count is rounded to whole groups, and upwards only for the quorum.
+            new_count = max(
+                math.ceil(new_count - self._selector.mean_size / 2), required_count - len(preferred)
+            )
+        new_banks = self._selector.extend_cohort(new_count, is_ordinary)
+        banks, count = preferred + new_banks, max(count, len(new_banks) + min(len(preferred), count))
         for slow_banks in (self._slow_banks, self._very_slow_banks):
             grant_counts.update(banks)
             banks += _rotate_banks(slow_banks, required_count - len(banks), is_new)
@@ -159,7 +176,7 @@ class CohortPlanner:
         is_extended_round_near = -round_number % EXTENDED_ROUND_INTERVAL in range(
             1, LOOKAHEAD_ROUND_COUNT + 1
         )
-        slow_banks = islice(self._slow_banks, self._max_slow_count if is_extended_round_near else 0)
+        slow_banks = islice(self._slow_banks, self._extended_slow_count if is_extended_round_near else 0)
         return [*self._selector.upcoming_banks, *slow_banks]
 
     def get_wait_seconds(self, bank: str, round_number: int) -> float:
@@ -183,6 +200,13 @@ class CohortPlanner:
     @property
     def _max_slow_count(self) -> int:
         return math.ceil(self._policy.cohort_size / 4)
+
+    @property
+    def _extended_slow_count(self) -> int:
+        """The slow banks of an extended round: as many as give each the same number of turns as any bank."""
+        size = self._policy.cohort_size
+        turn_count = len(self._slow_banks) * EXTENDED_ROUND_INTERVAL * size / max(len(self._work_seconds), 1)
+        return max(min(math.ceil(turn_count), size), self._max_slow_count)
 
     @property
     def _ordinary_wait_seconds(self) -> float:

@@ -3,12 +3,12 @@
 import math
 from collections.abc import Collection, Sequence
 
-from fallowmere.codec.layout import MAX_CONTRIBUTORS
 from fallowmere.protocol.cohorts import CohortPlanner
 from fallowmere.protocol.deadlines import GRACE_FRACTION, INITIAL_TOP_UP_SECONDS, MIN_TOP_UP_SECONDS
 from fallowmere.protocol.messages import Grant
-from fallowmere.protocol.open_round import OpenRound
+from fallowmere.protocol.open_round import OpenRound, get_max_contributor_count, get_upload_bytes
 from fallowmere.protocol.participation import RoundParticipation
+from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.selection import Predicate
 from fallowmere.protocol.settings import Policy
@@ -29,9 +29,9 @@ class GrantPlanner:
         self._policy = policy
         self._cohorts = cohorts
 
-    def plan_next_round(self, state: OpenRound, upload_bytes: int, now: float) -> tuple[Grant, ...]:
-        """Return the grants that the commit of `state` carries; none if they could not reach the quorum."""
-        participation = state.get_participation(now)
+    def plan_next_round(self, state: OpenRound, record: CommitRecord, now: float) -> tuple[Grant, ...]:
+        """Return the grants that `record`, the commit of `state`, carries; none if they lack the quorum."""
+        participation, upload_bytes = state.get_participation(now), get_upload_bytes(record)
         replaced_banks = self._cohorts.find_replaced_banks(participation.working, len(participation.held))
         contention = self._arbiter.get_contention(state, now)
         is_eligible = _create_eligibility_test(participation, contention, replaced_banks, upload_bytes)
@@ -40,14 +40,17 @@ class GrantPlanner:
             participation, contention, is_eligible
         ):
             return ()
-        banks = self._cohorts.select_first_banks(state.number + 1, is_available)
+        banks = self._cohorts.select_first_banks(state.number + 1, is_available)[
+            : get_max_contributor_count(record)
+        ]
         return self._create_grants(state.run, banks, participation, state.number + 1, 0, upload_bytes)
 
     def plan_open_round(
         self, state: OpenRound, participation: RoundParticipation, now: float
     ) -> tuple[Grant, ...]:
         """Return the grants that `state` needs in addition to those of the previous commit."""
-        banks = self._select_banks(state, participation, now)
+        room = get_max_contributor_count(state.head) - len(participation.held) - len(participation.working)
+        banks = self._select_banks(state, participation, now)[:room] if room > 0 else []
         return self._create_grants(
             state.run, banks, participation, state.number, state.attempt, state.upload_bytes
         )
@@ -56,9 +59,7 @@ class GrantPlanner:
         quorum, timer = state.get_required_count(participation), state.timer
         busy_count = len(participation.held) + len(participation.working)
         expected_count = len(participation.held) + len(state.list_awaited_grants(participation))
-        count = min(
-            max(self._cohorts.selection_count, quorum) - expected_count, MAX_CONTRIBUTORS - busy_count
-        )
+        count = max(self._cohorts.selection_count, quorum) - expected_count
         grace_seconds = GRACE_FRACTION * (self._cohorts.quorum_durations.median_seconds or math.inf)
         # A bank that starts later than this would miss the cutoff.
         is_too_late = timer is not None and (

@@ -4,6 +4,7 @@ import random
 from collections.abc import Iterable
 
 from fallowmere.protocol.actions import Action
+from fallowmere.protocol.groups import Groups
 from fallowmere.protocol.leader_status import create_leader_status, create_scheduler_status
 from fallowmere.protocol.ledger import Ledger, LedgerEntry
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS, Member
@@ -35,13 +36,15 @@ class Leader:
         parents: Parents,
         rng: random.Random,
         now: float,
+        groups: Groups = (),
     ) -> None:
-        """`entries` are the stored ones in order, after `migration.upgrade_entry`."""
+        """`entries` are in order and have passed `migration.upgrade_entry`. Masked runs use `groups`."""
         self.epoch = epoch
         self.scheduler = Scheduler(Ledger(budget, entries), parents, epoch, now)
         self.machines: dict[str, RoundMachine] = {}
         self._arbiter = Arbiter(self.scheduler)
         self._rng = rng
+        self._groups = groups
         self._directive_number = 0
 
     @property
@@ -62,7 +65,7 @@ class Leader:
         """Start or continue the run with the id `run`, whose latest commit is `head`."""
         assert run not in self.machines
         machine = self.machines[run] = RoundMachine(
-            self.scheduler, self._arbiter, run, policy, head, self._rng, now - head_age_seconds
+            self.scheduler, self._arbiter, run, policy, head, self._rng, self._groups, now - head_age_seconds
         )
         return machine
 

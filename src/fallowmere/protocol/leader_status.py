@@ -80,7 +80,7 @@ def create_leader_status(
         phase=machine.phase,
         round_seconds=now - state.opened_at,
         idle_seconds=idle_seconds if math.isfinite(idle_seconds) else 0.0,
-        typical_round_seconds=machine.round_durations.median_seconds,
+        typical_round_seconds=machine.measurements.round_durations.median_seconds,
         resume_seconds=delays[missing_count - 1] if waits_for_budget else None,
         quorum=quorum,
         contributed_count=held_count,

@@ -30,16 +30,23 @@ SUSPENSIONS_SECONDS = (15.0, 60.0, 300.0)
 
 
 class Latency(NamedTuple):
-    """How long an aggregator took in one round, in which it had `grant_count` grants."""
+    """How long an aggregator took in one round, in which it had `grant_count` grants.
+
+    Attributes:
+        hop_count: The transfers in which the view reached it. Each shares the link of a parent with that
+            parent's own banks, so it can take as long as they do.
+    """
 
     seconds: float
     grant_count: int
+    hop_count: int = 1
 
     def is_later_than(self, peer: "Latency") -> bool:
-        """Return whether neither chance nor load explains how much longer this took than `peer`."""
+        """Return whether neither chance, load nor the tree explains how much longer this took than `peer`."""
         factor = LATENESS_FACTOR + 1 / math.sqrt(min(self.grant_count, peer.grant_count))
         is_comparable = peer.grant_count >= MIN_PEER_LOAD_RATIO * self.grant_count
         load_factor = 1.0 if is_comparable else self.grant_count / peer.grant_count
+        factor *= max(self.hop_count / peer.hop_count, 1)
         return self.seconds > load_factor * (factor * peer.seconds + LATENESS_MARGIN_SECONDS)
 
 
@@ -234,9 +241,8 @@ class Membership:
         members = [self.members[name] for name in latencies if name in self.members]
         # Distance is no fault, so the shortest round trip does not count.
         net_latencies = [
-            Latency(
-                max(latencies[member.name].seconds - member.round_trip_seconds, 0),
-                latencies[member.name].grant_count,
+            latencies[member.name]._replace(
+                seconds=max(latencies[member.name].seconds - member.round_trip_seconds, 0)
             )
             for member in members
         ]

@@ -2,17 +2,22 @@
 
 import math
 from collections.abc import Iterable
+from itertools import chain
 
+from fallowmere.codec.layout import MAX_CONTRIBUTORS
 from fallowmere.protocol.deadlines import CollectionTimer
 from fallowmere.protocol.membership import Member
 from fallowmere.protocol.messages import Grant
 from fallowmere.protocol.participation import LatencyTracker, RoundParticipation, is_unresolved
-from fallowmere.protocol.records import CommitRecord, get_upload_size
+from fallowmere.protocol.records import CommitRecord, Contribution, get_upload_size
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tree import is_sum_pushed
-from fallowmere.protocol.verdicts import Verdicts
+from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC, Verdicts
 from fallowmere.protocol.window import get_request_bound
+
+# The contributions at each aggregator.
+Holdings = dict[str, list[Contribution]]
 
 
 class OpenRound:
@@ -26,6 +31,7 @@ class OpenRound:
         is_stalled: The held and the working banks are fewer than the quorum.
         overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
         closing_at: When the leader stopped waiting for uploads.
+        withheld_banks: Those that the latest `select_sealable` has left out to protect others.
         is_over: The run has finished or failed, so this round never gets a grant.
         waiting_since: Since when it has waited for its turn at banks that other runs use.
         complete_by: Until when it waits for those banks although the free ones could make its quorum.
@@ -49,6 +55,7 @@ class OpenRound:
         self.is_stalled = False
         self.overdue_sequence = 0
         self.closing_at: float | None = None
+        self.withheld_banks: set[str] = set()
         self.is_over = False
         self.waiting_since = self.complete_by = self.expected_until = math.inf
         self._scheduler = scheduler
@@ -70,6 +77,17 @@ class OpenRound:
             return quorum
         is_enough = self.verdicts.count_sealable(participation.list_contributions()) >= quorum
         return quorum if is_enough else held_count + 1
+
+    def select_sealable(self, holdings: Holdings) -> Holdings | None:
+        """Return the part of `holdings` that may be sealed, or `None` if that lacks the quorum."""
+        quorum, head = self.policy.quorum, self.head
+        sealable = self.verdicts.select_sealable(chain(*holdings.values()), get_max_contributor_count(head))
+        if len(sealable) < quorum:
+            return None
+        if self.verdicts.is_masked and head.metrics.get(REPEATED_SUM_METRIC):
+            widened = self.verdicts.widen_difference(sealable, head.contributions, quorum)
+            self.withheld_banks, sealable = {entry.bank for entry in sealable - widened}, widened
+        return {name: [entry for entry in entries if entry in sealable] for name, entries in holdings.items()}
 
     def leave_queue(self) -> None:
         """Stop waiting for a turn at the banks."""
@@ -117,6 +135,11 @@ class OpenRound:
             self._scheduler.revoked_serials,
             self.verdicts.rejections,
         )
+
+
+def get_max_contributor_count(head: CommitRecord) -> int:
+    """Return the most payloads that the sum of the round after `head` holds."""
+    return head.layout.masking.max_contributor_count if head.layout.masking else MAX_CONTRIBUTORS
 
 
 def get_upload_bytes(head: CommitRecord) -> int:

@@ -31,14 +31,15 @@ from fallowmere.protocol.deadlines import (
     MIN_SILENCE_SECONDS,
     SILENCE_FACTOR,
     CollectionTimer,
-    RecentDurations,
 )
 from fallowmere.protocol.grant_planner import GrantPlanner
+from fallowmere.protocol.groups import Groups
 from fallowmere.protocol.ledger import OpenAttempt
 from fallowmere.protocol.messages import Candidate, Evidence, Grant, RunReport
-from fallowmere.protocol.open_round import OpenRound, get_upload_bytes
+from fallowmere.protocol.open_round import Holdings, OpenRound
 from fallowmere.protocol.participation import RoundParticipation
-from fallowmere.protocol.records import CommitRecord, Contribution
+from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.round_measurements import RoundMeasurements
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.settings import NEXT_MODEL_COUNT_METRIC, Policy
 from fallowmere.protocol.sharing import Arbiter
@@ -52,15 +53,12 @@ MAX_BATCH_WAIT_SECONDS = 2.0
 # A restarted bank gets no work until the payload that a lost aggregator may hold of it is stale.
 BLOCKED_ATTEMPT_SECONDS = 3.0
 
-_Groups = dict[str, list[Contribution]]
-
 
 class RoundMachine:
     """The run `run` with `policy`. It reaches other runs only through `scheduler` and `arbiter`.
 
     Attributes:
         last_merged_rounds: The latest round that merged each bank. The caller may add earlier epochs' rounds.
-        round_durations: From a round's first grants to its commit.
         written_sequence: The sequence number of its latest ledger entry in this epoch, or 0.
         is_committing: Its `Commit` awaits `confirm_commit`.
     """
@@ -76,21 +74,21 @@ class RoundMachine:
         policy: Policy,
         head: CommitRecord,
         rng: random.Random,
+        groups: Groups,
         opened_at: float,
     ) -> None:
         self.run = run
         self.policy = policy
         previous_cohort = [grant.bank for grant in scheduler.ledger.list_grants(head.run_id)]
-        self.cohorts = CohortPlanner(policy, rng, previous_cohort)
+        self.cohorts = CohortPlanner(policy, rng, previous_cohort, groups if head.layout.is_masked else ())
         self.sums = SumTracker(scheduler)
-        self.round_durations = RecentDurations()
+        self.measurements = RoundMeasurements(scheduler, self.cohorts)
         self.last_merged_rounds: dict[str, int] = {}
         self.written_sequence = 0
         self.is_committing = False
         self._scheduler = scheduler
         self._arbiter = arbiter
         self._outbox = scheduler.outbox
-        self._inherited_sequence = scheduler.ledger.sequence + (scheduler.pending_write is not None)
         self._grant_planner = GrantPlanner(scheduler, arbiter, policy, self.cohorts)
         self._merged_record: CommitRecord | None = None
         self._begin_round(head, opened_at)
@@ -173,7 +171,7 @@ class RoundMachine:
         assert self.phase is Phase.SUMMING
         self.phase = Phase.MERGING
         self.sums.complete_seal(now)
-        self._measure_round(now)
+        self.measurements.observe_seal(self.open_round, self.sums.seal, now)
 
     def bypass_collection(self, now: float) -> None:
         """Begin the merge without a `Seal`, to complete a stored seal or to skip the round."""
@@ -194,8 +192,7 @@ class RoundMachine:
         """Publish the committed `record`, and open the next round with the entry of its `Commit`."""
         state = self.open_round
         assert self.is_committing and record.round == state.number
-        if state.timer is not None and self._is_measurable():
-            self.round_durations.add_sample(now - state.timer.started_at)
+        self.measurements.observe_commit(state, now)
         self.is_committing = False
         self._scheduler.confirm_write()
         self._begin_round(record, now)
@@ -234,7 +231,7 @@ class RoundMachine:
         self.cohorts.model_count = _get_model_count(record)
         grants: tuple[Grant, ...] = ()
         if not self._is_final(record):
-            grants = self._grant_planner.plan_next_round(self.open_round, get_upload_bytes(record), now)
+            grants = self._grant_planner.plan_next_round(self.open_round, record, now)
         write = self._begin_write(OpenAttempt(record.run_id, record.round + 1, 0, {}), grants, now)
         self._outbox.actions.append(Commit(self.run, write))
 
@@ -279,7 +276,7 @@ class RoundMachine:
         if self._scheduler.pending_write is not None:
             return
         if is_timed_out:
-            self._compare_aggregators(now)
+            self.measurements.compare_aggregators(state, now)
             self._write_entry(state.attempt + 1, (), now)
         elif grants := self._grant_planner.plan_open_round(state, participation, now):
             self._write_entry(state.attempt, grants, now)
@@ -330,27 +327,20 @@ class RoundMachine:
             )
         if (awaits_verdict or awaits_batch) and not has_passed(state.closing_at + wait_seconds, now):
             return
-        groups = self._select_sealable(participation.find_batches()) if state.is_sum_pushed else None
-        if groups is None and state.is_sum_pushed and participation.has_batch_in_transit():
+        holdings = state.select_sealable(participation.find_batches()) if state.is_sum_pushed else None
+        if holdings is None and state.is_sum_pushed and participation.has_batch_in_transit():
             # A pull would send the same sum again over the same slow link.
             return
-        if groups := groups or self._select_sealable(participation.group_contributions()):
+        if holdings := holdings or state.select_sealable(participation.group_contributions()):
             relays = () if state.is_sum_pushed else self._scheduler.list_relays(now)
-            self._seal_round(participation, groups, relays, now)
-
-    def _select_sealable(self, groups: _Groups) -> _Groups | None:
-        """Return the part of `groups` that may be sealed, or `None` if that lacks the quorum."""
-        sealable = self.open_round.verdicts.select_sealable(chain(*groups.values()))
-        if len(sealable) < self.policy.quorum:
-            return None
-        return {name: [entry for entry in group if entry in sealable] for name, group in groups.items()}
+            self._seal_round(participation, holdings, relays, now)
 
     def _seal_round(
-        self, participation: RoundParticipation, groups: _Groups, relays: Collection[str], now: float
+        self, participation: RoundParticipation, holdings: Holdings, relays: Collection[str], now: float
     ) -> None:
         state = self.open_round
-        requests = build_sum_requests(self.run, state.number, groups, self._scheduler.parents, relays)
-        contributions = tuple(sorted(chain(*groups.values())))
+        requests = build_sum_requests(self.run, state.number, holdings, self._scheduler.parents, relays)
+        contributions = tuple(sorted(chain(*holdings.values())))
         envelopes = state.verdicts.list_envelopes(contributions)
         seal = Seal(self.run, state.number, state.attempt, contributions, requests, envelopes)
         self.phase = Phase.SUMMING
@@ -360,43 +350,6 @@ class RoundMachine:
     def _unseal_round(self, cause: str) -> None:
         self.phase = Phase.COLLECTING
         self._outbox.actions.append(Unseal(self.run, cause))
-
-    # Measurements
-
-    def _is_measurable(self) -> bool:
-        """Return whether this leader has timed the open round from its first grants."""
-        grants = self.open_round.list_fresh_grants()
-        is_own = bool(grants) and grants[0].sequence > self._inherited_sequence
-        return self.open_round.attempt == 0 and is_own
-
-    def _measure_round(self, now: float) -> None:
-        """Update the typical durations, the banks' delivery and the aggregators' lateness."""
-        state = self.open_round
-        assert state.timer is not None
-        if state.attempt > 0:
-            self._compare_aggregators(now)
-        if not self._is_measurable():
-            return
-        self.cohorts.quorum_durations.add_sample(state.timer.quorum_seconds or 0.0)
-        # The first rounds' times mostly show which banks are still starting.
-        if self.cohorts.quorum_durations.is_settled:
-            self._compare_aggregators(now)
-        merged_banks = {contribution.bank for contribution in self.sums.seal.contributions}
-        self.cohorts.observe_round((grant.bank for grant in state.list_fresh_grants()), merged_banks)
-
-    def _compare_aggregators(self, now: float) -> None:
-        """At the end of an attempt, compare how soon this leader's first grants of the round were used."""
-        state, scheduler = self.open_round, self._scheduler
-        grants = [grant for grant in state.list_all_grants() if grant.sequence > self._inherited_sequence]
-        first_grants = [
-            grant
-            for grant in grants
-            if grant.sequence == grants[0].sequence and not self.cohorts.is_slow(grant.bank)
-        ]
-        membership = scheduler.membership
-        latencies = state.latencies.compute_latencies(first_grants, membership.members, state.started_at, now)
-        for name in membership.record_latencies(latencies, state.started_at, now):
-            scheduler.suspend_aggregator(name, "its contributions keep arriving later than the others'", now)
 
 
 def _get_model_count(record: CommitRecord) -> int:

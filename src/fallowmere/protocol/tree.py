@@ -33,6 +33,12 @@ def find_live_ancestor(name: str, parents: Parents, live: Container[str]) -> str
     return ancestor
 
 
+def count_hops(name: str, parents: Parents, live: Container[str]) -> int:
+    """Return the number of transfers in which a large view passes from the leader to `name`."""
+    ancestor = find_live_ancestor(name, parents, live)
+    return 1 if ancestor is None else 1 + count_hops(ancestor, parents, live)
+
+
 def build_sum_requests(
     run: str,
     round_number: int,

@@ -2,8 +2,12 @@
 
 from collections.abc import Iterable, Mapping
 
+from fallowmere.protocol.groups import MIN_GROUP_SIZE
 from fallowmere.protocol.messages import Evidence
 from fallowmere.protocol.records import Contribution
+
+# Reported as 1 before a round in which each bank uploads nearly the same values as in the previous one.
+REPEATED_SUM_METRIC = "next_repeats_sum"
 
 
 class Verdicts:
@@ -46,9 +50,31 @@ class Verdicts:
         """Return whether `contribution` awaits its acceptance."""
         return self.is_masked and (contribution.bank, contribution.digest) not in self._min_bank_counts
 
-    def select_sealable(self, contributions: Iterable[Contribution]) -> set[Contribution]:
-        """Return the largest set of accepted `contributions` that meets the minimum of each member."""
-        return self._apply_minimums(entry for entry in contributions if not self.is_pending(entry))
+    def select_sealable(self, contributions: Iterable[Contribution], max_count: int) -> set[Contribution]:
+        """Return the most accepted `contributions`, up to `max_count`, that meet each member's minimum."""
+        accepted = [entry for entry in contributions if not self.is_pending(entry)]
+        return self._apply_minimums(sorted(accepted, key=self._get_min_bank_count)[:max_count])
+
+    def widen_difference(
+        self, sealable: set[Contribution], previous: Iterable[Contribution], quorum: int
+    ) -> set[Contribution]:
+        """Return the most of `sealable` whose banks are those of `previous`, or differ in a whole group.
+
+        The difference of two sums of the same values is the sum of the banks that are in only one of them.
+        If no such subset has `quorum` banks, this returns `sealable`.
+        """
+        previous_banks = {entry.bank for entry in previous}
+        common = sorted(entry for entry in sealable if entry.bank in previous_banks)
+        missing_count = MIN_GROUP_SIZE - (len(sealable) + len(previous_banks) - 2 * len(common))
+        if missing_count <= 0:
+            return sealable
+        # The banks that demand the largest sums are left out first.
+        common.sort(key=self._get_min_bank_count, reverse=True)
+        options = [set(common)] if len(common) == len(previous_banks) else []
+        options.append(sealable.difference(common[:missing_count]))
+        return next(
+            (option for option in map(self._apply_minimums, options) if len(option) >= quorum), sealable
+        )
 
     def count_sealable(self, contributions: Iterable[Contribution]) -> int:
         """Return the size of `select_sealable` if all pending `contributions` are accepted."""
