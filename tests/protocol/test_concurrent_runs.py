@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from fallowmere.codec.layout import Segment, UploadLayout
+from fallowmere.protocol.leader_status import SCAN_STEP_SIZE
 from fallowmere.protocol.messages import Query
 from fallowmere.protocol.status import Participation
 from fallowmere.protocol.window import get_request_bound
@@ -211,3 +212,18 @@ def test_bank_that_catches_up_with_one_run_still_works_for_another():
     script.advance()
     assert script.get_assigned_banks() == "ac"
     assert script.cores["left"].get_bank_state(query_id).run is None
+
+
+def test_status_is_scanned_in_short_steps_while_the_runs_go_on():
+    script, banks = start_round(), [f"bank-{index}" for index in range(2000)]
+    add_run(script, "other", banks)
+    script.advance()
+    scan, step_count = script.leader.scan_status([RUN, "other"], ["absent"]), 0
+    while scan.scan_banks(script.now):
+        step_count += 1
+        if step_count == 3:
+            script.run_round()
+            script.pause_run("other")
+    assert step_count >= 2 * len(banks) / SCAN_STEP_SIZE
+    status = scan.get_run_status(RUN, script.now)
+    assert (status.round, status.banks.keys()) == (2, {"absent", *"abc", *banks})

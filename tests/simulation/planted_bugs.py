@@ -149,7 +149,7 @@ PLANTED_BUGS = {
         "budget",
         Mutation(
             "fallowmere.protocol.sharing:Contention.can_reserve",
-            "self._scheduler.can_reserve(bank, byte_count, self._now)",
+            "self._scheduler.can_reserve(bank, self.get_required_bytes(bank, upload_bytes), self._now)",
             "upload_bytes + self._scheduler.ledger.get_granted_bytes("
             "self._stream, bank, self._scheduler.get_ledger_time(self._now)"
             ") <= self._scheduler.ledger.max_reservable_bytes",

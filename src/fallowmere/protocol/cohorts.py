@@ -51,7 +51,7 @@ class CohortPlanner:
     def __init__(
         self, policy: Policy, rng: random.Random, previous_cohort: Sequence[str], groups: Groups = ()
     ) -> None:
-        """Continue the tenures of `previous_cohort`, whose banks have the current view. Keep `groups` whole."""
+        """Continue the tenures of `previous_cohort`, which has the current view. Keep `groups` whole."""
         self.quorum_durations = RecentDurations()
         self.model_count = 0
         self._policy = policy

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from fallowmere.protocol.actions import Action
 from fallowmere.protocol.groups import Groups
-from fallowmere.protocol.leader_status import create_leader_status, create_scheduler_status
+from fallowmere.protocol.leader_status import StatusScan
 from fallowmere.protocol.ledger import Ledger, LedgerEntry
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS, Member
 from fallowmere.protocol.messages import BankState, Directive, Query, Report
@@ -164,13 +164,24 @@ class Leader:
             runs={run: create_run_directive(machine, member) for run, machine in self.machines.items()},
         )
 
+    def scan_status(self, runs: Iterable[str], configured_banks: Iterable[str] = ()) -> StatusScan:
+        """Begin to describe `runs`, with `configured_banks` and all banks in the ledger."""
+        machines = {run: self.machines[run] for run in runs}
+        return StatusScan(self.scheduler, self._arbiter, machines, configured_banks)
+
     def get_status(self, run: str, now: float, configured_banks: Iterable[str] = ()) -> LeaderStatus:
-        """Return the progress of the open round of `run`, with `configured_banks` and all in the ledger."""
-        return create_leader_status(self.scheduler, self._arbiter, self.machines[run], configured_banks, now)
+        """Return the result of a whole `scan_status` of `run`, which takes about 5 ms for 1,000 banks."""
+        return self._complete_scan([run], configured_banks, now).get_run_status(run, now)
 
     def get_scheduler_status(self, now: float) -> SchedulerStatus:
-        """Return the aggregators and the banks' usage, which exist without any run."""
-        return create_scheduler_status(self.scheduler, now)
+        """Return the result of a whole `scan_status` of no run."""
+        return self._complete_scan([], (), now).get_scheduler_status(now)
+
+    def _complete_scan(self, runs: list[str], configured_banks: Iterable[str], now: float) -> StatusScan:
+        scan = self.scan_status(runs, configured_banks)
+        while scan.scan_banks(now):
+            pass
+        return scan
 
     def _get_bank_state(self, query: Query, now: float) -> BankState:
         scheduler, machine = self.scheduler, self.machines.get(query.run or "")

@@ -208,9 +208,13 @@ class Ledger:
         window = SlidingWindow(window_seconds, sorted(charges))
         return window.get_delay(self._get_max_usage(byte_count), time)
 
+    def list_banks(self) -> set[str]:
+        """Return every bank that the ledger knows."""
+        return {*self._metered, *self._reserved}
+
     def get_usages(self, time: float) -> dict[str, int]:
-        """Return `get_usage` for every bank that the ledger knows."""
-        return {bank: self.get_usage(bank, time) for bank in sorted({*self._metered, *self._reserved})}
+        """Return `get_usage` for each of `list_banks`."""
+        return {bank: self.get_usage(bank, time) for bank in sorted(self.list_banks())}
 
     def can_reserve(self, bank: str, byte_count: int, time: float) -> bool:
         """Return whether `bank` can send `byte_count` more bytes and still afford its control requests."""

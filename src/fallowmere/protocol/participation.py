@@ -73,6 +73,10 @@ class RoundParticipation:
             return members[0]
         return max(members, key=lambda member: member.get_connection_time(self._run, bank), default=None)
 
+    def is_candidate(self, bank: str) -> bool:
+        """Return whether `locate_bank` finds `bank`."""
+        return any(bank in view.candidates for view in self._views.values())
+
     def iterate_candidates(self) -> Iterator[str]:
         """Yield each bank that is a candidate at a usable aggregator, once."""
         for name, view in self._views.items():
@@ -86,9 +90,9 @@ class RoundParticipation:
         """Return the held contributions."""
         return [contribution for _, contribution in self.held.values()]
 
-    def find_refusals(self) -> dict[str, str]:
-        """Return the reason of each bank that refuses the run."""
-        return {bank: reason for view in self._views.values() for bank, reason in view.refusals.items()}
+    def find_refusal(self, bank: str) -> str | None:
+        """Return why `bank` refuses the run, if it does."""
+        return next((view.refusals[bank] for view in self._views.values() if bank in view.refusals), None)
 
     def group_contributions(self) -> dict[str, list[Contribution]]:
         """Map every usable aggregator to the held contributions that it must add."""

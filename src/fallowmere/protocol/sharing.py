@@ -4,17 +4,11 @@ A bank has one grant at a time. Runs that need the same banks start their rounds
 began to wait. A run exceeds its equal share of a bank's budget only with bytes that are owed to no other.
 """
 
-from dataclasses import dataclass
+from functools import cached_property
 
 from fallowmere.protocol.open_round import OpenRound
 from fallowmere.protocol.participation import RoundParticipation
 from fallowmere.protocol.scheduler import Scheduler
-
-
-@dataclass(frozen=True)
-class _Competitor:
-    state: OpenRound
-    participation: RoundParticipation
 
 
 class Contention:
@@ -30,17 +24,14 @@ class Contention:
         self._stream = state.head.run_id
         self._now = now
         self._awaited_banks: set[str] = set()
-        self._competitors: list[_Competitor] = []
+        self._others = [(other, other.get_participation(now)) for other in others]
         self._earlier_runs: list[RoundParticipation] = []
-        for other in others:
-            participation = other.get_participation(now)
+        for other, participation in self._others:
             self.busy_banks.update(participation.working)
             if other.closing_at is None and now < other.expected_until:
                 self._awaited_banks.update(grant.bank for grant in other.list_awaited_grants(participation))
             if other.waiting_since < state.waiting_since:
                 self._earlier_runs.append(participation)
-            if participation.has_candidates(other.policy.quorum):
-                self._competitors.append(_Competitor(other, participation))
 
     @property
     def is_contended(self) -> bool:
@@ -49,7 +40,7 @@ class Contention:
 
     def is_claimed(self, bank: str) -> bool:
         """Return whether a run that has waited longer for its turn can use `bank`."""
-        return any(participation.locate_bank(bank) for participation in self._earlier_runs)
+        return any(participation.is_candidate(bank) for participation in self._earlier_runs)
 
     def is_free_soon(self, bank: str) -> bool:
         """Return whether `bank` has no other grant, or one that it is about to answer."""
@@ -57,16 +48,25 @@ class Contention:
 
     def can_reserve(self, bank: str, upload_bytes: int) -> bool:
         """Return whether the budget of `bank` has room for `upload_bytes` beside the other runs' shares."""
-        byte_count = upload_bytes + self._get_owed_bytes(bank, upload_bytes)
-        return self._scheduler.can_reserve(bank, byte_count, self._now)
+        return self._scheduler.can_reserve(bank, self.get_required_bytes(bank, upload_bytes), self._now)
+
+    def get_required_bytes(self, bank: str, upload_bytes: int) -> int:
+        """Return the room that a grant of `upload_bytes` needs in the budget of `bank`."""
+        return upload_bytes + self._get_owed_bytes(bank, upload_bytes)
+
+    @cached_property
+    def _competitors(self) -> list[tuple[OpenRound, RoundParticipation]]:
+        """The other runs that have the banks for a quorum. One that lacks them is owed nothing."""
+        return [(state, banks) for state, banks in self._others if banks.has_candidates(state.policy.quorum)]
 
     def _get_owed_bytes(self, bank: str, upload_bytes: int) -> int:
-        states = [other.state for other in self._competitors if other.participation.locate_bank(bank)]
-        if not states:
-            return 0
         ledger, time = self._scheduler.ledger, self._scheduler.get_ledger_time(self._now)
+        granted_bytes = ledger.get_granted_bytes(self._stream, bank, time) + upload_bytes
+        if granted_bytes * (len(self._others) + 1) <= ledger.shared_bytes:
+            return 0
+        states = [state for state, participation in self._competitors if participation.is_candidate(bank)]
         share_bytes = ledger.shared_bytes // (len(states) + 1)
-        if ledger.get_granted_bytes(self._stream, bank, time) + upload_bytes <= share_bytes:
+        if granted_bytes <= share_bytes:
             return 0
         unused = (
             (state, share_bytes - ledger.get_granted_bytes(state.head.run_id, bank, time)) for state in states

@@ -29,7 +29,7 @@ class Participation(StrEnum):
     UNAVAILABLE = "unavailable"  # It is at no usable aggregator, has abstained, or works on an earlier round.
 
 
-class BankStatus(Struct, frozen=True, kw_only=True):
+class BankStatus(Struct, frozen=True, kw_only=True, gc=False):
     """One bank as the leader sees it.
 
     Attributes:
