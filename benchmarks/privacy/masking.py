@@ -22,8 +22,8 @@ from benchmarks.learning.runs import create_run, iterate_checkpoints
 from benchmarks.learning.storage import Dataset, load_or_compute, parse_dataset
 from benchmarks.privacy.masked_round import MaskedRound
 from fallowmere.masking.fixed_point import encode_upload
-from fallowmere.masking.groups import GroupSelector, assign_groups, choose_group_size
 from fallowmere.masking.layout import MaskedLayout
+from fallowmere.protocol.groups import GroupSelector, assign_groups, choose_group_size
 from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE
 from fallowmere.stages.masked_rounds import OVERFLOW_METRIC
 from fallowmere.training import client

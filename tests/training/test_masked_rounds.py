@@ -11,6 +11,7 @@ from fallowmere.errors import InputError
 from fallowmere.masking.masked_sum import add_encoded_uploads
 from fallowmere.privacy.census import FINGERPRINT_SEGMENT, TOKEN_SEGMENT
 from fallowmere.privacy.keys import CategoryKey
+from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC
 from fallowmere.stages.masked_rounds import OVERFLOW_METRIC
 from fallowmere.stages.states import EvaluationState, TrainingState
 from fallowmere.training.aggregations import choose_aggregations
@@ -49,7 +50,8 @@ def test_every_round_is_masked_applied_and_replayed_without_the_leaders_settings
         stages.add(type(simulator.state.stage))
         simulator.server.cohort_size = 3 + index % 2
         total = add_uploads(simulator, cohort)
-        assert not simulator.commit_sum(total)["skipped"]
+        metrics = simulator.commit_sum(total)
+        assert not metrics["skipped"] and (REPEATED_SUM_METRIC in metrics) == (index in (13, 14, 15))
         result = auditor.merge_round(state, total, len(cohort), decode_delta(simulator.result.state).header)
         assert (result.state, result.layout) == (simulator.result.state, simulator.result.layout)
         state.apply_result(result)

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from fallowmere.bilevel.algorithm import CONVERGED, Algorithm
+from fallowmere.bilevel.algorithm import Algorithm
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import ENCODER, Arrays
 from fallowmere.codec.layout import UploadLayout
@@ -17,10 +17,8 @@ from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.masking.masked_sum import MaskedSum, UploadSum, create_empty_sum
 from fallowmere.protocol.settings import (
-    CONVERGED_METRIC,
     DEFAULT_COHORT_SIZE,
     FULL_BUDGET_BYTES,
-    NEXT_MODEL_COUNT_METRIC,
 )
 from fallowmere.stages.bilevel import BilevelServer
 from fallowmere.stages.candidates import list_table_widths
@@ -32,7 +30,6 @@ from fallowmere.stages.masked_histograms import subtract_histogram_bytes
 from fallowmere.stages.masked_rounds import MaskingState, mask_layout, merge_masked_sum
 from fallowmere.stages.schedule import EvaluatedTrainingServer, find_delivered_model
 from fallowmere.stages.states import (
-    EVALUATION_ROUNDS_METRIC,
     TREE_STAGE,
     ConversionState,
     EncodingState,
@@ -47,6 +44,7 @@ from fallowmere.stages.upload_layouts import UploadBits
 from fallowmere.training.blobs import JobDigests, ModelHeader, pack_model
 from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
 from fallowmere.training.model_probe import ModelProbe
+from fallowmere.training.round_metrics import describe_next_round, report_repeated_sum
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.stage_deltas import create_snapshot, create_stage_delta, list_candidate_rows
 from fallowmere.training.state import RoundResult, ServerState
@@ -67,8 +65,6 @@ from fallowmere.training.warm_start import (
 )
 
 _Metrics = dict[str, float]
-# Labelling and binning its rows takes a bank about as long as scoring this many models.
-_TREE_PREPARATION_COST = 4.0
 
 
 class ServerTrainer:
@@ -212,6 +208,8 @@ class ServerTrainer:
                 result = StageResult(state.stage, limits=result.limits, is_applied=False)
                 delta = create_stage_delta(header, run_state, result)
             metrics = {"skipped": float(not result.is_applied)} | result.metrics
+            if total.layout.is_masked:
+                metrics |= report_repeated_sum(state.stage, result.next_stage, contributor_count)
             return self._create_result(state, delta, result.next_stage, metrics)
 
     def skip_round(self, state: ServerState, stored_header: StateHeader | None = None) -> RoundResult:
@@ -324,7 +322,7 @@ class ServerTrainer:
                 state.header.view_digests,
                 list_candidate_rows(state, delta),
             )
-            metrics = metrics | _describe_next_round(stage, arrays)
+            metrics = metrics | describe_next_round(stage, arrays)
         header = replace(header, layout=layout, view_digests=publication.array_digests)
         blob = encode_delta(dataclasses.replace(delta, header=header, backlogs=publication.backlogs))
         return RoundResult(
@@ -340,19 +338,3 @@ class ServerTrainer:
 
 def _is_masked(header: StateHeader, stage: StageState) -> bool:
     return header.masking is not UNSET and stage.__struct_config__.tag in header.masking.stages
-
-
-def _describe_next_round(stage: StageState, arrays: Arrays) -> _Metrics:
-    """Return the metrics by which the leader ends a run, or schedules its next round."""
-    metrics: _Metrics = {}
-    if CONVERGED in arrays:
-        has_ended = arrays[CONVERGED][0] != 0 and not isinstance(stage, EvaluationState | TreeState)
-        metrics[CONVERGED_METRIC] = float(has_ended)
-    if isinstance(stage, EvaluationState):
-        metrics[EVALUATION_ROUNDS_METRIC] = float(len(stage.steps))
-        metrics[NEXT_MODEL_COUNT_METRIC] = float(stage.model_count)
-    if isinstance(stage, TreeState):
-        metrics[EVALUATION_ROUNDS_METRIC] = float(stage.remaining_round_count)
-        if stage.step != "boosting":
-            metrics[NEXT_MODEL_COUNT_METRIC] = _TREE_PREPARATION_COST
-    return metrics
