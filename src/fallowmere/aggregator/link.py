@@ -109,7 +109,7 @@ async def follow_leaders(
         # All this comes before `state` wakes the banks' handlers.
         node.revocations.add(directive.revoked_serials)
         node.revocations.mark_current()
-        if directive.catalog and state.core.is_latest(directive):
+        if directive.catalog not in (b"", state.core.catalog) and state.core.is_latest(directive):
             receive_catalog(directive.catalog)
         for run, run_directive in directive.runs.items():
             if run_directive.proof:
