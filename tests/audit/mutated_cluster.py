@@ -31,21 +31,28 @@ PLANTED_BUGS = {
             "self._take_payload(key) and self._take_payload((next(iter(self._offsets)), ''))",
         ),
     ],
+    # Under masks, a sum of other payloads is unreadable, so this bug follows the unmasking.
+    "unmasked_sum_doubled": [
+        Mutation(
+            "fallowmere.masking.masked_sum:MaskedSum.remove_masks",
+            "total._is_masked = False",
+            "total._is_masked = False; total._total.words *= 2",
+        ),
+    ],
     "publish_before_commit": [
         Mutation(
-            "fallowmere.coordinator.epoch:EpochRunner._commit_round",
-            "self.leader.machine.confirm_commit(record, get_loop_time())",
-            "pass",
-        ),
-        Mutation(
-            "fallowmere.coordinator.epoch:EpochRunner.__init__",
-            "self._committer = committer",
-            "self._committer = committer; committer.publish = leader.machine.confirm_commit",
+            "fallowmere.coordinator.rounds:RoundDriver._commit_round",
+            "record = await",
+            "committer.publish = lambda record: (self.machine.confirm_commit(record, get_loop_time()), "
+            "self.open_round(), self._send_directives()); "
+            "await committer.commit_merged(merged, *encode_ledger_write(write.entry, write.obsolete)); "
+            "self.is_writing = False; self._pushed_sums.clear(); self._announce_change(); return; await",
         ),
         Mutation(
             "fallowmere.coordinator.committer:Committer._commit_record",
             "await evaluate_failpoint(RoundPhase.STORE, record.round)",
-            "record.round and self.publish(record, time.monotonic()); await asyncio.sleep(1)",
+            "record.round and self.publish(replace(record, index=record.round, log_parent=record.parent)); "
+            "await asyncio.sleep(1)",
         ),
     ],
     "seal_one_short_of_quorum": [
@@ -54,6 +61,8 @@ PLANTED_BUGS = {
             "state = self.open_round",
             "state = self.open_round; groups = {name: group[:2] for name, group in groups.items()}",
         ),
+        # The key holders would refuse that seal.
+        Mutation("fallowmere.masking.seals:find_cohort_violation", "bank_count < required_count", "False"),
     ],
     "meters_forget_charges": [
         Mutation("fallowmere.protocol.window:SlidingWindow._expire", "+ self._window_seconds", "- 3600"),

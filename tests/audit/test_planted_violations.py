@@ -9,7 +9,9 @@ from fallowmere.cluster.processes import start_fork_server
 
 @pytest.fixture
 def audit_with_bug(data_directory, tmp_path, monkeypatch):
-    def run_and_audit(bug_name, round_count=2, coordinator_count=1, faults=None, **tables):
+    def run_and_audit(
+        bug_name, round_count=2, coordinator_count=1, faults=None, algorithm="default", **tables
+    ):
         """Return the violations of each promise that has any."""
         monkeypatch.setattr(
             launcher,
@@ -19,7 +21,7 @@ def audit_with_bug(data_directory, tmp_path, monkeypatch):
             ),
         )
         settings = api.SimulationSettings(
-            training=api.TrainingSettings(local_steps=1),
+            training=api.TrainingSettings(algorithm=algorithm, local_steps=1),
             rounds=api.RoundSettings(count=round_count, quorum=3),
             cluster=api.ClusterSettings(coordinator_count=coordinator_count, leaf_count=1),
             **tables,
@@ -39,10 +41,12 @@ def test_commit_without_a_majority_of_copies(audit_with_bug):
     assert "of 3 replicas had stored it" in violations["durability"]
 
 
-def test_payload_applied_more_than_once(audit_with_bug):
-    violations = audit_with_bug(
-        "first_payload_summed_repeatedly", retention=api.RetentionSettings(payloads=True)
-    )
+@pytest.mark.parametrize(
+    ("bug_name", "algorithm"),
+    [("first_payload_summed_repeatedly", "fedavg"), ("unmasked_sum_doubled", "default")],
+)
+def test_payload_applied_more_than_once(audit_with_bug, bug_name, algorithm):
+    violations = audit_with_bug(bug_name, algorithm=algorithm, retention=api.RetentionSettings(payloads=True))
     assert violations.keys() == {"at_most_once"}
     assert "round 1 is not the merge of the payloads" in violations["at_most_once"]
 
@@ -57,6 +61,7 @@ def test_round_merged_without_its_quorum(audit_with_bug):
     violations = audit_with_bug("seal_one_short_of_quorum")
     assert violations.keys() == {"quorum"}
     assert "merged 2 banks; its quorum was 3" in violations["quorum"]
+    assert "the masks of 2 banks were released in round 1" in violations["quorum"]
 
 
 def test_budget_exceeded(audit_with_bug):
