@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from typing import Generic, TypeVar
 
 import msgspec
@@ -67,7 +67,7 @@ class Telemetry(Generic[Details]):
 
     def __init__(
         self,
-        get_details: Callable[[], Details],
+        get_details: Callable[[], Details | Awaitable[Details]],
         list_metrics: Callable[[Details], Iterable[Metric]],
         refusal_counts: RefusalCounts | None = None,
     ) -> None:
@@ -78,6 +78,7 @@ class Telemetry(Generic[Details]):
         self._refusals: Counter[str] = Counter()
         self._refusal_counts = refusal_counts
         self._admission_refusals: dict[str, float] = {}
+        self._metrics: list[Metric] = []
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
@@ -112,7 +113,11 @@ class Telemetry(Generic[Details]):
             refusals.add_metric([reason], count)
         yield refusals
         yield create_gauge("max_event_loop_lag_seconds", "The longest stall so far.", self._max_lag_seconds)
-        yield from self._list_metrics(self._get_details())
+        yield from self._metrics
+
+    async def _read_details(self) -> Details:
+        details = self._get_details()
+        return await details if isinstance(details, Awaitable) else details
 
     async def _handle_status_request(self, request: web.Request) -> web.Response:
         get_peer(request, Role.OPERATOR)
@@ -124,12 +129,13 @@ class Telemetry(Generic[Details]):
             admission_refusals={
                 peer: time.monotonic() - refused_at for peer, refused_at in self._admission_refusals.items()
             },
-            details=self._get_details(),
+            details=await self._read_details(),
         )
         return web.json_response(body=msgspec.json.encode(status))
 
     async def _handle_metrics_request(self, request: web.Request) -> web.Response:
         get_peer(request, Role.OPERATOR)
+        self._metrics = list(self._list_metrics(await self._read_details()))
         return web.Response(
             body=generate_latest(self._registry), headers={hdrs.CONTENT_TYPE: CONTENT_TYPE_LATEST}
         )
