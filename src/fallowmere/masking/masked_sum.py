@@ -115,11 +115,16 @@ class MaskedSum:
 
     def check_counts(self, payload_count: int) -> None:
         """Raise `PayloadError` unless the sum claims `payload_count` payloads."""
-        if self.payload_count != payload_count:
+        for index in range(self.frame_count):
+            self.check_frame_counts(index, payload_count)
+
+    def check_frame_counts(self, index: int, payload_count: int) -> None:
+        """Like `check_counts`, for what frame `index` claims. The later frames may not be added yet."""
+        if index == 0 and self.payload_count != payload_count:
             raise PayloadError(
                 "malformed", f"sum has {self.payload_count} payloads, expected {payload_count}"
             )
-        if self._public:
+        if index == 1 and self._public:
             self._public.check_counts(payload_count)
 
     def remove_masks(self, mask_sums: Iterable[Buffer]) -> Self:

@@ -7,6 +7,7 @@ however many children it has (journal/fan-in.md).
 import asyncio
 from collections.abc import AsyncGenerator, Callable, Iterator, Mapping, Sequence
 from contextlib import AsyncExitStack, aclosing, contextmanager
+from itertools import accumulate
 
 import aiohttp
 import msgspec
@@ -15,7 +16,7 @@ from fallowmere.codec.integer_sum import FRAME_LENGTH
 from fallowmere.codec.layout import PayloadError, UploadLayout
 from fallowmere.concurrency import open_task_group
 from fallowmere.errors import FallowmereError
-from fallowmere.masking.masked_sum import UploadSum, create_sum
+from fallowmere.masking.masked_sum import MaskedSum, UploadSum, create_sum
 from fallowmere.protocol.messages import SumRequest
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.tree import check_partial_sum, list_contributions
@@ -79,14 +80,16 @@ async def add_partial_sums(
 
         async with open_task_group() as group:
             answers = [group.create_task(open_answer(request)) for request in requests]
-        payload_count = total.payload_count
+        initial_count = total.payload_count
+        counts = [len(list_contributions(request)) for request in requests]
         for index in range(total.frame_count):
-            for request, answer in zip(requests, answers, strict=True):
+            for request, answer, added_count in zip(requests, answers, accumulate(counts), strict=True):
                 with _attribute_errors(request):
                     await _add_frame(answer.result(), total, index)
-                    if index == 0:
-                        payload_count += len(list_contributions(request))
-                        total.check_counts(payload_count)
+                    if isinstance(total, MaskedSum):
+                        total.check_frame_counts(index, initial_count + added_count)
+                    elif index == 0:
+                        total.check_counts(initial_count + added_count)
             yield index
             # Buffered frames need no waiting, and must not hold the event loop.
             await asyncio.sleep(0)
