@@ -51,8 +51,9 @@ The check of units compares magnitudes, and negated amounts were 4.6 deviations 
 miss counts (2.2) and columns with refunds (1.6). The scaled value of zero tells on which side the consortium's values lie, so the
 check needs no new statistic and works for stored exports.
 
-**Open.** If 65% of a column is zero, its scaling is symmetric and has no sign. `test_negated_column_is_reported[mostly zeros]` is
-expected to fail. A share of negative values in the scaling would close that, but changes the committed state of round 1.
+**Second fix.** If 65% of a column is zero, its scaling is symmetric and has no sign. The scaling now also stores the positive share of each
+column's nonzero values, which the summed histograms already had. A share beyond 85% gives a usual sign. The stage's state says whether
+round 1 stores it, so that earlier rounds still replay bit for bit.
 
 ## Causes on the dashboard
 

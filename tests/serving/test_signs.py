@@ -16,11 +16,14 @@ SIGNED_COLUMNS = {
     "half zeros": lambda rng, count: rng.lognormal(3, 1, count) * rng.integers(2, size=count),
     "half nulls": lambda rng, count: rng.exponential(5, count) * rng.choice([1, np.nan], count),
     "counts": lambda rng, count: rng.poisson(0.7, count),
+    "mostly zeros": lambda rng, count: rng.lognormal(3, 1, count) * (rng.random(count) < 0.2),
+    "rare fees": lambda rng, count: -rng.exponential(2, count) * (rng.random(count) < 0.08),
+    "fractions near zero": lambda rng, count: rng.beta(0.1, 5, count),
 }
 CENTERED_COLUMNS = {
     "normal": lambda rng, count: rng.normal(size=count),
     "shifted at each bank": lambda rng, count: rng.normal(rng.uniform(0.3, 1.5), 1, count),
-    "mostly zeros": lambda rng, count: rng.lognormal(3, 1, count) * (rng.random(count) < 0.2),
+    "sparse changes": lambda rng, count: rng.normal(size=count) * (rng.random(count) < 0.2),
 }
 
 
@@ -36,18 +39,9 @@ def create_check(rng, draw_values):
     return lambda values: find_disagreements(create_records(values), SCHEMA, scaling).get("amount", "")
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        *SIGNED_COLUMNS,
-        pytest.param(
-            "mostly zeros",
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="its scaling is symmetric"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("name", SIGNED_COLUMNS)
 def test_negated_column_is_reported(name):
-    rng, draw_values = np.random.default_rng(0), (SIGNED_COLUMNS | CENTERED_COLUMNS)[name]
+    rng, draw_values = np.random.default_rng(0), SIGNED_COLUMNS[name]
     assert "check its sign" in create_check(rng, draw_values)(-draw_values(rng, 500))
 
 

@@ -22,6 +22,8 @@ _MAX_NULL_SHARE_INCREASE = 0.6
 _OUTLIER_DEVIATIONS = 5
 # A column has a usual sign if zero is this many deviations from its mean, so that 3 of 4 values have it.
 _MIN_SIGN_DEVIATIONS, _MIN_SIGN_SHARE = 0.7, 0.75
+# It also has one if this share of its nonzero values has it, however many are zero.
+_MIN_USUAL_SIGN_SHARE = 0.85
 # The magnitudes of the years 1990 to 2060.
 _TIME_ENCODINGS = {
     "days since 1970": (7.3e3, 3.28e4),
@@ -67,7 +69,10 @@ def _describe_categories(hashes: NDArray[np.uint32], seed: int, vocabulary: Voca
 def _find_usual_signs(scaling: Scaling) -> NDArray[np.floating]:
     """Return the sign of most of the consortium's values in each numeric column, or 0 if none is usual."""
     scaled_zeros = (np.arcsinh(-scaling.center / scaling.width) - scaling.mean) / scaling.deviation
-    return np.where(np.abs(scaled_zeros) >= _MIN_SIGN_DEVIATIONS, -np.sign(scaled_zeros), 0)
+    signs = np.where(np.abs(scaled_zeros) >= _MIN_SIGN_DEVIATIONS, -np.sign(scaled_zeros), 0)
+    if (shares := scaling.positive_shares) is None:
+        return signs
+    return np.where(np.maximum(shares, 1 - shares) >= _MIN_USUAL_SIGN_SHARE, np.sign(shares - 0.5), signs)
 
 
 def _describe_signs(numbers: NDArray[np.float32], usual_sign: float) -> str | None:
