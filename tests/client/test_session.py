@@ -91,7 +91,7 @@ async def test_run_that_ends_every_connection_fails_and_the_other_run_does_not(b
     channels = [ScriptedChannel(bank.charges, Outcome(bank.run.id, b"")) for _ in range(3)]
     bank.start_session(*channels, last_channel := ScriptedChannel())
     tasks = [
-        bank.start_task(bank.create_worker(run=run, max_fault_count=3).run_rounds())
+        bank.start_task(bank.create_worker(run=run, is_isolated=True).run_rounds())
         for run in (bank.run, store_other_run(bank))
     ]
     with pytest.raises(FallowmereError, match="3 connections ended with: Outcome was sent before CatchUp"):

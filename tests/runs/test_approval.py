@@ -3,7 +3,7 @@ from typing import get_args
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.client.own_run import check_approval
+from fallowmere.client.bank_run import get_provisioned_run
 from fallowmere.config import load_node
 from fallowmere.models.fraud import ModelSize
 from fallowmere.provisioning.provision import get_bundle_directory, provision
@@ -61,4 +61,4 @@ def test_bank_imports_no_model_that_it_has_not_approved(tmp_path, monkeypatch, c
     assert not marker_path.exists()
     with (bundle / "node.toml").open("a") as file:
         file.write('models = ["unapproved:create"]\n')
-    check_approval(load_node(bundle))
+    get_provisioned_run(load_node(bundle)).check_approval()

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from contextlib import suppress
 from functools import partial
 from typing import Any, NoReturn
 
@@ -18,7 +19,7 @@ from fallowmere.client.retention import delete_unused_files
 from fallowmere.client.session import Session, open_session
 from fallowmere.client.uploads import UploadBuilder
 from fallowmere.client.versions import VersionInstaller
-from fallowmere.client.worker import RunUnavailableError, Worker
+from fallowmere.client.worker import ComputationTimeoutError, RunUnavailableError, Worker
 from fallowmere.concurrency import open_task_group, wait_for_event
 from fallowmere.config import NodeConfig
 from fallowmere.data.output_paths import check_outside_tables
@@ -34,7 +35,6 @@ from fallowmere.transport.backoff import Backoff
 
 APPROVAL_POLL_SECONDS = 0.5
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 2.0, 120.0
-MAX_FAULT_COUNT = 3
 # The catalog follows a run's last notice within this time, unless the run goes on.
 CATALOG_DELAY_SECONDS = 10.0
 
@@ -69,7 +69,7 @@ class Follower:
         self._state_file = state_file
         self._indexers = IndexerPool()
         self._export_lock = asyncio.Lock()
-        self._runs: dict[tuple[str, str], BankRun] = {}
+        self._runs: dict[tuple[str, str], BankRun | None] = {}
         self._tasks: dict[Hashable, asyncio.Task[object]] = {}
         self._obsolete_tasks: list[asyncio.Task[object]] = []
         self._is_outdated = True
@@ -86,7 +86,7 @@ class Follower:
                 await wait_for_event(next_change, APPROVAL_POLL_SECONDS)
 
     async def _update_tasks(self, group: asyncio.TaskGroup, catalog: Catalog | None) -> None:
-        jobs = self._list_jobs(catalog) if catalog else self._list_first_jobs()
+        jobs = self._list_jobs(catalog or Catalog())
         for key in [key for key, task in self._tasks.items() if task.done() or key not in jobs]:
             self._tasks[key].cancel()
             self._obsolete_tasks.append(self._tasks.pop(key))
@@ -96,7 +96,8 @@ class Follower:
                 self._tasks[key] = group.create_task(self._run_job(job, [*self._obsolete_tasks]))
         if catalog and catalog is not self._state_file.state.catalog:
             self._state_file.set_catalog(catalog)
-            await asyncio.to_thread(delete_unused_files, self._node, catalog, [*self._runs.values()])
+            runs, open_caches = list(filter(None, self._runs.values())), self._indexers.list_directories()
+            await asyncio.to_thread(delete_unused_files, self._node, catalog, runs, open_caches)
 
     async def _run_job(self, job: _Job, predecessors: list[asyncio.Task[object]]) -> None:
         if predecessors:
@@ -105,43 +106,45 @@ class Follower:
         self._is_outdated = True
         self._session.changes.notify()
 
-    def _list_first_jobs(self) -> dict[Hashable, _Job]:
-        """Index the tables for the bundle's run while a new bank waits for its first connection."""
-        run = get_provisioned_run(self._node)
-        is_useful = self._state_file.state.catalog is None and not self._approvals.list_objections(run.spec)
-        return {run.cache_directory: partial(self._indexers.keep_index_current, run)} if is_useful else {}
-
     def _list_jobs(self, catalog: Catalog) -> dict[Hashable, _Job]:
         jobs: dict[Hashable, _Job] = {}
-        runs = {}
-
-        def find_loaded_run(run_id: str, digest: str) -> BankRun | None:
-            if run := self._runs.get((run_id, digest)):
-                runs[run_id, digest] = run
-            else:
-                jobs["load", run_id, digest] = partial(self._load_run, run_id, digest)
-            return run
-
-        latest_run = None
+        self._load_known_runs(catalog)
+        # A new bank indexes its tables for the bundle's run while it waits for its first catalog.
+        first_run = get_provisioned_run(self._node)
+        stored_catalog = self._state_file.state.catalog or catalog
+        is_new = not (catalog.runs or stored_catalog.runs)
+        latest_runs = (
+            {"": first_run} if is_new and not self._approvals.list_objections(first_run.spec) else {}
+        )
+        for (run_id, digest), run in self._runs.items():
+            if run is None:
+                jobs["download", run_id, digest] = partial(self._download_spec, run_id, digest)
         for entry in catalog.runs:
-            if not (run := find_loaded_run(entry.id, entry.spec_digest)):
+            if not (run := self._runs[entry.id, entry.spec_digest]):
                 continue
             if objections := self._approvals.list_objections(run.spec):
                 if not entry.status.has_ended:
                     jobs["refuse", run.id, *objections] = partial(self._await_approval, run, objections)
                 continue
-            latest_run = run
+            latest_runs[entry.name] = run
             if not entry.status.has_ended or self._is_finishing(entry):
                 jobs["work", run.id] = partial(self._follow_run, run)
-        if latest_run:
-            jobs[latest_run.cache_directory] = partial(self._indexers.keep_index_current, latest_run)
-        for model in catalog.models:
-            version = model.current_version
-            run = find_loaded_run(version.run, version.spec_digest)
+        for run in latest_runs.values():
+            jobs["index", run.cache_directory] = partial(self._indexers.keep_index_current, run)
+        for version in (model.current_version for model in catalog.models):
+            run = self._runs[version.run, version.spec_digest]
             if run and not self._approvals.list_objections(run.spec, is_scoring_only=True):
                 jobs["install", version] = partial(self._follow_version, run, version)
-        self._runs = runs
         return jobs
+
+    def _load_known_runs(self, catalog: Catalog) -> None:
+        """Keep the runs of `catalog` and of its current versions, with None for a spec that is not here."""
+        keys = [(entry.id, entry.spec_digest) for entry in catalog.runs]
+        keys += [(model.current_version.run, model.current_version.spec_digest) for model in catalog.models]
+        self._runs = {key: self._runs.get(key) for key in keys}
+        for key, run in self._runs.items():
+            with suppress(FallowmereError, OSError):
+                self._runs[key] = run or find_run(self._node, *key)
 
     def _is_finishing(self, entry: CatalogRun) -> bool:
         """Return whether the run's worker has yet to receive its last outcome and the model."""
@@ -152,16 +155,18 @@ class Follower:
         entry = self._session.catalog and self._session.catalog.find_run(run_id)
         return not entry or entry.status.has_ended
 
-    async def _load_run(self, run_id: str, digest: str) -> None:
+    async def _download_spec(self, run_id: str, digest: str) -> None:
         backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
         while True:
             try:
-                run = find_run(self._node, run_id, digest)
-                run = run or store_run(self._node, run_id, await self._session.fetch_blob(digest))
+                run = store_run(self._node, run_id, await self._session.fetch_blob(digest))
                 break
             except (FallowmereError, OSError) as error:
                 self._state_file.set_run_failure(run_id, error)
-                await self._refuse_failed_run(run_id, "it cannot load the spec", backoff.draw_delay())
+                if self._has_ended(run_id):
+                    await backoff.wait()
+                else:
+                    await self._refuse_until(run_id, "it cannot load the spec", backoff.wait())
         self._state_file.set_run_failure(run_id, None)
         self._runs[run_id, digest] = run
 
@@ -174,35 +179,39 @@ class Follower:
         )
         await self._session.refuse_run(_create_refusal(run.id, "awaiting_approval", detail))
 
-    async def _refuse_failed_run(self, run_id: str, detail: str, seconds: float) -> None:
-        """Tell the leader `detail`, which names nothing of the bank's data, and wait before a retry."""
-        if self._has_ended(run_id):
-            await asyncio.sleep(seconds)
-            return
-        async with open_task_group() as group:
-            task = group.create_task(self._session.refuse_run(_create_refusal(run_id, "failed", detail)))
-            await self._session.changes.wait_until(partial(self._has_ended, run_id), seconds)
-            task.cancel()
+    async def _refuse_until(self, run_id: str, detail: str, retry: Awaitable[object]) -> None:
+        """Tell the leader `detail`, which names nothing of the bank's data, until `retry` or the run ends."""
+        tasks = [
+            asyncio.ensure_future(retry),
+            asyncio.create_task(self._session.changes.wait_until(partial(self._has_ended, run_id))),
+        ]
+        if not self._has_ended(run_id):
+            refusal = _create_refusal(run_id, "failed", detail)
+            tasks.append(asyncio.create_task(self._session.refuse_run(refusal)))
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
 
     async def _follow_run(self, run: BankRun) -> None:
-        backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
-        while not self._has_ended(run.id):
+        backoff, has_ended = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS), partial(self._has_ended, run.id)
+        while not has_ended():
             steps: list[str] = []
             try:
                 await self._take_part(run, steps.append)
-                delay = CATALOG_DELAY_SECONDS
+                await self._session.changes.wait_until(has_ended, CATALOG_DELAY_SECONDS)
             except RunUnavailableError:
-                delay = min(backoff.draw_delay(), CATALOG_DELAY_SECONDS)
+                await self._session.changes.wait_until(has_ended, backoff.draw_delay())
+            except ComputationTimeoutError as error:
+                self._state_file.set_run_failure(run.id, error)
+                # A thread cannot be stopped, and its successors must not pile up.
+                await self._refuse_until(run.id, str(error), error.computation)
             except _RUN_ERRORS as error:
                 self._state_file.set_run_failure(run.id, error)
-                detail, delay = (
-                    f"{type(error).__name__} while it {steps[-1]}; the bank's log has the cause",
-                    0.0,
-                )
-                if not self._has_ended(run.id):
-                    await self._refuse_failed_run(run.id, detail, backoff.draw_delay())
+                detail = f"{type(error).__name__} while it {steps[-1]}; the bank's log has the cause"
+                await self._refuse_until(run.id, detail, backoff.wait())
             trim_heap()
-            await self._session.changes.wait_until(partial(self._has_ended, run.id), delay)
 
     async def _take_part(self, run: BankRun, begin_step: Callable[[str], None]) -> None:
         begin_step("read its stored state")
@@ -219,7 +228,7 @@ class Follower:
             log_event("run_joined", run=run.id, name=run.spec.name)
             column_check = ColumnCheck(indexer.get_index, self._node.load_category_key())
             uploads = UploadBuilder(run, trainer, partial(self._approvals.get_policy, run.spec))
-            worker = Worker(run, self._session, progress, uploads, column_check, MAX_FAULT_COUNT)
+            worker = Worker(run, self._session, progress, uploads, column_check, is_isolated=True)
             await worker.run_rounds()
         log_event("run_finished", run=run.id, round=worker.progress.highest_round)
 

@@ -24,6 +24,10 @@ class IndexerPool:
         self._indexers: dict[Path, BankIndexer] = {}
         self._user_counts = Counter[Path]()
 
+    def list_directories(self) -> list[Path]:
+        """Return the cache directories that are in use."""
+        return list(self._indexers)
+
     @asynccontextmanager
     async def use_indexer(self, run: BankRun) -> AsyncIterator[BankIndexer]:
         """Yield the indexer for the schema of `run`, whose columns the bank must have approved."""

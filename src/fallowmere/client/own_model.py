@@ -95,10 +95,15 @@ def read_head_id_column(model: SharedModel, state_directory: Path) -> str | None
 
 def is_head_superseded(state_directory: Path, data_directory: Path, round_number: int) -> bool:
     """Return whether a stored head of that round was fitted to the start of a table that is now complete."""
-    for path in (state_directory / HEADS_DIRECTORY_NAME).glob(f"round-{round_number}.bin"):
-        with suppress(DamagedFileError):
-            return is_superseded(data_directory, _read_head(path).header.data_version)
-    return False
+    try:
+        head = _read_head(_get_head_path(state_directory, round_number))
+    except (FileNotFoundError, DamagedFileError):
+        return False
+    return is_superseded(data_directory, head.header.data_version)
+
+
+def _get_head_path(state_directory: Path, round_number: int) -> Path:
+    return state_directory / HEADS_DIRECTORY_NAME / f"round-{round_number}.bin"
 
 
 def _compute_model_digest(model: SharedModel) -> str:
@@ -109,7 +114,7 @@ def _compute_model_digest(model: SharedModel) -> str:
 
 def _list_head_paths(model: SharedModel, digest: str, state_directory: Path) -> tuple[Path, Path]:
     """Return the path of the head of `model`, and the one to use if another model of its round has that."""
-    path = state_directory / HEADS_DIRECTORY_NAME / f"round-{model.header.round}.bin"
+    path = _get_head_path(state_directory, model.header.round)
     return path, path.with_stem(f"{path.stem}-{digest[:16]}")
 
 

@@ -24,13 +24,15 @@ MAX_UNUSED_CACHE_COUNT = 3
 _logger = logging.getLogger(__name__)
 
 
-def delete_unused_files(node: NodeConfig, catalog: Catalog, runs: Collection[BankRun]) -> None:
+def delete_unused_files(
+    node: NodeConfig, catalog: Catalog, runs: Collection[BankRun], open_caches: Collection[Path]
+) -> None:
     """Delete what no run or version of `catalog` needs. `runs` are those of its runs that the bank knows."""
     used_ids = {entry.id for entry in catalog.runs if not entry.status.has_ended}
     used_ids |= {model.current_version.run for model in catalog.models}
     listed_ids = {entry.id for entry in catalog.runs}
     listed_ids |= {version.run for model in catalog.models for version in model.versions}
-    used_caches = {run.cache_directory for run in runs if run.id in used_ids}
+    used_caches = {run.cache_directory for run in runs if run.id in used_ids}.union(open_caches)
     try:
         directories = _list_newest_first(node.state_directory / RUNS_DIRECTORY_NAME)
         for path in directories:

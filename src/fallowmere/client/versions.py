@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import threading
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +17,7 @@ from fallowmere.client.own_model import is_head_superseded
 from fallowmere.client.session import Session
 from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, delete_model_blob
 from fallowmere.data.index import INDEXED_TABLES
+from fallowmere.data.interruption import interrupt_on
 from fallowmere.data.watcher import take_bank_snapshot
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
@@ -122,10 +124,18 @@ class VersionInstaller:
             earlier, signatures = signatures, await asyncio.to_thread(_list_signatures, data_directory)
             unchanged_count = unchanged_count + 1 if signatures == earlier else 0
             # A check may hash a table, so the checks of one version of the tables become ever rarer.
-            if unchanged_count.bit_count() == 1 and await asyncio.to_thread(
-                is_head_superseded, self.run.directory, data_directory, self.version.round
-            ):
+            if unchanged_count.bit_count() == 1 and await self._is_head_superseded(data_directory):
                 await self.export_version()
+
+    async def _is_head_superseded(self, data_directory: Path) -> bool:
+        stop_event = threading.Event()
+        try:
+            with interrupt_on(stop_event):
+                return await asyncio.to_thread(
+                    is_head_superseded, self.run.directory, data_directory, self.version.round
+                )
+        finally:
+            stop_event.set()
 
     def _create_record(self) -> VersionRecord:
         run, version = self.run, self.version

@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
-import math
 import time
 from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -37,6 +38,7 @@ from fallowmere.transport.signatures import RoundStatement
 
 # A bank without a notice for this long frees its expanded tables and its idle heap.
 VIEW_RELEASE_SECONDS = 5.0
+MAX_FAULT_COUNT = 3
 # These only mean that the round goes on without the bank.
 _ROUTINE_REFUSALS = frozenset(
     {Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT, Reason.REJECTED}
@@ -49,13 +51,22 @@ class RunUnavailableError(FallowmereError):
     """An aggregator says, without a signature, that the run was stopped for good or is unknown."""
 
 
+class ComputationTimeoutError(FallowmereError):
+    """The thread of `computation` is still running."""
+
+    def __init__(self, round_number: int, seconds: float, computation: asyncio.Future[Any]) -> None:
+        super().__init__(f"its computation for round {round_number} takes more than {seconds:g} seconds")
+        self.computation = computation
+
+
 @dataclass
 class Worker:
     """Takes part in the rounds of `run` until it is finished, and outlasts every failure of the network.
 
     Attributes:
         progress: Stored with each new payload and signed round, which restored coordinators may lack.
-        max_fault_count: The run fails once it has ended this many channels in a row, which other runs share.
+        is_isolated: Other runs share the bank. This one then fails once it has ended `MAX_FAULT_COUNT`
+            channels in a row, or when a computation has taken so long that its payload would be stale.
     """
 
     run: BankRun
@@ -63,7 +74,7 @@ class Worker:
     progress: Progress
     uploads: UploadBuilder
     column_check: ColumnCheck
-    max_fault_count: float = math.inf
+    is_isolated: bool = False
 
     def __post_init__(self) -> None:
         self._policy = self.run.get_policy()
@@ -105,7 +116,7 @@ class Worker:
                     return await self._follow_notices(enrollment)
             except CHANNEL_ERRORS as error:
                 self._fault_count += channel.faulty_run == self.run.id
-                if self._fault_count >= self.max_fault_count:
+                if self.is_isolated and self._fault_count >= MAX_FAULT_COUNT:
                     raise FallowmereError(f"{self._fault_count} connections ended with: {error}") from error
 
     async def _follow_notices(self, enrollment: Enrollment) -> Buffer:
@@ -271,7 +282,7 @@ class Worker:
         self._check_category_key(view, base)
         # Round 1 only fits the scaling.
         has_lost_state = self.progress.private_state is None and self._last_contribution_round > 1
-        upload = await asyncio.to_thread(
+        compute_upload = partial(
             self.uploads.compute_upload,
             view,
             base,
@@ -280,6 +291,14 @@ class Worker:
             work_share,
             has_lost_state,
         )
+        computation = asyncio.get_running_loop().run_in_executor(None, compute_upload)
+        max_seconds = self._policy.get_grant_lifetime(attempt)
+        # Nobody asks for the result of a computation whose run has been stopped.
+        computation.add_done_callback(lambda future: future.cancelled() or future.exception())
+        await asyncio.wait([computation], timeout=max_seconds if self.is_isolated else None)
+        if not computation.done():
+            raise ComputationTimeoutError(round_number, max_seconds, computation)
+        upload = computation.result()
         seconds = time.monotonic() - started_at
         if view.arrays:
             self.column_check.scaling_arrays = view.scaling
