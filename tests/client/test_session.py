@@ -1,12 +1,14 @@
 """The runs of a bank share one connection, and do not disturb each other on it."""
 
 import asyncio
+import threading
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from fallowmere.client.bank_run import store_run
+from fallowmere.client.worker import ComputationTimeoutError
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import (
@@ -29,6 +31,7 @@ from fallowmere.protocol.bank_messages import (
     RefuseRun,
 )
 from fallowmere.protocol.refusals import Reason
+from fallowmere.protocol.settings import RoundSettings
 from fallowmere.runs.catalog import Catalog, encode_catalog
 from fallowmere.runs.spec import encode_spec
 from tests.client.scripted_session import TIMEOUT_SECONDS, ScriptedBank, ScriptedChannel, wait_until
@@ -167,3 +170,24 @@ async def test_cancellation_applies_only_to_its_run_and_its_assignment(bank):
     channel.push(Assignment(OTHER_ID, b"", 2, 0))
     await channel.wait_for_request(Decline)
     assert not channel.is_cancelled(OTHER_ID, 5)
+
+
+async def test_computation_that_never_returns_frees_the_bank_for_other_runs(tmp_path):
+    async with ScriptedBank(tmp_path, rounds=RoundSettings(timeout_seconds=0.05)) as bank:
+        run, is_released = bank.run.id, threading.Event()
+        bank.callback(is_released.set)
+        assignment = Assignment(run, bank.sign_record(RECORD), 1, 0)
+        bank.start_session(
+            channel := ScriptedChannel(bank.charges, create_catch_up(bank, RECORD), assignment)
+        )
+        worker = bank.create_worker(is_isolated=True)
+        worker.uploads = mock.Mock(compute_upload=lambda *_: is_released.wait())
+        mocks = {
+            "_update_view": mock.Mock(),
+            "_check_category_key": mock.Mock(),
+            "_views": mock.Mock(round=-1),
+        }
+        with mock.patch.multiple(worker, **mocks), pytest.raises(ComputationTimeoutError, match="round 5"):
+            await asyncio.wait_for(worker.run_rounds(), TIMEOUT_SECONDS)
+        assert channel.requests[2:] == [Decline(run)]
+        assert channel.error is None
