@@ -124,9 +124,11 @@ def check_verification(history, policy):
 
 
 def check_no_empty_round(history, policy):
-    """The key holders of the simulation keep their keys, so masking costs no round."""
+    """The key holders of the simulation keep their keys, so only a recovery like a restore costs a round."""
     return (
-        f"round {record.round} has no sum" for _, record in _pair_records(history) if not record.contributions
+        f"round {record.round} has no sum"
+        for _, record in _pair_records(history)
+        if not record.contributions and (record.run_id, record.round) not in history.recovered_rounds
     )
 
 

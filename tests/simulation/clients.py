@@ -289,6 +289,8 @@ class GreedyClient(_Client):
         self._assignments.append(assignment)
         await asyncio.sleep(self._rng.choice((0.0, 0.0, 0.0, 3.0)) * self._rng.random())
         other = self._rng.choice(self._assignments[-3:])
+        if other.run != assignment.run:
+            await self._upload_payload(channel, other, assignment.grant)
         for base, grant in (2 * [(assignment, assignment)]) + [(other, other), (other, assignment)]:
             await self._upload_payload(channel, base, grant.grant)
 

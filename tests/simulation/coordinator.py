@@ -9,6 +9,7 @@ import msgspec
 from fallowmere.coordinator.epoch import EpochRunner, create_leader
 from fallowmere.coordinator.handlers import serve_link
 from fallowmere.coordinator.masking.epoch_masking import open_epoch_masking
+from fallowmere.coordinator.masking.store import decode_secret
 from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.service import RunService
 from fallowmere.failpoints import failpoint_handler
@@ -126,6 +127,9 @@ class _ObservedLeadership:
 
     async def read_prefix(self, prefix):
         self._add_entries(values := await self._leadership.read_prefix(prefix))
+        for stream in self._leadership.list_streams():
+            if (secret := decode_secret(values, stream)) and secret.history_id != self._leadership.history_id:
+                self._history.recovered_rounds.add((stream, secret.context.round))
         return values
 
     async def write(self, puts, deletes=()):

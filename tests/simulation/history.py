@@ -94,6 +94,8 @@ class History:
         crash_times: When the processes of each aggregator and bank crashed.
         discard_times: When each aggregator discarded what it held of each run.
         failures: The cause of each run that has failed.
+        recovered_rounds: The stream and number of each masked round that a leader found open in another
+            replica history, which follows a restart of a majority without a confirmed disk.
         private_states: By bank and run.
         revocation_times: When the revocation of each member returned.
         restored_banks: The banks whose disk was wiped or rolled back.
@@ -107,6 +109,7 @@ class History:
     discard_times: dict = field(default_factory=dict)
     failures: dict = field(default_factory=dict)
     releases: list = field(default_factory=list)
+    recovered_rounds: set = field(default_factory=set)
     stops: list = field(default_factory=list)
     revocation_times: dict = field(default_factory=dict)
     restored_banks: set = field(default_factory=set)
