@@ -13,30 +13,51 @@ import numpy as np
 from benchmarks.learning.reporting import print_table
 from fallowmere.concurrency import count_cores
 from tests.simulation.reference import FAULT_ROUND, FIRST_TIMED_ROUND, SERVER_FAULTS, ReferenceWorld, Workload
+from tests.simulation.scenario import FIRST_RUN
 
 CASES: dict[str, dict[str, Any]] = {
     "healthy": {},
     "dropout": {"dropout_rate": 0.3},
     "slow_banks": {"slow_share": 0.1},
+    "groups": {"has_groups": True},
+    "groups_dropout": {"has_groups": True, "dropout_rate": 0.3},
+    "groups_slow_banks": {"has_groups": True, "slow_share": 0.1},
+    "four_runs": {"has_groups": True, "run_count": 4},
     **{fault: {"fault": fault} for fault in SERVER_FAULTS},
 }
-HEADER = ["case", "p50", "p99", "worst", "fault's cost", "banks a round", "never merged", "suspensions"]
+HEADER = [
+    "case",
+    "p50",
+    "p99",
+    "worst",
+    "fault's cost",
+    "banks a round",
+    "never merged",
+    "suspensions",
+    "slow banks' turns",
+]
 
 
 def measure_trial(workload: Workload, seed: int) -> list[float]:
-    """Return the figures of `HEADER`. With a fault, they are of the rounds from `FAULT_ROUND` on."""
+    """Return the figures of `HEADER`. With a fault, they are of the rounds from `FAULT_ROUND` on.
+
+    The slow banks' turns are their share of the contributions, divided by their share of the banks.
+    """
     world = ReferenceWorld(workload, seed)
     if violations := world.run_checks(seed, {}).violations:
         raise click.ClickException(f"{workload}, seed {seed}: {violations}")
     first_round = FAULT_ROUND if workload.fault else FIRST_TIMED_ROUND
     seconds = np.array(world.list_round_seconds()[first_round:])
-    cohorts = [{entry.bank for entry in record.contributions} for _, record in world.history.commits]
+    commits = world.history.select_run(FIRST_RUN).commits
+    cohorts = [{entry.bank for entry in record.contributions} for _, record in commits]
+    slow_share = sum(len(cohort & world.slow_banks) for cohort in cohorts) / sum(map(len, cohorts))
     return [
         *np.quantile(seconds, [0.5, 0.99, 1]),
         (seconds - np.median(seconds)).sum() if workload.fault else 0,
         -np.mean([len(cohort) for cohort in cohorts[first_round:]]),
         workload.bank_count - len(set().union(*cohorts)),
         world.history.coverage["aggregator_suspended"],
+        -slow_share / workload.slow_share if workload.slow_share else 0,
     ]
 
 
@@ -56,7 +77,7 @@ def main(bank_count: int, round_count: int, trial_count: int, cases: tuple[str, 
             for case in cases
         }
         for case, figures in trials.items():
-            # The bank count is negated, so that its maximum is the worst too.
+            # The bank count and the slow banks' turns are negated, so that their maximum is the worst too.
             rows.append((case, *(f"{abs(value):.3g}" for value in np.max(list(figures), axis=0))))
     print_table(f"Virtual seconds of a round with {bank_count} banks", HEADER, rows)
 

@@ -9,13 +9,17 @@ import random
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import combinations, pairwise
+from unittest import mock
 
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.concurrency import get_loop_time
 from fallowmere.failpoints import RoundPhase
+from fallowmere.protocol import round_machine
+from fallowmere.protocol.cohorts import CohortPlanner
+from fallowmere.protocol.groups import STORED_GROUP_SIZE, assign_groups
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
 from fallowmere.protocol.work_share import WorkShareEstimator
-from tests.simulation.scenario import Scenario
+from tests.simulation.scenario import FIRST_RUN, RunPlan, Scenario
 from tests.simulation.world import World
 
 PARENTS = {"leaf-0": "root", "root": None, "leaf-2": "root"}
@@ -35,21 +39,27 @@ SERVER_FAULTS = ("kill", "pause", "cut", "inbound", "outbound", "cut_from_server
 
 @dataclass(frozen=True)
 class Workload:
-    """`fault`, one of `SERVER_FAULTS`, strikes an aggregator during round `FAULT_ROUND` and lasts."""
+    """`fault`, one of `SERVER_FAULTS`, strikes an aggregator during round `FAULT_ROUND` and lasts.
+
+    With `has_groups`, the runs select as masked ones do. Their uploads stay plain.
+    """
 
     bank_count: int = 600
     round_count: int = 100
     dropout_rate: float = 0.0
     slow_share: float = 0.0
     fault: str | None = None
+    run_count: int = 1
+    has_groups: bool = False
 
 
 class ReferenceWorld(World):
     def __init__(self, workload, seed):
         rounds, rng = RoundSettings(count=workload.round_count), random.Random(seed)
         banks = tuple(f"bank-{index}" for index in range(workload.bank_count))
+        policy = resolve_policy(rounds, BudgetSettings(), job="job", bank_count=len(banks))
         scenario = Scenario(
-            resolve_policy(rounds, BudgetSettings(), job="job", bank_count=len(banks)),
+            policy,
             PARENTS,
             honest_banks=banks,
             greedy_banks=(),
@@ -62,6 +72,7 @@ class ReferenceWorld(World):
             view_bytes=100_000,
             dropout_rate=workload.dropout_rate,
             dropout_seconds=(0.5, 2.0),
+            submitted_runs=(RunPlan(policy, UPLOAD_LAYOUT),) * (workload.run_count - 1),
         )
         super().__init__(scenario, rng)
         self.slow_banks = set(rng.sample(banks, round(workload.slow_share * len(banks))))
@@ -101,8 +112,19 @@ class ReferenceWorld(World):
             self._inject_fault(self._workload.fault, self.rng.choice(list(PARENTS)))
 
     def list_round_seconds(self):
-        """Return the duration of each round, at the index of its number."""
-        return [0.0, *(later.time - earlier.time for earlier, later in pairwise(self.history.commits))]
+        """Return the duration of each round of the first run, at the index of its number."""
+        commits = self.history.select_run(FIRST_RUN).commits
+        return [0.0, *(later.time - earlier.time for earlier, later in pairwise(commits))]
+
+    def _patch_modules(self, stack):
+        super()._patch_modules(stack)
+        if self._workload.has_groups:
+            groups = assign_groups((), self.scenario.honest_banks, STORED_GROUP_SIZE, self.rng)
+            stack.enter_context(
+                mock.patch.object(
+                    round_machine, "CohortPlanner", lambda *arguments: CohortPlanner(*arguments[:3], groups)
+                )
+            )
 
     def _inject_fault(self, fault, aggregator):
         names = [*self.processes, *self.coordinator_names]
