@@ -20,4 +20,17 @@ and 7 after (one run each, on three saturated cores, so the difference may be no
 **Cost.** Each interval that has such a bank adds up to *Q* / 2 to the mean round, and single rounds can take over three times as
 long as others. Slow banks are still merged less often than fast ones; otherwise every round would run at their speed.
 
-**Test.** The last three tests of `tests/protocol/test_health.py`.
+**Test.** `test_bank_that_fits_no_extended_round_is_merged_at_a_longer_interval` and the next two in `tests/protocol/test_health.py`.
+
+## Slow banks of a large consortium
+
+An extended round took at most a quarter of a cohort of slow banks. If a tenth of the banks are slow, each then had 30% of the others' turns (12 against 40
+in 400 scripted rounds of 80 banks). It now takes as many as give them equal turns, up to a cohort. That adds no wait, because the round waits for slow banks anyway.
+The test is `test_slow_banks_of_a_large_consortium_get_as_many_turns_as_the_others`.
+
+This gains nothing on the simulated reference network. There, banks with a tenth of a CPU cut their rows until they need about *Q*, so few count as slow, and they
+miss about half of their ordinary turns. They had 0.45 to 0.49 of the others' contributions with 600 banks, before and after, and 0.55 to 0.65 before and 0.55 to 0.68 after with 200 (three seeds).
+Awaiting them in every round would put nearly every round at their speed.
+
+Weighting a slow bank by the inverse of its participation was not tried. In a small consortium the weight would be 8 to 32, far above the norm limit
+that bounds one bank's influence. `test_slow_bank_of_a_small_consortium_is_merged_in_half_of_the_rounds` remains an expected failure.

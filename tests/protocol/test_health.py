@@ -218,3 +218,11 @@ def test_slow_banks_of_a_large_consortium_get_as_many_turns_as_the_others():
         planner.observe_round(cohort, merged)
         counts.update(merged if round_number > 80 else ())
     assert min(counts[bank] for bank in slow_banks) >= 0.8 * min(counts[bank] for bank in banks)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Without spare banks, rounds would have to run at the slow bank's speed."
+)
+def test_slow_bank_of_a_small_consortium_is_merged_in_half_of_the_rounds():
+    rounds = run_timed_rounds(start_round("abs"), {"a": 0.5, "b": 0.5, "s": 1.5}, 32)
+    assert sum("s" in banks for banks, _ in rounds) >= 16

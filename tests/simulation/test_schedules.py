@@ -29,6 +29,22 @@ def test_promises_and_liveness_hold_under_mixed_faults():
     assert expected_paths <= coverage.keys()
 
 
+def test_concurrent_runs_stay_apart_under_one_budget():
+    coverage = run_schedules("concurrent", 60)
+    assert all(
+        coverage[path] for path in ("run:pause", "run:resume", "run:cancel", "run:failed", "pruned_entry")
+    )
+
+
+def test_one_sum_is_unmasked_for_each_masked_round():
+    coverage = run_schedules("masked", 60)
+    assert all(
+        coverage[path] for path in ("upload_rejected", "fault:restore_replica", "run:pause", "pulled_sum")
+    )
+    # A later leader has completed a stored seal.
+    assert coverage["seal_stored"] > coverage["round_summed"]
+
+
 def test_leader_failover_makes_no_bank_upload_twice():
     assert run_schedules("failover", 40)["fault:crash_leader"] > 100
 

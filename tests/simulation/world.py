@@ -195,6 +195,7 @@ class World:
             self.history.coverage[f"skip:{fields['cause']}"] += 1
         if event == "run_status_changed" and fields["status"] == "failed":
             self.history.failures[fields["run"]] = fields["cause"]
+            self.history.coverage["run:failed"] += 1
 
     async def _run_program(self, name):
         try:

@@ -1,0 +1,37 @@
+# Fixed groups in the leader's selection
+
+A regression of many masked sums on their cohort lists recovers single banks, unless banks are selected in fixed groups ([masking.md](masking.md)).
+
+## Choices
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Where groups come from | Stored once for the deployment, and only extended | A hash of the sorted names regroups all banks at each join. A hash of one name gives groups of one. |
+| Other cohort sizes | Halves and quarters of the stored groups | Groups of another size for each run: their intersections are single banks. |
+| Cohorts under 15 | No groups | Groups of three would change the requested cohort by over 10%. |
+| How many groups | By their available banks, to the nearest group, and upwards for the quorum | By their full size, as first written: with half the banks absent it selects half a cohort. |
+| Top-up | First the missing members of the selected groups | Only new groups, as first written: with all groups selected, a bank that connects late could never complete the quorum. |
+| Incomplete groups | Sealed | At 30% dropout, 1% of the groups of 12 are complete. |
+
+So dropouts, stragglers, slow banks and banks that are busy with another run still appear singly in the lists.
+
+## Repeated statistics
+
+Two rounds of an evaluation sum nearly the same values, so their difference is the sum of the banks that are in only one of them. Requiring the same cohort
+would stall the second round for one absent bank. The leader instead leaves out up to two more banks, so that the lists are equal or differ in at least three.
+It does not go below the quorum for that, so a consortium of three or four banks is not protected. The rule compares consecutive rounds only.
+
+## Cost
+
+`python -m benchmarks.round_simulation` with the cases `groups`, `groups_dropout` and `groups_slow_banks`: 600 banks on the simulated reference network, in virtual
+seconds, and the worst of three seeds. Each cell is without and with groups.
+
+| case | round, p50 | p99 | banks a round |
+| --- | --- | --- | --- |
+| Healthy | 0.416, 0.439 | 0.48, 0.55 | 60.1, 59.4 |
+| 30% dropout | 0.508, 0.519 | 0.95, 1.10 | 59.9, 64.3 |
+| 10% slow banks | 0.434, 0.475 | 0.66, 0.73 | 61.2, 62.8 |
+
+Groups cost 11 to 41 ms of a round; I did not find where.
+
+The effect of groups on the model's quality is not measured here.
