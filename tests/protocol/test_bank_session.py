@@ -199,7 +199,11 @@ def test_upload_that_spans_a_pause_is_refused(script):
     script.pause_run()
     script.advance()
     script.resume_run()
+    script.connect("bc")
     script.advance()
+    script.upload("b")
+    script.advance()
+    assert script.cores["left"].create_report(script.now).runs[RUN].working_banks == {"c"}
     with pytest.raises(RefusalError, match="stopped during the upload"):
         script.cores["left"].accept_upload(admission, script.now)
 

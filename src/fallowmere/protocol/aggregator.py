@@ -322,12 +322,9 @@ class AggregatorCore:
 
     def _find_working_banks(self, run: str, now: float) -> frozenset[str]:
         collector = self.collectors[run]
+        grants = (*self._grants.values(), *self._uploading.values())
         return frozenset(
-            grant.bank
-            for grant in (*self._grants.values(), *self._uploading.values())
-            if grant.run == run
-            and collector.is_usable(grant, now)
-            and grant.bank not in collector.contributions
+            grant.bank for grant in grants if grant.run == run and collector.is_awaited(grant, now)
         )
 
     def _close_unused_grant(self, bank: str, run: str | None = None) -> None:

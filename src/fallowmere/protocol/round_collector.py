@@ -109,6 +109,11 @@ class RoundCollector:
         is_current = self.head is not None and grant.round == self.head.round + 1
         return is_current and now < grant.deadline and not self.is_stale(grant.attempt)
 
+    def is_awaited(self, grant: Grant, now: float) -> bool:
+        """Return whether an upload under `grant` is outstanding. One from before a pause is not."""
+        is_outstanding = grant.bank in self._wait_deadlines and grant.bank not in self.contributions
+        return is_outstanding and self.is_usable(grant, now)
+
     # Uploads
 
     def check_base(self, offer: Offer) -> None:
