@@ -59,7 +59,7 @@ PLANTED_BUGS = {
         Mutation(
             "fallowmere.protocol.round_machine:RoundMachine._seal_round",
             "state = self.open_round",
-            "state = self.open_round; groups = {name: group[:2] for name, group in groups.items()}",
+            "state = self.open_round; holdings = {name: held[:2] for name, held in holdings.items()}",
         ),
         # The key holders would refuse that seal.
         Mutation("fallowmere.masking.seals:find_cohort_violation", "bank_count < required_count", "False"),

@@ -178,6 +178,17 @@ def test_run_that_only_a_bank_knows(service, directory):
     assert list_violations(directory) == [expected]
 
 
+def test_uncommitted_download_is_not_blamed_on_a_selected_run(service, directory):
+    disable_replay(directory)
+    change_event(directory / BANK, "blob_received", {}, digest="0" * 64)
+    assert list_violations(directory) == [
+        f"committed_reads: bank-a received blob {'0' * 64} of no committed round"
+    ]
+    result = invoke_command("audit", directory, "--run", service.runs["child"])
+    assert result.exit_code == 0
+    assert "(audit all runs): bank-a" in result.output
+
+
 def test_run_that_begins_twice(service, directory):
     disable_replay(directory)
     endless = service.runs["endless"]

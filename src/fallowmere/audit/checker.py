@@ -111,7 +111,7 @@ class _Audit:
         self._check_configured_limits(
             self._histories[UNNAMED_RUN], selected_run in (None, next(iter(streams)))
         )
-        self._check_traffic()
+        self._check_traffic(has_all_runs=len(runs) == len(streams))
         promises = tuple(entry.create_report() for entry in self._findings.values())
         return AuditReport(
             verdict=max((entry.verdict for entry in promises), key=list(Verdict).index),
@@ -198,7 +198,7 @@ class _Audit:
     def _get_budget(self, run: str, round_number: int) -> Budget | None:
         return self._histories[run].get_budget(round_number)
 
-    def _check_traffic(self) -> None:
+    def _check_traffic(self, has_all_runs: bool) -> None:
         """Check what belongs to no single run: each bank's bytes, and the blobs that it downloaded."""
         deployment, findings, peak_bytes = self._deployment, self._findings[Promise.BUDGET], 0
         aggregators = deployment.aggregators.values()
@@ -209,7 +209,14 @@ class _Audit:
             log = node.read_events(TRAFFIC)
             peak_bytes = max(peak_bytes, budget.check_requests(bank, log, self._get_budget, findings))
             reads = self._findings[Promise.COMMITTED_READS]
-            check_downloads(bank, log, self._served_blobs, self._log.is_complete, reads)
+            check_downloads(
+                bank,
+                log,
+                self._served_blobs,
+                reads,
+                is_complete=self._log.is_complete,
+                has_all_runs=has_all_runs,
+            )
         findings.checked["bytes in the fullest window"] = peak_bytes
         if (traffic_path := deployment.layout.faults_directory / "traffic.jsonl").exists():
             budget.check_proxy_counts(traffic_path, self._limits.budget, findings)

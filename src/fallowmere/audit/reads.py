@@ -78,17 +78,27 @@ class ReadChecker:
 
 
 def check_downloads(
-    bank: str, log: NodeLog, served_blobs: Container[str], is_complete: bool, findings: Findings
+    bank: str,
+    log: NodeLog,
+    served_blobs: Container[str],
+    findings: Findings,
+    *,
+    is_complete: bool,
+    has_all_runs: bool,
 ) -> None:
-    """Check that `bank` received only `served_blobs`: the committed views, models and specs of all runs."""
+    """Check that `bank` received only `served_blobs`: the committed views, models and specs of all runs.
+
+    A download names no run, so a bad one is a violation only in an audit that `has_all_runs`.
+    """
     for event in (event for process in log.processes for event in process.events):
-        if isinstance(event, BlobReceived):
-            findings.checked["downloads"] += 1
-            if event.digest not in served_blobs:
-                findings.add_absence(
-                    f"{bank} received blob {event.digest} of no committed round",
-                    is_evidence_complete=is_complete,
-                )
+        if not isinstance(event, BlobReceived):
+            continue
+        findings.checked["downloads"] += 1
+        if event.digest not in served_blobs and has_all_runs:
+            counterexample = f"{bank} received blob {event.digest} of no committed round"
+            findings.add_absence(counterexample, is_evidence_complete=is_complete)
+        elif event.digest not in served_blobs:
+            findings.add_gap("to which run a blob of no committed round belongs (audit all runs)", bank)
 
 
 def _matches(work: WorkReceived | ViewPrefetched, record: CommitRecord) -> bool:
