@@ -20,8 +20,9 @@ CLOSE_TIMEOUT_SECONDS = 0.5
 PROGRESS_CHECK_SECONDS = 1.2 * HEARTBEAT_SECONDS
 # Changes that are not urgent are coalesced into one message for each interval.
 COALESCING_SECONDS = 0.02
-# Top-ups can give one aggregator a batch of several cohorts. A larger sum ends the link, and is then pulled.
-MAX_LINK_MESSAGE_BYTES = 4 * MAX_PUSHED_SUM_BYTES
+# A report has one sum, of up to several cohorts after top-ups, and after a takeover the evidence of every
+# masked upload. A directive has the new blobs of every run. A larger sum ends the link, and is then pulled.
+MAX_LINK_MESSAGE_BYTES = 32 * MAX_PUSHED_SUM_BYTES
 
 
 async def receive_message(
