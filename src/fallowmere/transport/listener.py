@@ -6,10 +6,14 @@ import ssl
 from collections import Counter
 from collections.abc import Callable
 from functools import cached_property
+from itertools import count
+from typing import Any
 
 from aiohttp import web
 
+from fallowmere.concurrency import open_task_group
 from fallowmere.events import log_event
+from fallowmere.transport.handshake_queue import HandshakeQueue
 from fallowmere.transport.identity import Identity, Role, parse_identity
 from fallowmere.transport.metering import ReceiveMeteredSocket
 from fallowmere.transport.revocations import Revocations
@@ -18,6 +22,7 @@ from fallowmere.transport.wire import limit_write_stall
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
 ACCEPT_RETRY_SECONDS = 0.5
+ACCEPT_BATCH_SIZE = 32
 MAX_CONNECTIONS_PER_CLIENT = 16
 
 ByteObserver = Callable[[Identity, int], bool]
@@ -73,8 +78,6 @@ class Listener:
 
     A revoked or expired certificate does not act for the member that it names: its bytes are not reported
     to `on_bytes_received`, and its connections displace none of a valid certificate.
-
-    Attributes:
     """
 
     def __init__(
@@ -91,23 +94,31 @@ class Listener:
         self._on_bytes_received = on_bytes_received
         self._deferred_byte_counts: Counter[Identity] = Counter()
         self._client_connections: dict[str, list[Connection]] = {}
+        self._read_buffer: bytearray | None = None
         self._handshakes: set[asyncio.Task[None]] = set()
 
     async def accept_connections(self, server: web.Server) -> None:
         """Accept connections until cancelled."""
-        loop = asyncio.get_running_loop()
-        while True:
-            try:
-                accepted_socket, address = await loop.sock_accept(self._socket)
-            except OSError as error:
-                log_event("accept_failed", error=str(error))
-                await asyncio.sleep(ACCEPT_RETRY_SECONDS)
-                continue
-            handshake = asyncio.create_task(self._open_connection(server, accepted_socket, address[0]))
+
+        def start_handshake(accepted_socket: socket.socket, host: str) -> None:
+            handshake = asyncio.create_task(self._open_connection(server, accepted_socket, host))
             self._handshakes.add(handshake)
             handshake.add_done_callback(self._handshakes.discard)
-            # `sock_accept` does not suspend while connections are queued, and a handshake takes about 1 ms.
-            await asyncio.sleep(0)
+
+        loop, queue = asyncio.get_running_loop(), HandshakeQueue(start_handshake)
+        async with open_task_group() as group:
+            group.create_task(queue.start_handshakes())
+            for accepted_count in count(1):
+                try:
+                    accepted_socket, address = await loop.sock_accept(self._socket)
+                except OSError as error:
+                    log_event("accept_failed", error=str(error))
+                    await asyncio.sleep(ACCEPT_RETRY_SECONDS)
+                    continue
+                queue.add_connection(accepted_socket, address[0])
+                if accepted_count % ACCEPT_BATCH_SIZE == 0:
+                    # `sock_accept` does not suspend while connections are queued.
+                    await asyncio.sleep(0)
 
     async def report_deferred_bytes(self) -> None:
         """Report the bytes that arrive before the revocations are known, once they are."""
@@ -144,16 +155,22 @@ class Listener:
             )
             peer = connection.identity
         except OSError as error:
-            # A bank measures its round trip with a connection that carries no byte.
-            if connection.handshake_byte_count:
-                log_event("handshake_failed", host=host, error=repr(error))
+            log_event("handshake_failed", host=host, error=repr(error))
             if transport is not None:
                 transport.abort()
             return
+        self._share_read_buffer(transport)
         self._revocations.record_peer(peer.name, peer.serial)
         connection.start_reporting(transport)
         if peer.role is Role.CLIENT:
             self._limit_connections(connection)
+
+    def _share_read_buffer(self, transport: Any) -> None:
+        """Free the 256 KiB that asyncio gives each TLS connection. It copies each read out at once."""
+        protocol = transport._ssl_protocol
+        if protocol is not None:
+            self._read_buffer = protocol._ssl_buffer = self._read_buffer or protocol._ssl_buffer
+            protocol._ssl_buffer_view = memoryview(protocol._ssl_buffer)
 
     def _limit_connections(self, connection: Connection) -> None:
         """Abort a client's oldest connection, which is the likeliest to be dead, when it has too many."""

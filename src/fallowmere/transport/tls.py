@@ -4,9 +4,19 @@ import ssl
 from collections.abc import Callable
 from typing import Any, Self
 
+from cryptography.x509.oid import NameOID
+
 from fallowmere.errors import InputError
-from fallowmere.transport.identity import CredentialLoader, Credentials, Identity, Role, parse_identity
+from fallowmere.transport.identity import (
+    CredentialLoader,
+    Credentials,
+    Identity,
+    Role,
+    load_certificate,
+    parse_identity,
+)
 from fallowmere.transport.revocations import Revocations
+from fallowmere.transport.wire import PRIORITY_PROTOCOL
 
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not export.
 _VERIFY_NO_CHECK_TIME = 0x200000
@@ -102,7 +112,17 @@ def create_server_context(credentials: Credentials) -> ssl.SSLContext:
 
 def create_client_context(credentials: Credentials, server_role: Role) -> ssl.SSLContext:
     """Return a context for asyncio clients that talk only to unrevoked servers with `server_role`."""
-    return _ReloadingContext(credentials, lambda: _load_client_context(credentials, server_role))
+
+    def load_member_context() -> ssl.SSLContext:
+        context = _load_client_context(credentials, server_role)
+        subject = load_certificate(credentials.certificate_path).subject
+        if Role.CLIENT not in (
+            item.value for item in subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+        ):
+            context.set_alpn_protocols(["http/1.1", PRIORITY_PROTOCOL])
+        return context
+
+    return _ReloadingContext(credentials, load_member_context)
 
 
 def create_etcd_context(credentials: Credentials) -> ssl.SSLContext:

@@ -7,6 +7,8 @@ import msgspec
 from fallowmere.protocol.refusals import Reason
 
 VERSION_HEADER = "Fallowmere-Version"
+# Every member but a bank offers this with ALPN. No server selects it; `HandshakeQueue` looks for it.
+PRIORITY_PROTOCOL = "fallowmere-priority"
 REFUSAL_CONTENT_TYPE = "application/vnd.fallowmere.refusal+json"
 
 # Longer than a bank's local steps, so that a round costs no handshake.
