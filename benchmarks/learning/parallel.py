@@ -3,7 +3,6 @@
 import multiprocessing
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
 from typing import TypeVar
 
 from fallowmere.training.simulator import Simulator
@@ -26,26 +25,8 @@ def map_banks(function: Callable[[str], T], bank_ids: Sequence[str], worker_coun
         return dict(zip(bank_ids, executor.map(_call_worker_function, bank_ids), strict=True))
 
 
-@dataclass(frozen=True)
-class _TrainedClient:
-    """Replaces a `ClientTrainer` whose result for the open round has been computed."""
-
-    result: tuple[bytes, bytes]
-
-    def train_on_view(self, *arguments: object) -> tuple[bytes, bytes]:
-        return self.result
-
-
 def run_parallel_round(simulator: Simulator, cohort: Sequence[str], worker_count: int) -> dict[str, float]:
     """Return the result of `simulator.run_round(cohort)`."""
-    clients, view = simulator.clients, simulator.get_view()
-    results = map_banks(
-        lambda name: clients[name].train_on_view(view, simulator.private_states.get(name)),
-        cohort,
-        worker_count,
-    )
-    simulator.clients = {bank_id: _TrainedClient(result) for bank_id, result in results.items()}
-    try:
-        return simulator.run_round(cohort)
-    finally:
-        simulator.clients = clients
+    view = simulator.get_view()
+    results = map_banks(lambda name: simulator.train_bank(name, view), cohort, worker_count)
+    return simulator.run_round(cohort, results.values())

@@ -58,13 +58,7 @@ def count_held_out_frauds(index):
     [
         (open_index, "cache"),
         (open_offline_index, "cache"),
-        pytest.param(
-            open_index,
-            "empty",
-            marks=pytest.mark.xfail(
-                strict=True, reason="without a declared id, only the cache has the column"
-            ),
-        ),
+        (open_index, "empty"),
     ],
 )
 def test_added_row_does_not_change_the_id_column(tmp_path, open_later_index, cache_name):

@@ -5,7 +5,7 @@ import pytest
 
 from fallowmere.bilevel.registry import complete_options
 from fallowmere.models.base_rate import LogitHistogram, estimate_enrichment, estimate_rate_interval
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
 from tests.models.test_fraud_model import score_test_rows
 from tests.support.frame_banks import read_test_column, write_banks
 from tests.support.synthetic_banks import run_simulator
@@ -22,7 +22,8 @@ def draw_rows(rng, row_count, shift=0.0, enrichment=1.0):
 def estimate_from_draw(rng, row_count, **arguments):
     logits, labels = draw_rows(rng, row_count, **arguments)
     trusted, population = map(LogitHistogram.from_logits, (logits, draw_rows(rng, 10_000)[0]))
-    return estimate_enrichment(trusted, labels.sum(), population, 0)
+    enrichment = estimate_enrichment(trusted, labels.sum(), population, 0)
+    return enrichment.log_factor if enrichment.share else 0
 
 
 @pytest.mark.parametrize("row_count", [5, 30, 300, 3000])
@@ -59,6 +60,50 @@ def test_unrepresentative_trusted_table_gives_the_rate_of_the_population(tmp_pat
     assert 0.7 < scores.sum() / read_test_column(directory, "probability").sum() < 1.4
 
 
+def measure_threefold_excess(tmp_path, intercept, slope, is_enriched, trusted_row_count):
+    """Return predicted over actual frauds, if the trusted table is enriched or the labels miss frauds."""
+
+    def create_columns(rng, table_name, row_count):
+        amounts = rng.standard_normal(row_count)
+        probabilities = apply_sigmoid(intercept + slope * amounts)
+        labels, is_sampled = rng.random(row_count) < probabilities, rng.random(row_count) < 1 / 3
+        is_kept = np.ones(row_count, bool)
+        if table_name == "validation":
+            is_kept = is_sampled | labels & is_enriched
+        elif table_name == "train" and not is_enriched:
+            labels &= is_sampled
+        columns = {"amount": amounts, "probability": probabilities, "label": labels}
+        return {name: values[is_kept] for name, values in columns.items()}
+
+    directory = write_banks(
+        tmp_path / "data", create_columns, (30_000, 3 * trusted_row_count, 5000), numeric=("amount",)
+    )
+    _, scores = score_test_rows(run_simulator(directory, 40), directory, "bank-0")
+    return scores.sum() / read_test_column(directory, "probability").sum()
+
+
+@pytest.mark.parametrize(("intercept", "slope"), [(-4, 1), (-6.3, 1.8)])
+@pytest.mark.parametrize("is_enriched", [True, False])
+def test_threefold_enrichment_is_told_from_missed_labels(tmp_path, intercept, slope, is_enriched):
+    assert 0.6 < measure_threefold_excess(tmp_path, intercept, slope, is_enriched, 10_000) < 1.4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/enriched-trusted-table.md")
+def test_threefold_enrichment_with_25_trusted_frauds_gives_the_right_rate(tmp_path, caplog):
+    ratio = measure_threefold_excess(tmp_path, -6.3, 1.8, True, 3000)
+    if "enriched with frauds" not in caplog.text:
+        pytest.fail("the bank was not told the cause")
+    assert ratio < 1.4
+
+
+def test_enrichment_that_the_features_cannot_show_is_named_and_widens_the_interval():
+    scores, labels = np.full(3000, 0.03, np.float32), np.arange(3000) < 90
+    interval = estimate_rate_interval(scores, labels, scores, label_rate=0.009)
+    assert "enriched with frauds or the training labels miss them" in interval.enrichment.describe_effect()
+    assert not interval.is_calibrated
+    assert interval.low < 0.01 < 0.03 < interval.high
+
+
 @pytest.mark.parametrize(("row_count", "max_ratio"), [(100, 9), (5000, 1.5)])
 def test_interval_covers_the_fraud_rate(row_count, max_ratio):
     rng = np.random.default_rng(0)
@@ -68,7 +113,7 @@ def test_interval_covers_the_fraud_rate(row_count, max_ratio):
         interval = estimate_rate_interval(apply_sigmoid(logits), labels, apply_sigmoid(population))
         is_covered.append(interval.low < apply_sigmoid(population + shift).mean() < interval.high)
         ratios.append(interval.high / interval.low)
-        assert interval.is_calibrated == (labels.sum() >= 10 and interval.enrichment == 1)
+        assert interval.is_calibrated == (labels.sum() >= 10 and not interval.enrichment.describe_effect())
     assert np.mean(is_covered) > 0.9
     assert np.quantile(ratios, 0.1) < max_ratio
 

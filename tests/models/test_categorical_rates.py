@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from fallowmere.models.fraud.score_floor import fit_floor_and_shift
-from fallowmere.models.stratified import CalibrationRows, apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.models.stratified import CalibrationRows
 from tests.models.test_fraud_model import score_test_rows
 from tests.support.frame_banks import read_test_column, write_banks
 from tests.support.synthetic_banks import run_simulator

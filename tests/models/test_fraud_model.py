@@ -14,7 +14,8 @@ from fallowmere.data.rows import concatenate_rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.fraud import create_fraud_model
-from fallowmere.models.stratified import POSITIVE_SHARE, apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.models.stratified import POSITIVE_SHARE
 from fallowmere.training.quality import compute_bank_quality
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator

@@ -10,8 +10,8 @@ from fallowmere.data.rows import Rows
 from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.schema import load_schema
 from fallowmere.models.fraud.label_delay import estimate_reporting_curves
-from fallowmere.models.fraud.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits
 from fallowmere.serving.export import export_model, load_export
 from tests.models.test_fraud_model import score_test_rows
 from tests.serving.test_export import run_onnx
@@ -36,6 +36,8 @@ def create_columns(rng, table_name, row_count):
         "time": times,
         "date": times.astype("datetime64[D]"),
         "day": days.astype(int),
+        "month": (days + 10).astype(int) // 40,
+        "week_of_year": (days + 300).astype(int) // 7 % 52,
         "campaign": days > DAY_COUNT - 30,
         "probability": probabilities,
         "label": labels,
@@ -47,11 +49,19 @@ def compute_score_ratio(simulator, directory):
     return scores.sum() / read_test_column(directory, "probability").sum()
 
 
-@pytest.mark.parametrize(("column", "head"), [("time", "local"), ("date", "global"), ("day", "local")])
-def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, column, head):
-    directory = write_banks(
-        tmp_path / "data", create_columns, (20_000, 3000, 3000), numeric=("amount", column)
-    )
+@pytest.mark.parametrize(
+    ("features", "head"),
+    [
+        ({"numeric": ("amount", "time")}, "local"),
+        ({"numeric": ("amount", "date")}, "global"),
+        ({"numeric": ("amount", "day")}, "local"),
+        ({"numeric": ("amount", "month")}, "local"),
+        ({"numeric": ("amount", "week_of_year")}, "local"),
+        ({"numeric": ("amount",), "categorical": ("campaign",)}, "global"),
+    ],
+)
+def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, features, head):
+    directory = write_banks(tmp_path / "data", create_columns, (20_000, 3000, 3000), **features)
     simulator = run_simulator(directory, 40, head=head)
     assert 0.7 < compute_score_ratio(simulator, directory) < 1.4
 
@@ -62,6 +72,44 @@ def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, 
         run_onnx(tmp_path / "export", directory / "bank-0/test.parquet"), scores, rtol=1e-3
     )
     np.testing.assert_allclose(simulator.learner.model.score(export.parameters, rows), scores, rtol=1e-4)
+
+
+@pytest.mark.parametrize(
+    "settings", [{"algorithm": "fedadam"}, {"model": "tests.support.table_model:create_model"}]
+)
+def test_baselines_and_custom_models_do_not_extrapolate_a_timestamp(tmp_path, settings):
+    directory = write_banks(
+        tmp_path / "data", create_columns, (20_000, 3000, 3000), numeric=("amount", "time")
+    )
+    assert 0.7 < compute_score_ratio(run_simulator(directory, 20, **settings), directory) < 1.4
+
+
+def test_month_that_the_older_trusted_rows_lack_does_not_lower_the_scores(tmp_path):
+    def create_older_columns(rng, table_name, row_count):
+        columns = create_columns(rng, table_name, row_count)
+        is_kept = (table_name != "validation") | (columns["day"] < DAY_COUNT - DELAY_DAYS)
+        return {name: values[is_kept] for name, values in columns.items()}
+
+    row_counts = (20_000, 6000, 3000)
+    directory = write_banks(tmp_path / "data", create_older_columns, row_counts, numeric=("amount", "month"))
+    assert 0.7 < compute_score_ratio(run_simulator(directory, 40), directory) < 1.4
+
+
+@pytest.mark.parametrize("trusted_row_count", [150, 3000])
+def test_bounded_column_that_really_lowers_the_risk_is_kept(tmp_path, trusted_row_count):
+    def create_score_columns(rng, table_name, row_count):
+        trust = rng.integers(10, size=row_count)
+        return {"trust": trust, "label": rng.random(row_count) < apply_sigmoid(-2 - 0.5 * trust)}
+
+    row_counts = (20_000, trusted_row_count, 3000)
+    directory = write_banks(tmp_path / "data", create_score_columns, row_counts, numeric=("trust",))
+    simulator = run_simulator(directory, 20)
+    for bank_id in simulator.bank_ids:
+        scores, trust = (
+            score_test_rows(simulator, directory, bank_id)[1],
+            read_test_column(directory, "trust", bank_id),
+        )
+        assert scores[trust == 9].mean() < scores[trust == 0].mean() / 10
 
 
 @pytest.mark.parametrize("features", [{"numeric": ("amount", "time")}, {"categorical": ("campaign",)}])
@@ -93,16 +141,16 @@ def fit_limits(values, fraud_values, slope):
     rows = create_rows(values)
     return fit_range_limits(
         rows, create_rows(fraud_values), rows, lambda rows: apply_sigmoid(slope * rows.numeric[:, 0] - 5)
-    )
+    )[0]
 
 
 def test_only_a_column_that_ends_abruptly_is_limited():
     rng = np.random.default_rng(0)
     uniform, rare_flags = rng.uniform(-1, 1, 20_000), rng.random(20_000) < 0.0005
     for values in (rng.standard_normal(20_000), rng.exponential(size=20_000), rare_flags):
-        assert fit_limits(values, values[:500], slope=-1) is None
+        assert fit_limits(values, values[:500], slope=-1)[0] == NO_LIMIT
     with_outliers = np.where(rare_flags, 8, uniform)
-    assert fit_limits(with_outliers, np.append(uniform[:500], [8] * 10), slope=1) is None
+    assert fit_limits(with_outliers, np.append(uniform[:500], [8] * 10), slope=1)[0] == NO_LIMIT
     np.testing.assert_allclose(fit_limits(with_outliers, uniform[:500], slope=1), [1, 1], atol=0.01)
 
 

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
 from tests.models.test_fraud_model import score_test_rows
 from tests.models.test_source_assignment import write_assigned_consortium
 from tests.support.synthetic_banks import run_simulator, write_consortium

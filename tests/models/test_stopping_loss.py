@@ -13,7 +13,8 @@ from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, OFFSETS, WEIGHTING
 from fallowmere.data.schema import load_schema
 from fallowmere.models.fraud.likelihood import Likelihood, Observations
-from fallowmere.models.stratified import StratifiedProblem, apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.models.stratified import StratifiedProblem
 from tests.support.synthetic_banks import MERCHANT_COUNT, run_simulator, write_consortium
 
 

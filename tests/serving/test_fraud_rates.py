@@ -5,7 +5,7 @@ import re
 import numpy as np
 import pytest
 
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.serving.fraud_rates import describe_fraud_rates
 from tests.support.frame_banks import read_test_column, write_banks
 from tests.support.synthetic_banks import open_local_bank, run_simulator

@@ -5,7 +5,6 @@ import pytest
 
 from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.bilevel.arrays import get_scalar
-from fallowmere.bilevel.default import census
 from fallowmere.bilevel.problem import EFFECTS, ENCODER
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.serving.export import export_model
@@ -55,24 +54,8 @@ def test_warm_starts_on_the_same_rows_keep_the_norm_bounded(successive_runs, blo
     assert norms[-1] < max_ratio * norms[0]
 
 
-@pytest.mark.parametrize(
-    ("bank_ids", "expected"),
-    [
-        (FITTED_BANKS, 1),
-        pytest.param(
-            NEW_BANKS,
-            0,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="journal/bugs/repeated-warm-starts-overfit.md"
-            ),
-        ),
-    ],
-)
-def test_first_step_distinguishes_fitted_from_new_rows(
-    directory, successive_runs, monkeypatch, bank_ids, expected
-):
-    # The estimate is proportional to the census, which secret factors blur by a factor of 2 at six banks.
-    monkeypatch.setattr(census, "LOG_FACTOR_DEVIATION", 0)
+@pytest.mark.parametrize(("bank_ids", "expected"), [(FITTED_BANKS, 1), (NEW_BANKS, 0)])
+def test_first_step_distinguishes_fitted_from_new_rows(directory, successive_runs, bank_ids, expected):
     models, _ = successive_runs
     simulator = create_simulator(directory, models[0])
     for _ in range(3):

@@ -7,7 +7,7 @@ from fallowmere.bilevel.default.evaluation import CorrectionTerms
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.payload import encode_payload
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.stages.trusted_correction import (
     MAX_BIAS_STEP,
     create_correction_segments,

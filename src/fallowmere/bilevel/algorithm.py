@@ -17,6 +17,7 @@ STATISTICS = "statistics"  # The upload segment that is sent without quantizatio
 CONVERGED = "converged"  # Optional scalar of the state. If it is not 0, a run without a round count ends.
 WORK_SHARE = "work_share"  # Added to the view of a slow bank: the share of the usual work that it should do.
 LOST_STATE = "lost_state"  # Added to the view of a bank that has contributed, and has lost its private state.
+IS_MASKED = "is_masked"  # Added to the view of a round in which the servers see only the sum.
 
 Segments: TypeAlias = dict[str, Any]
 """An upload or a sum: `RowValues` for each segment that is declared as `SparseRows`, otherwise a vector."""

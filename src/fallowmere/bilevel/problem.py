@@ -37,10 +37,12 @@ SOURCE_WEIGHTS = "source_weights"  # The logit of the rate at which each source'
 OFFSET_MEANS = "offset_means"  # The consortium's mean of the banks' private intercepts.
 HEAD_PRECISION = "head_precision"  # The prior precision of a private head's difference from the shared one.
 BANK_COUNT = "bank_count"  # In an evaluated model: the number of banks whose data it has learned.
+ROW_SKETCH = "row_sketch"  # In an evaluated model: which rows it has learned (`bilevel.default.row_sketch`).
 
 # Optional among the parameters with which one bank scores.
 FLOOR_LOGIT = "floor_logit"  # The logarithm of what is added to every row's odds.
 RANGE_LIMITS = "range_limits"  # Each numeric column's largest scaled value, then what replaces a larger one.
+CATEGORY_SUBSTITUTES = "category_substitutes"  # The id that replaces all of each categorical column, or -1.
 
 # Optional among the initial parameters: a head that stays fixed, toward which private heads are shrunk.
 HEAD_PRIOR = "head_prior"
@@ -61,8 +63,8 @@ RATE_CALIBRATION = "rate_calibration"
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)
 EXPORTED_BLOCKS = (
-    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS),
-    *(WEIGHTING, NOISE, CORRECTION, SOURCE_WEIGHTS, OFFSET_MEANS, HEAD_PRECISION, BANK_COUNT),
+    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, CATEGORY_SUBSTITUTES),
+    *(WEIGHTING, NOISE, CORRECTION, SOURCE_WEIGHTS, OFFSET_MEANS, HEAD_PRECISION, BANK_COUNT, ROW_SKETCH),
 )
 
 

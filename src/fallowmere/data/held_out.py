@@ -4,7 +4,6 @@ import re
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import groupby
 from pathlib import Path
 
 import numpy as np
@@ -93,9 +92,9 @@ def list_splits(
             separated_keys, id_column = _add_row_ids(table, keys[is_frequent], is_frequent, id_column)
         else:
             separated_keys = keys[is_frequent] + ids[is_frequent]
-        keys[is_frequent] = _number_equal_keys(separated_keys)
-    versions = np.array([_number_equal_keys(stored_keys), keys, keys if ids is None else ids], np.uint64)
-    return list(_mix_bits(versions) < np.uint64(HELD_OUT_SHARE * 2**64)), id_column
+        keys[is_frequent] = number_equal_keys(separated_keys)
+    versions = np.array([number_equal_keys(stored_keys), keys, keys if ids is None else ids], np.uint64)
+    return list(mix_bits(versions) < np.uint64(HELD_OUT_SHARE * 2**64)), id_column
 
 
 def _hash_declared_ids(table: _Table, name: str) -> NDArray[np.uint32]:
@@ -110,8 +109,8 @@ def _add_row_ids(
 ) -> tuple[Keys, str]:
     """Return `keys`, which are those of the rows `mask`, plus the hashes of the id column, and its name.
 
-    An id tells most of these rows apart. The earlier choice `id_column`, and then names, take precedence
-    over contents, which change with the table. The name is empty if there is no id.
+    An id tells most of these rows apart. The earlier choice `id_column` comes first, and then names decide,
+    not which column is more distinct: that changes with each added row. The name is empty if there is no id.
     """
     schema = table.schema
     names = sorted(
@@ -124,18 +123,12 @@ def _add_row_ids(
         with suppress(ColumnError, DuplicateColumnError):
             return keys + _hash_column(table, id_column)[mask], id_column
     excluded_names = set(map(normalize_column_name, (*schema.feature_columns, schema.label, schema.source)))
-    best_keys, best_count, best_name = keys, len(keys) // 2, ""
-    for _, candidates in groupby((name for name in names if name not in excluded_names), rank_id_name):
-        for name in candidates:
-            with suppress(ColumnError, DuplicateColumnError):
-                id_keys = keys + _hash_column(table, name)[mask]
-                if (count := len(np.unique(id_keys))) > best_count:
-                    best_keys, best_count, best_name = id_keys, count, name
-            if best_count == len(keys):
-                break
-        if best_keys is not keys:
-            break
-    return best_keys, best_name
+    for name in (name for name in names if name not in excluded_names):
+        with suppress(ColumnError, DuplicateColumnError):
+            id_keys = keys + _hash_column(table, name)[mask]
+            if len(np.unique(id_keys)) > len(keys) // 2:
+                return id_keys, name
+    return keys, ""
 
 
 def rank_id_name(name: str) -> int:
@@ -162,11 +155,11 @@ def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[
     """
     _, first_indices, indices, counts = np.unique_all(number_keys)
     salts = np.where(counts > MAX_UNSPLIT_ROW_COUNT, 2 * first_indices, 0).astype(np.uint64)
-    keys = _number_equal_keys(_mix_bits(number_keys + salts[indices] + labels))
-    return _mix_bits(keys) < np.uint64(STOPPING_SHARE * 2**64)
+    keys = number_equal_keys(mix_bits(number_keys + salts[indices] + labels))
+    return mix_bits(keys) < np.uint64(STOPPING_SHARE * 2**64)
 
 
-def _number_equal_keys(keys: Keys) -> Keys:
+def number_equal_keys(keys: Keys) -> Keys:
     """Add to each key the number of equal ones before it, in place, and return `keys`."""
     order = np.argsort(keys, kind="stable")
     sorted_keys = keys[order]
@@ -202,11 +195,11 @@ def _find_typed_values(batch: Batch, name: str) -> NDArray[np.bool_]:
 
 def _mix_columns(keys: Keys, words: NDArray[np.uint32]) -> Keys:
     for column in words.T:
-        keys = _mix_bits(keys + column)
+        keys = mix_bits(keys + column)
     return keys
 
 
-def _mix_bits(keys: Keys) -> Keys:
+def mix_bits(keys: Keys) -> Keys:
     """Return one step of SplitMix64 (Steele, Lea and Flood, 2014)."""
     keys = keys + np.uint64(0x9E3779B97F4A7C15)
     keys = (keys ^ keys >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)

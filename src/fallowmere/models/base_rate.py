@@ -19,18 +19,26 @@ Floats = NDArray[np.float64]
 
 # The prior of s is a mixture of Gaussians with these weights and standard deviations.
 SHIFT_PRIOR = ((0.85, 0.3), (0.15, 1.2))
-# The prior probabilities that a trusted table is enriched, and that its rows were selected by their features.
-ENRICHED_SHARE, SELECTED_SHARE = 0.08, 0.15
-# The deviation of the log mean score between two representative tables, beyond sampling noise.
-DRIFT_DEVIATION = 0.12
+# The prior probability that a trusted table is enriched. The prior of w is a mixture of exponential
+# distributions with these weights and means: most such tables have a few times the frauds.
+ENRICHED_SHARE, ENRICHMENT_PRIOR = 0.05, ((0.6, 1.0), (0.4, 3.0))
+# Beyond sampling noise, the log mean score of the trusted rows differs from that of the training rows by a
+# mixture of Gaussians: they are a random sample, or from another period, or selected by their features.
+DRIFT_PRIOR = ((0.6, 0.01), (0.28, 0.12), (0.12, 2.0))
+MODEL_ERROR = 0.25  # The relative error with which a model predicts how much enrichment raises that mean.
+# Between these posterior probabilities of enrichment, the rate is a compromise between both explanations.
+UNDECIDED_PROBABILITIES = (0.4, 0.7)
+MIN_REPORTED_PROBABILITY = 0.15  # From here on, the bank is told that its rate is in doubt.
 MIN_CALIBRATED_FRAUD_COUNT = 10  # With fewer trusted frauds, the rate depends mostly on the prior.
+MISSED_SHIFT = 0.15  # The usual logarithm of all frauds over those that have a fraud label.
 INTERVAL_QUANTILES, INTERVAL_DEVIATION = (0.025, 0.975), 0.7
 
-_STEP, _MIN_ENRICHMENT, _MAX_ENRICHMENT = 0.1, 0.6, 8.0
+_STEP, _MIN_ENRICHMENT, _MAX_ENRICHMENT = 0.1, 0.5, 8.0
 _SHIFTS = np.linspace(-8, 8, 161, dtype=np.float64)
 _FINE_SHIFTS = np.linspace(-12, 12, 1201, dtype=np.float64)
 _ENRICHMENTS = np.arange(round(_MIN_ENRICHMENT / _STEP), round(_MAX_ENRICHMENT / _STEP)) * _STEP
 _LOGIT_BIN_WIDTH, _MAX_LOGIT = 0.25, 60
+_MIN_FRAUD_RATIO = 1.35  # With fewer trusted frauds over the expected ones, a table is representative.
 
 
 class RateInterval(NamedTuple):
@@ -38,7 +46,6 @@ class RateInterval(NamedTuple):
 
     Attributes:
         is_calibrated: Whether enough representative trusted frauds determine it, rather than the prior.
-        enrichment: The factor by which the trusted table overstates the odds of fraud, or 1.
     """
 
     rate: float
@@ -46,15 +53,54 @@ class RateInterval(NamedTuple):
     high: float
     trusted_fraud_count: int
     is_calibrated: bool
-    enrichment: float
+    enrichment: "Enrichment"
+
+
+class Enrichment(NamedTuple):
+    """The probability that a trusted table is enriched, and the posterior mean of w if it is."""
+
+    probability: float = 0.0
+    log_factor: float = 0.0
+
+    @property
+    def share(self) -> float:
+        """How far the table counts as enriched, from 0 to 1."""
+        return float(np.interp(self.probability, UNDECIDED_PROBABILITIES, (0, 1)))
+
+    def describe_effect(self) -> str:
+        """Return what the bank must know about its trusted table, or an empty text."""
+        if self.probability < MIN_REPORTED_PROBABILITY:
+            return ""
+        excess = (
+            f"The validation table has about {math.exp(self.log_factor):.1f} times the training table's odds "
+            "of fraud"
+        )
+        if self.share == 1:
+            return (
+                f"{excess}, as if it was enriched with frauds. The fraud rate therefore follows the training "
+                "labels."
+            )
+        return (
+            f"{excess}. Either it was enriched with frauds or the training labels miss them, and its "
+            "features do not show which. Unless its rows were drawn at random, the scores are too high by up "
+            "to that factor."
+        )
+
+    def blend_shifts(self, representative: float, enriched: float) -> float:
+        """Return the shift, given the best one under each explanation."""
+        return representative + self.share * (enriched - representative)
 
 
 @dataclass(frozen=True)
 class LogitHistogram:
-    """The logits of rows, reduced to the mean logit and the total weight in each bin."""
+    """The logits of rows, reduced to the mean logit and the total weight in each bin.
+
+    `sample_size` is the effective number of rows (Kish, 1965).
+    """
 
     logits: Floats
     weights: Floats
+    sample_size: float
 
     @classmethod
     def from_logits(cls, logits: Vector, weights: Vector | None = None) -> "LogitHistogram":
@@ -63,7 +109,9 @@ class LogitHistogram:
         row_weights = np.ones(len(values)) if weights is None else weights
         indices = ((values + _MAX_LOGIT) / _LOGIT_BIN_WIDTH).astype(np.intp)
         totals, sums = np.bincount(indices, row_weights), np.bincount(indices, row_weights * values)
-        return cls(sums[totals > 0] / totals[totals > 0], np.asarray(totals[totals > 0], np.float64))
+        sample_size = float(totals.sum() ** 2 / (np.square(row_weights, dtype=np.float64).sum() + 1e-30))
+        weights_by_bin = np.asarray(totals[totals > 0], np.float64)
+        return cls(sums[totals > 0] / weights_by_bin, weights_by_bin, sample_size)
 
     def compute_scores(self, shifts: Floats | float) -> Floats:
         """Return each bin's fraud probability under each of `shifts`, with the bins on the last axis."""
@@ -95,52 +143,63 @@ def compute_posterior_mean(values: Floats, log_posterior: Floats) -> float:
 
 def estimate_enrichment(
     trusted: LogitHistogram, fraud_count: float, population: LogitHistogram, prior_shift: float
-) -> float:
-    """Return the posterior mean of w if the trusted table is more likely enriched than not, and otherwise 0.
+) -> Enrichment:
+    """Return whether and how much the trusted table is enriched.
 
     `trusted` and `population` are the logits of the trusted and of the training rows. `prior_shift` is
     the prior mean of s.
     """
     trusted, population = (replace(part, logits=part.logits + prior_shift) for part in (trusted, population))
     if not (trusted.weights.size and population.weights.size):
-        return 0.0
-    if fraud_count <= math.exp(_MIN_ENRICHMENT) * trusted.weights.sum() * population.compute_mean_score(0):
-        return 0.0
+        return Enrichment()
+    if fraud_count <= _MIN_FRAUD_RATIO * trusted.weights.sum() * population.compute_mean_score(0):
+        return Enrichment()
     enrichments = np.append(0, _ENRICHMENTS)
     totals = np.arange(len(_SHIFTS) + round(_MAX_ENRICHMENT / _STEP)) * _STEP + _SHIFTS[0]
     indices = np.add.outer(np.arange(len(_SHIFTS)), np.round(enrichments / _STEP).astype(np.intp))
     log_posterior = trusted.compute_log_likelihood(fraud_count, totals)[indices]
     log_posterior += _compute_log_prior(_SHIFTS)[:, None]
-    log_densities = _compute_feature_log_densities(trusted, population, enrichments)
-    log_posterior[:, 0] += math.log(1 - ENRICHED_SHARE) + np.logaddexp(
-        log_densities[:, 0] + math.log(1 - SELECTED_SHARE), math.log(SELECTED_SHARE / _MAX_ENRICHMENT)
+    log_posterior += _compute_feature_log_densities(trusted, population, enrichments)
+    prior = sum(
+        share / mean * np.exp((_MIN_ENRICHMENT - enrichments) / mean) for share, mean in ENRICHMENT_PRIOR
     )
-    log_posterior[:, 1:] += math.log(ENRICHED_SHARE / len(_ENRICHMENTS)) + log_densities[:, 1:]
+    log_posterior += np.log(np.where(enrichments, ENRICHED_SHARE * _STEP * prior, 1 - ENRICHED_SHARE))
     posterior = np.exp(log_posterior - log_posterior.max()).sum(axis=0)
-    if posterior[0] >= posterior[1:].sum():
-        return 0.0
-    return float(np.average(_ENRICHMENTS, weights=posterior[1:]))
+    log_factor = float(np.average(_ENRICHMENTS, weights=posterior[1:] + 1e-300))
+    return Enrichment(float(1 - posterior[0] / posterior.sum()), log_factor)
 
 
-def estimate_rate_interval(trusted_scores: Vector, trusted_labels: Vector, scores: Vector) -> RateInterval:
-    """Return the fraud rate of the rows that have the calibrated `scores`, a sample of the training table."""
+def estimate_rate_interval(
+    trusted_scores: Vector, trusted_labels: Vector, scores: Vector, label_rate: float | None = None
+) -> RateInterval:
+    """Return the fraud rate of the rows that have the calibrated `scores`, a sample of the training table.
+
+    `label_rate` is the share of those rows that have a fraud label.
+    """
     trusted, population = (
         LogitHistogram.from_logits(_compute_logits(part)) for part in (trusted_scores, scores)
     )
-    fraud_count = int(trusted_labels.sum())
-    enrichment = estimate_enrichment(trusted, fraud_count, population, 0)
+    fraud_count, shifts = int(trusted_labels.sum()), _FINE_SHIFTS
+    rates, rate = population.compute_mean_score(shifts), float(population.compute_mean_score(0))
+    # Scores above the labels' rate rest on the trusted rows, and so cannot confirm them.
+    label_shift = min(float(np.interp(label_rate, rates, shifts)) + MISSED_SHIFT, 0) if label_rate else 0
+    enrichment = estimate_enrichment(trusted, fraud_count, population, label_shift)
+    is_doubtful = enrichment.probability >= MIN_REPORTED_PROBABILITY
     # The narrow part of the prior is centered on an estimate that has used these rows, so it is omitted.
-    shifts, log_posterior = _FINE_SHIFTS, -np.square(_FINE_SHIFTS / INTERVAL_DEVIATION) / 2
-    if not enrichment:
-        log_posterior += trusted.compute_log_likelihood(fraud_count, shifts)
-    cumulative = np.exp(log_posterior - log_posterior.max()).cumsum()
-    limits = np.interp(INTERVAL_QUANTILES, cumulative / cumulative[-1], shifts)
-    low, high = population.compute_mean_score(limits).tolist()
-    rate = float(population.compute_mean_score(0))
-    is_calibrated = not enrichment and fraud_count >= MIN_CALIBRATED_FRAUD_COUNT
-    return RateInterval(
-        rate, min(low, rate), max(high, rate), fraud_count, is_calibrated, math.exp(enrichment)
+    representative, enriched = (
+        _compute_cumulative(log_density - np.square((shifts - mean) / INTERVAL_DEVIATION) / 2)
+        for log_density, mean in ((trusted.compute_log_likelihood(fraud_count, shifts), 0), (0, label_shift))
     )
+    cumulative = representative + is_doubtful * enrichment.probability * (enriched - representative)
+    low, high = np.interp(INTERVAL_QUANTILES, cumulative, rates).tolist()
+    is_calibrated = not is_doubtful and fraud_count >= MIN_CALIBRATED_FRAUD_COUNT
+    return RateInterval(rate, min(low, rate), max(high, rate), fraud_count, is_calibrated, enrichment)
+
+
+def _compute_cumulative(log_density: Floats) -> Floats:
+    cumulative = np.exp(log_density - log_density.max()).cumsum()
+    shares: Floats = cumulative / cumulative[-1]
+    return shares
 
 
 def _compute_logits(scores: Vector) -> Vector:
@@ -168,9 +227,12 @@ def _compute_feature_log_densities(
     means, squares = (
         (weights @ values + np.outer(frauds @ values, factors)) / totals for values in (scores, scores**2)
     )
-    variances = (squares / means**2 - 1) / trusted.weights.sum()
-    # A wrong model also misjudges how much enrichment raises the mean.
-    variances += DRIFT_DEVIATION**2 * (1 + np.square(np.log(means / means[:, :1])))
+    variances = (squares / means**2 - 1) * (1 / trusted.sample_size + 1 / population.sample_size)
+    variances += np.square(MODEL_ERROR * np.log(means / means[:, :1]))
     errors = np.log(trusted.compute_mean_score(0) / means)
-    log_densities: Floats = -(errors**2 / variances + np.log(2 * math.pi * variances)) / 2
+    shares, deviations = np.array(DRIFT_PRIOR).T[:, :, None, None]
+    variances = variances + deviations**2
+    log_densities: Floats = np.logaddexp.reduce(
+        np.log(shares) - (errors**2 / variances + np.log(variances)) / 2
+    )
     return log_densities

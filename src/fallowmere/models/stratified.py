@@ -4,10 +4,11 @@ Both losses give the frauds a fixed share of their mass, whatever the bank's fra
 therefore comparable across banks, and become probabilities when `calibrate` adds the bank's base rate.
 """
 
+import logging
 import math
 import zlib
-from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Protocol, Self
 
 import numpy as np
@@ -24,7 +25,10 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Records, Rows, concatenate_rows
-from fallowmere.models.base_rate import LogitHistogram, estimate_enrichment
+from fallowmere.models.base_rate import Enrichment, LogitHistogram, estimate_enrichment
+from fallowmere.models.input_limits import fit_input_limits
+from fallowmere.models.logistic import apply_sigmoid as apply_sigmoid
+from fallowmere.models.logistic import fit_shift as fit_shift
 
 POSITIVE_SHARE = 0.08
 TRAIN_BATCH = (32, 160)  # Frauds and legitimate rows.
@@ -33,8 +37,9 @@ HALF_MASS_COUNT = 20  # A loss over this many distinct frauds counts half as muc
 MAX_HELD_OUT_ROWS = 1024
 MAX_CALIBRATION_ROWS = 16384
 SECRET_ROW_COUNT = 16
-BASE_RATE_DEVIATION = 0.7  # Prior standard deviation of a bank's true log-odds.
 MIN_ENRICHED_PRECISION = 0.5  # Beside an enriched trusted table, the least fraud rate over the label rate.
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -63,12 +68,14 @@ class CalibrationRows:
         """Return the shift within 30 of `start` at which the training rows have the mean score `rate`."""
         return fit_shift(self.train_logits, rate * len(self.train_logits), start, math.inf)
 
-    def estimate_enrichment(self, prior_shift: float) -> float:
-        """Return by how much the trusted table overstates the log-odds of fraud, or 0."""
+    def estimate_enrichment(self, prior_shift: float) -> Enrichment:
+        """Return whether and how much the trusted table overstates the log-odds of fraud."""
         trusted, population = map(LogitHistogram.from_logits, (self.trusted_logits, self.train_logits))
-        return estimate_enrichment(
-            trusted, float(self.labels.sum()), population, self.limit_shift(prior_shift)
-        )
+        fraud_count = float(self.labels.sum())
+        enrichment = estimate_enrichment(trusted, fraud_count, population, self.limit_shift(prior_shift))
+        if note := enrichment.describe_effect():
+            _logger.warning("warning: %s", note)
+        return enrichment
 
     def limit_shift(self, prior_shift: float) -> float:
         """Return `prior_shift`, raised if it takes most fraud labels for false."""
@@ -86,12 +93,6 @@ class Classifier(Protocol):
 
     def create_sample(self, rows: Rows, layout: BatchLayout) -> Sample:
         """Return the derivatives on `rows`, which holds the batches one after another."""
-
-
-def apply_sigmoid(logits: Vector) -> Vector:
-    """Return `1 / (1 + exp(-logits))`, without overflow and with full precision near 0."""
-    result: Vector = 1 / (1 + np.exp(np.minimum(-logits, 80)))
-    return result
 
 
 def compute_mass(distinct_count: int) -> float:
@@ -114,6 +115,7 @@ class StratifiedProblem:
     classifier: Classifier
     bank: BankData
     has_stopping_rows: bool = field(default=False, kw_only=True)
+    has_input_limits: bool = field(default=False, kw_only=True)
 
     @property
     def batches_per_epoch(self) -> float:
@@ -169,14 +171,21 @@ class StratifiedProblem:
         The prior, which decides at a bank with few trusted frauds, is centered on the shift that undoes the
         class balancing at the noisy fraud rate. POSITIVE_RATIO corrects that shift.
         """
+        parameters = self.add_input_limits(parameters)
         if RATE_CALIBRATION in parameters:
             return self._calibrate_to_rate(parameters)
         rows, prior_shift = self.read_calibration_rows(parameters), self.compute_prior_shift(parameters)
-        if rows.estimate_enrichment(prior_shift):
-            shift = rows.limit_shift(prior_shift)
-        else:
-            shift = fit_shift(rows.trusted_logits, float(rows.labels.sum()), prior_shift)
+        shift = rows.estimate_enrichment(prior_shift).blend_shifts(
+            fit_shift(rows.trusted_logits, float(rows.labels.sum()), prior_shift),
+            rows.limit_shift(prior_shift),
+        )
         return {**parameters, HEAD: self.classifier.shift_logits(parameters[HEAD], shift)}
+
+    def add_input_limits(self, parameters: Arrays) -> Arrays:
+        """Return `parameters` with the blocks of `fit_input_limits`, if the classifier applies them."""
+        if not self.has_input_limits:
+            return parameters
+        return parameters | fit_input_limits(self.bank, partial(self.classifier.compute_logits, parameters))
 
     def compute_prior_shift(self, parameters: Arrays) -> float:
         """Return the shift of the logits that is expected without trusted rows."""
@@ -198,14 +207,15 @@ class StratifiedProblem:
         """
         rows = self.read_calibration_rows(parameters)
         prior = math.log((self.bank.train.positive_count + 1) / (self.bank.train.negative_count + 1))
-        shift, logits = rows.solve_shift(rows.label_rate, prior), rows.train_logits
-        if not rows.estimate_enrichment(shift):
-            log_odds = fit_shift(np.zeros_like(rows.labels), float(rows.labels.sum()), prior)
-            rate = 1 / (1 + math.exp(-log_odds))
-            # Rows among which less than one fraud is expected do not show the high scores.
-            if get_scalar(parameters, RATE_CALIBRATION) and rate * len(rows.labels) >= 1:
-                logits = rows.trusted_logits
-            shift = fit_shift(logits, rate * len(logits), prior, math.inf)
+        label_shift, logits = rows.solve_shift(rows.label_rate, prior), rows.train_logits
+        log_odds = fit_shift(np.zeros_like(rows.labels), float(rows.labels.sum()), prior)
+        rate = 1 / (1 + math.exp(-log_odds))
+        # Rows among which less than one fraud is expected do not show the high scores.
+        if get_scalar(parameters, RATE_CALIBRATION) and rate * len(rows.labels) >= 1:
+            logits = rows.trusted_logits
+        shift = rows.estimate_enrichment(label_shift).blend_shifts(
+            fit_shift(logits, rate * len(logits), prior, math.inf), label_shift
+        )
         return {**parameters, HEAD: self.classifier.shift_logits(parameters[HEAD], shift)}
 
     def compute_balance_shift(self) -> float:
@@ -239,24 +249,3 @@ def score_logits(logits: Vector, labels: Vector) -> HeldOutScores:
     mass = compute_mass(int(min(is_fraud.sum(), (~is_fraud).sum())))
     losses = np.logaddexp(0, np.where(is_fraud, -logits, logits))
     return HeldOutScores(float(compute_coefficients(labels, mass) @ losses), mass, logits, is_fraud)
-
-
-def fit_shift(
-    logits: Vector, positive_count: float, prior_shift: float, prior_deviation: float = BASE_RATE_DEVIATION
-) -> float:
-    """Return the posterior mode of a shift of `logits`."""
-
-    def compute_derivative(shift: float) -> float:
-        expected_count = float(apply_sigmoid(logits + np.float32(shift)).sum())
-        return expected_count - positive_count + (shift - prior_shift) / prior_deviation**2
-
-    return find_root(compute_derivative, prior_shift)
-
-
-def find_root(function: Callable[[float], float], start: float) -> float:
-    """Return the root of an increasing `function` within 30 of `start`, by bisection."""
-    low, high = start - 30, start + 30
-    while high - low > 1e-4:
-        middle = (low + high) / 2
-        low, high = (low, middle) if function(middle) > 0 else (middle, high)
-    return (low + high) / 2

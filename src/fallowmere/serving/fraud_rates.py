@@ -34,14 +34,10 @@ def _describe_tables(model: SharedModel, bank: LocalBank) -> list[str]:
     if not len(train):
         return ["Fraud rate: unknown, because the training table has no rows."]
     train_scores, trusted_scores = (architecture.score(parameters, rows) for rows in (train, trusted))
-    overall = estimate_rate_interval(trusted_scores, trusted.label, train_scores)
+    overall = estimate_rate_interval(trusted_scores, trusted.label, train_scores, float(train.label.mean()))
     lines = [f"Fraud rate: {_format_interval(overall)}"]
-    if overall.enrichment > 1:
-        return [
-            *lines,
-            f"The validation table has about {overall.enrichment:.0f} times the training table's odds of "
-            "fraud, as if it was enriched with frauds. The fraud rate therefore follows the training labels.",
-        ]
+    if note := overall.enrichment.describe_effect():
+        return [*lines, note]
     segments, counts = np.unique(train.segment, return_counts=True)
     names = _read_segment_names(model, bank, data.train.scaling) if len(segments) > 1 else {}
     for segment in segments[np.argsort(-counts, stable=True)[:MAX_SEGMENT_COUNT]].tolist():

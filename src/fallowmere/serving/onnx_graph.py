@@ -13,7 +13,16 @@ import onnx
 from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
-from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, FLOOR_LOGIT, HEAD, RANGE_LIMITS, Arrays
+from fallowmere.bilevel.problem import (
+    CATEGORY_SUBSTITUTES,
+    EFFECTS,
+    EMBEDDING,
+    ENCODER,
+    FLOOR_LOGIT,
+    HEAD,
+    RANGE_LIMITS,
+    Arrays,
+)
 from fallowmere.data.group_ranks import list_spare_ranks
 from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
 from fallowmere.data.scaling import (
@@ -26,6 +35,7 @@ from fallowmere.data.scaling import (
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import HASHES, PREFERS_CURRENT_SPELLING
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
+from fallowmere.models.input_limits import NO_SUBSTITUTE
 
 NUMERIC_INPUT, CATEGORICAL_INPUT, SCORE_OUTPUT = "numeric", "categorical", "score"
 _RUNTIME_DOMAIN, _ML_DOMAIN = "com.microsoft", "ai.onnx.ml"
@@ -61,10 +71,11 @@ def build_onnx_model(
     hashes = [
         _add_aliases(graph, _add_hash(graph, index), scaling) for index in range(len(schema.categorical))
     ]
-    indices = [
-        graph.add_node("Mod", ids, network.dimensions.embedding_rows)
-        for ids in _add_ids(graph, hashes, scaling)
-    ]
+    ids = _add_ids(graph, hashes, scaling)
+    for index, substitute in enumerate(parameters.get(CATEGORY_SUBSTITUTES, [])):
+        if substitute != NO_SUBSTITUTE:
+            ids[index] = graph.add_node("Expand", int(substitute), graph.add_node("Shape", ids[index]))
+    indices = [graph.add_node("Mod", column, network.dimensions.embedding_rows) for column in ids]
     features = _add_encoder(graph, network, parameters, scaling, indices)
     terms = [_add_head(graph, network, parameters, scaling, features, hashes[schema.segment_index])]
     if EFFECTS in parameters:

@@ -4,7 +4,14 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from fallowmere.bilevel.algorithm import LOST_STATE, WORK_SHARE, Algorithm, DownloadDeclarations, Segments
+from fallowmere.bilevel.algorithm import (
+    IS_MASKED,
+    LOST_STATE,
+    WORK_SHARE,
+    Algorithm,
+    DownloadDeclarations,
+    Segments,
+)
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import Dense, SparseRows
@@ -16,6 +23,7 @@ from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.frozen_tables import remove_table_updates
 from fallowmere.stages.interface import NUMERICAL_ERRORS, Bank, BankTask, RunState, StageResult, StageView
+from fallowmere.stages.row_sketch import add_row_sketch
 from fallowmere.stages.states import TrainingState
 from fallowmere.stages.upload_layouts import UploadBits, assess_sum, create_segments
 from fallowmere.stages.warnings import warn_once
@@ -75,6 +83,8 @@ class BilevelBank:
         problem = self.model.create_problem(bank.open_data(scaling))
         if task.work_share < 1:
             arrays = arrays | {WORK_SHARE: create_scalar(task.work_share)}
+        if task.layout.is_masked:
+            arrays = arrays | {IS_MASKED: create_scalar(1)}
         if task.has_lost_state:
             arrays = arrays | {LOST_STATE: create_scalar(1)}
         upload, private = self.algorithm.update_client(arrays, task.private, problem, task.rng)
@@ -84,7 +94,7 @@ class BilevelBank:
                 "are not trained further: their updates would reveal labels. A cold start trains them."
             )
             upload = remove_table_updates(upload)
-        return upload, private
+        return add_row_sketch(bank, task, upload, private)
 
 
 def _report_earlier_key(bank: Bank, scaling: Scaling) -> None:

@@ -6,9 +6,8 @@ import msgspec
 import numpy as np
 
 from fallowmere.bilevel.algorithm import Algorithm
-from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.algorithm import Fallowmere
-from fallowmere.bilevel.problem import BANK_COUNT, CORRECTION, HEAD_PRECISION, Arrays, Vector
+from fallowmere.bilevel.problem import CORRECTION, HEAD_PRECISION, Arrays, Vector
 from fallowmere.bilevel.segments import SparseRows
 from fallowmere.codec.downloads import (
     CompressedArray,
@@ -67,10 +66,8 @@ def pack_candidate(model: Arrays, table_widths: Mapping[str, int]) -> Vector:
 
 def pack_current_model(algorithm: Fallowmere, arrays: Arrays) -> Vector:
     """Return the candidate for the latest model of the state `arrays`."""
-    bank_count = create_scalar(algorithm.get_progress(arrays)[2].bank_count)
-    return pack_candidate(
-        algorithm.get_model(arrays) | {BANK_COUNT: bank_count}, list_table_widths(algorithm, arrays)
-    )
+    model = algorithm.get_model(arrays) | algorithm.describe_training(arrays)
+    return pack_candidate(model, list_table_widths(algorithm, arrays))
 
 
 def read_delivered_model(arrays: Arrays) -> Arrays:

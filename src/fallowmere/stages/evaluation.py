@@ -17,12 +17,13 @@ from msgspec.structs import replace
 
 from fallowmere.bilevel.algorithm import CONVERGED, Segments
 from fallowmere.bilevel.arrays import get_scalar
+from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.default.evaluation import NO_LOSSES, HeldOutRows, ReservedTrustedRows, RowLosses
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.default.outliers import report_disagreement
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
-from fallowmere.bilevel.problem import BANK_COUNT, CORRECTION, Arrays, BilevelProblem, Vector
+from fallowmere.bilevel.problem import BANK_COUNT, CORRECTION, ROW_SKETCH, Arrays, BilevelProblem, Vector
 from fallowmere.bilevel.segments import Dense
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
 from fallowmere.data.scaling import Scaling
@@ -153,7 +154,10 @@ class EvaluationServer:
         weights = paired_losses.weigh_checkpoints(rounds, losses)
         if losses.fraud_count < MIN_FRAUD_COUNT:
             weights = [0.0] * (len(rounds) - 1) + [1.0]
-        average = self._pack_model(state, average_candidates(self._list_candidates(state), weights))
+        model = average_candidates(self._list_candidates(state), weights)
+        if ROW_SKETCH in model:
+            model |= self.algorithm.describe_training(state.arrays)
+        average = self._pack_model(state, model)
         figures = {"evaluation_mean_round": float(np.dot(weights, rounds))}
         return {PROPOSAL if self.stage.has_parent else DELIVERED: average}, figures
 
@@ -166,9 +170,14 @@ class EvaluationServer:
                 self.stage.bank_ratio, (1, REVERSING_BANK_RATIO), (1, -1)
             )
             index = int(losses.differences.argmin())
-            is_accepted = (
-                losses.differences + quantile * losses.standard_errors
-            ).min() < 0 and not has_few_frauds
+            is_accepted = (losses.differences + quantile * losses.standard_errors).min() < 0
+            if restart.is_restarted(state.arrays) and not self.stage.training.evaluated_round:
+                # The two networks do not lie on one trajectory, so they are not averaged.
+                index = len(shares) - 1
+                is_accepted = losses.differences[index] + quantile * losses.standard_errors[index] < 0
+            if has_few_frauds:
+                is_accepted = _has_new_rows(state.arrays, self.stage.training)
+                index = len(shares) - 1
         else:
             index = 0
             bound = losses.differences[0] - INTERVAL_QUANTILE * losses.standard_errors[0]
@@ -222,7 +231,14 @@ def start_evaluation(
     if not has_array(state.arrays, DELIVERED):
         return EvaluationState(steps, training, state.round + 1, has_parent=False)
     ratio = _compute_bank_ratio(algorithm, state.arrays, unpack_candidate(state.arrays[DELIVERED]))
+    if restart.is_restarted(state.arrays):
+        ratio = max(ratio, REVERSING_BANK_RATIO if _has_new_rows(state.arrays, training) else 1)
     return EvaluationState(steps, training, state.round + 1, has_parent=True, bank_ratio=ratio)
+
+
+def _has_new_rows(arrays: Arrays, training: TrainingState) -> bool:
+    """Return whether the run is a cold start on more rows than its parent has learned."""
+    return restart.is_restarted(arrays) and restart.has_parent_sketch(arrays) and not training.evaluated_round
 
 
 def _compute_bank_ratio(algorithm: Fallowmere, arrays: Arrays, model: Arrays) -> float:

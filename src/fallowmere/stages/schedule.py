@@ -28,6 +28,7 @@ from fallowmere.stages.states import EvaluationState, EvaluationStep, StageState
 CHECKPOINT_PROGRESS = (0.15, 0.25, 0.35, 0.5, 0.7)
 # A shorter run is still improving in every round, so it only needs a comparison with its parent.
 MIN_STEP_COUNT = 12
+RESTART_METRIC = "restarted"  # 1 in the round in which a warm start restarts its dense matrices.
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,9 @@ class EvaluatedTrainingServer:
     def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Take the algorithm's step, keep the previous model if a checkpoint is due, and pick the stage."""
         result, stage = self.training.merge_sum(state, total), self.stage
+        if changes := self._restart_training(state, result):
+            metrics = result.metrics | {CONVERGED: 0.0, RESTART_METRIC: 1.0}
+            return replace(result, changes={**result.changes, **changes}, metrics=metrics)
         step_count, horizon, _ = self.algorithm.get_progress(state.arrays)
         passed_count = sum(0 < share * horizon <= step_count for share in CHECKPOINT_PROGRESS)
         if passed_count > stage.passed_checkpoint_count:
@@ -64,6 +68,16 @@ class EvaluatedTrainingServer:
         if steps := self._plan_steps(state, result, step_count + result.is_applied):
             return replace(result, next_stage=start_evaluation(stage, steps, self.algorithm, state))
         return replace(result, next_stage=stage)
+
+    def _restart_training(self, state: RunState, result: StageResult) -> Arrays:
+        """Return the changes of a warm start that restarts after the step `result`, or none."""
+        if self.stage.evaluated_round:
+            return {}
+        remaining_count = (self.round_count or MAX_AUTOMATIC_ROUND_COUNT) - state.round - 1
+        step_count = remaining_count - len(list_steps(self.model)) - (BASELINE in state.arrays)
+        if step_count < MIN_STEP_COUNT:
+            return {}
+        return self.algorithm.restart_training(state.arrays, result.changes, step_count)
 
     def _plan_steps(
         self, state: RunState, result: StageResult, step_count: int

@@ -9,12 +9,19 @@ import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.algorithm import Fallowmere
+from fallowmere.bilevel.default.restart import PARENT_SKETCH, has_parent_sketch
+from fallowmere.bilevel.default.row_sketch import create_empty_sketch
 from fallowmere.bilevel.problem import (
     BANK_COUNT,
     EFFECTS,
     EMBEDDING,
+    ENCODER,
     EXPORTED_BLOCKS,
+    HEAD,
     HEAD_PRECISION,
+    INITIAL_ENCODER,
+    NEWTON_HEAD,
+    ROW_SKETCH,
     SCORED_BLOCKS,
     WARM_START,
     Arrays,
@@ -156,6 +163,8 @@ def create_parent_arrays(parent: Parent, algorithm: Fallowmere, state: Arrays) -
             if value.size != 1 or not 0 <= value.item() < math.inf:
                 raise InputError(f"{parent.name} has no valid scalar {PARAMETERS_PREFIX}{name}")
             model[name] = create_scalar(value.item())
+    if has_parent_sketch(state):
+        model[ROW_SKETCH] = state[PARENT_SKETCH]
     return {DELIVERED: pack_candidate(model, list_table_widths(algorithm, state))}
 
 
@@ -204,6 +213,8 @@ def load_warm_start(parent: Parent, parameters: Arrays, schema: Schema) -> tuple
             raise InputError(f"{parent.name} contains NaN or infinity in {prefix}*")
         return group
 
+    parameters = {INITIAL_ENCODER: parameters[ENCODER], NEWTON_HEAD: parameters[HEAD]} | parameters
+    parameters |= {BANK_COUNT: create_scalar(0), ROW_SKETCH: create_empty_sketch()}
     stored = [name for name in EXPORTED_BLOCKS if name in parameters and PARAMETERS_PREFIX + name in tensors]
     blocks = read_group(PARAMETERS_PREFIX, {name: parameters[name] for name in (*SCORED_BLOCKS, *stored)})
     blocks[WARM_START] = np.ones(1, np.float32)

@@ -2,35 +2,43 @@
 
 import math
 from dataclasses import replace
+from typing import cast
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import CONVERGED, LOST_STATE, WORK_SHARE, Segments
-from fallowmere.bilevel.arrays import create_scalar, get_scalar, select_blocks
-from fallowmere.bilevel.default import census, monitor, outliers, server, stopping, tables
+from fallowmere.bilevel.algorithm import CONVERGED, IS_MASKED, LOST_STATE, WORK_SHARE, Segments
+from fallowmere.bilevel.arrays import create_scalar, get_group, get_scalar, select_blocks
+from fallowmere.bilevel.default import (
+    census,
+    monitor,
+    outliers,
+    restart,
+    row_sketch,
+    server,
+    stopping,
+    tables,
+)
 from fallowmere.bilevel.default.bounds import ENCODER_BOUNDS, EncoderBounds
 from fallowmere.bilevel.default.client import run_local_steps
 from fallowmere.bilevel.default.curvature import (
     DIRECTION,
     declare_segments,
-    initialize_curvature,
 )
 from fallowmere.bilevel.default.gradient_objective import GradientSource
-from fallowmere.bilevel.default.momentum import MomentumState
 from fallowmere.bilevel.default.objective import (
     CURRENT_REVISION,
     FIRST_REVISION,
+    THIRD_REVISION,
     ObjectiveSource,
     RoundContext,
 )
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.default.packing import pack_state, unpack_state
-from fallowmere.bilevel.default.prior import initialize_precisions
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
     HISTORY,
     INITIAL_HEAD_PRECISION,
-    PARENT_BANK_COUNT,
+    NEW_ROWS,
     PRIOR_DIRECTION,
     RESTART_POINT,
     REVISION,
@@ -42,14 +50,15 @@ from fallowmere.bilevel.default.state import (
     PrivateState,
     ServerState,
     View,
+    create_server_state,
 )
 from fallowmere.bilevel.default.structure import Structure
 from fallowmere.bilevel.default.version_one import extract_version_one_model
-from fallowmere.bilevel.default.weighting import WeightingState
 from fallowmere.bilevel.problem import (
     AUXILIARY,
     BANK_COUNT,
     BASE_TABLE_SCALE,
+    EFFECTS,
     EMBEDDING,
     ENCODER,
     HEAD,
@@ -59,6 +68,7 @@ from fallowmere.bilevel.problem import (
     OFFSET_MEANS,
     OFFSETS,
     POSITIVE_RATIO,
+    ROW_SKETCH,
     SCORED_BLOCKS,
     WARM_START,
     Arrays,
@@ -66,7 +76,7 @@ from fallowmere.bilevel.problem import (
     HeadMode,
     Vector,
 )
-from fallowmere.bilevel.segments import Changes, Dense, SparseRows
+from fallowmere.bilevel.segments import Changes, Dense, RowValues, SparseRows
 
 VIEW_DIRECTION_BITS = 2
 WARM_ROUNDS = 20
@@ -88,44 +98,32 @@ class Fallowmere:
             parameters = parameters | {HEAD: parameters[NEWTON_HEAD]}
         block_sizes = _measure_blocks(parameters)
         layout = self._settings.get_layout(block_sizes)
-        point = layout.join_blocks(parameters)
         warm_rounds = WARM_ROUNDS if WARM_START in parameters else 0
         offset_means = parameters.get(OFFSET_MEANS, parameters[OFFSETS])
-        state = ServerState(
-            round=0,
-            warm_rounds=warm_rounds,
-            block_sizes=block_sizes,
-            point=point,
-            step_size=0.0,
-            direction=np.zeros_like(point),
-            average=point.copy(),
-            precisions=initialize_precisions(layout),
-            curvature=initialize_curvature(layout, self._settings.options.damping),
-            weighting=WeightingState(parameters[structure.weighting_block]),
-            private_prior=PrivatePrior(
-                offset_means, get_scalar(parameters, HEAD_PRECISION, INITIAL_HEAD_PRECISION)
-            ),
-            initial_offset_means=offset_means,
-            momentum=MomentumState(np.zeros_like(point), np.zeros_like(point)),
-            stopping=stopping.StoppingState(point),
-            median_disagreement=outliers.INITIAL_MEDIAN,
-            census=census.Census(),
-            monitor=monitor.initialize_monitor(),
+        prior = PrivatePrior(offset_means, get_scalar(parameters, HEAD_PRECISION, INITIAL_HEAD_PRECISION))
+        weighting = parameters[structure.weighting_block]
+        state = create_server_state(
+            self._settings, block_sizes, layout.join_blocks(parameters), weighting, prior, warm_rounds
         )
         arrays = pack_state(state) | {CONVERGED: create_scalar(0), REVISION: create_scalar(CURRENT_REVISION)}
         arrays[WEIGHTING_PRIOR_SCALE] = create_scalar(structure.weighting_prior_scale)
         arrays |= select_blocks(parameters, parameters.keys() & {ENCODER_BOUNDS})
+        arrays[ROW_SKETCH] = row_sketch.create_empty_sketch()
         if warm_rounds:
             arrays |= {BASE_TABLE_SCALE: create_scalar(1), ROW_OVERLAP: create_scalar(0)}
         if get_scalar(parameters, BANK_COUNT, 0.0):
             initial_blocks = {ENCODER: parameters[INITIAL_ENCODER], HEAD: parameters[NEWTON_HEAD]}
-            arrays[RESTART_POINT] = layout.join_blocks(parameters | initial_blocks)
-            arrays[PARENT_BANK_COUNT] = parameters[BANK_COUNT]
+            initial_blocks |= structure.create_optional_blocks()
+            arrays[restart.COLD_POINT] = layout.join_blocks(parameters | initial_blocks)
+            arrays[restart.PARENT_BANK_COUNT] = parameters[BANK_COUNT]
+            arrays[restart.PARENT_SKETCH] = parameters.get(ROW_SKETCH, arrays[ROW_SKETCH])
         for name, values in self._settings.select_tables(parameters).items():
             arrays[name] = values
             arrays[f"{HISTORY}/{name}"] = tables.initialize_history(
                 structure.tables[name], values, warm_rounds
             )
+            if warm_rounds and structure.tables[name].catch_up_gain:
+                arrays[f"{NEW_ROWS}/{name}"] = tables.find_new_rows(structure.tables[name], values)
         return arrays
 
     def get_view(self, state: Arrays) -> Arrays:
@@ -160,6 +158,8 @@ class Fallowmere:
             VALIDATION: stopping.SEGMENT,
             **monitor.SEGMENTS,
         }
+        if ROW_SKETCH in state:
+            segments[ROW_SKETCH] = row_sketch.SEGMENT
         norm_limit = tables.NORM_LIMIT_SHARE * server.compute_mean_weight(self._settings, current)
         for name, values in self._settings.select_tables(state).items():
             table = self._settings.structure.tables[name]
@@ -183,55 +183,103 @@ class Fallowmere:
             rng,
             _get_revision(view),
             EncoderBounds.from_arrays(view),
+            IS_MASKED in view,
         )
         if LOST_STATE in view:  # The census has counted this bank already.
             upload[census.NEW_BANK] = create_scalar(0)
+        if (
+            _get_revision(view) > THIRD_REVISION
+        ):  # It needs the bank's key: see `fallowmere.stages.row_sketch`.
+            upload[ROW_SKETCH] = row_sketch.create_empty_sketch()
         return upload, pack_state(private)
 
     def update_server(
         self, state: Arrays, sums: Segments, contributor_count: int
     ) -> tuple[Changes, dict[str, float]]:
         """Apply the transforms of `fallowmere.bilevel.default.server`."""
-        current, result = (
-            server.Round(
-                self._settings,
-                sums,
-                contributor_count,
-                get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0),
-                _get_revision(state),
-                EncoderBounds.from_arrays(state),
-                get_scalar(state, ROW_OVERLAP, 0.0),
-            ),
-            unpack_state(ServerState, state),
+        settings, result = self._get_settings(state), unpack_state(ServerState, state)
+        current = server.Round(
+            settings,
+            sums,
+            contributor_count,
+            get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0),
+            _get_revision(state),
+            EncoderBounds.from_arrays(state),
+            get_scalar(state, ROW_OVERLAP, 0.0),
+            restart.is_restarted(state),
         )
-        restart: Arrays = {}
+        others: Arrays = {}
         if RESTART_POINT in state and state[RESTART_POINT].size:
-            restart[RESTART_POINT] = np.zeros(0, np.float32)
-            parent_count = get_scalar(state, PARENT_BANK_COUNT)
+            others[RESTART_POINT] = np.zeros(0, np.float32)
+            parent_count = get_scalar(state, restart.PARENT_BANK_COUNT)
             if initial := server.restart_dense_matrices(result, current, state[RESTART_POINT], parent_count):
-                horizon = server.compute_horizon(self._settings, initial)
-                return {**pack_state(initial), **restart}, {CONVERGED: 0.0, "horizon": horizon}
-        if ROW_OVERLAP in state and result.round == 0:
+                horizon = server.compute_horizon(settings, initial)
+                return {**pack_state(initial), **others}, {CONVERGED: 0.0, "horizon": horizon}
+        if ROW_SKETCH in state:
+            others[ROW_SKETCH] = state[ROW_SKETCH] + cast(Vector, sums[ROW_SKETCH])
+        if restart.has_parent_sketch(state):
+            novelty = row_sketch.measure_novelty(others[ROW_SKETCH], state[restart.PARENT_SKETCH])
+            is_frozen = restart.is_frozen(state | {ROW_OVERLAP: create_scalar(novelty.overlap)})
+            current = replace(current, row_overlap=novelty.overlap, is_frozen=is_frozen)
+        elif ROW_OVERLAP in state and result.round == 0 and not current.is_restarted:
             current = replace(current, row_overlap=server.estimate_row_overlap(result, current))
         monitor_state, metrics = monitor.update_monitor(result.monitor, sums)
-        for transform in server.TRANSFORMS:
+        for transform in server.FROZEN_TRANSFORMS if current.is_frozen else server.TRANSFORMS:
             result = transform(result, current)
         table_changes = server.compute_table_changes(result, state, current)
         result = replace(result, round=result.round + 1, monitor=monitor_state)
-        metrics[CONVERGED] = float(server.has_converged(self._settings, result))
+        metrics[CONVERGED] = float(server.has_converged(settings, result))
         if sums[VALIDATION][0]:  # A bank without a previous loss or without held-out examples reports 0.
             metrics["validation_loss"] = result.stopping.smoothed_loss
         metrics |= {
-            "horizon": server.compute_horizon(self._settings, result),
+            "horizon": server.compute_horizon(settings, result),
             "step_scale": result.momentum.scale,
         }
         arrays = pack_state(result) | {CONVERGED: create_scalar(metrics[CONVERGED])}
         if ROW_OVERLAP in state:
             # Constant base tables would be the prior's mean, and their labels would count a second time.
             decay = tables.compute_initial_decay(result.warm_rounds, result.round)
-            arrays[BASE_TABLE_SCALE] = create_scalar(decay**current.row_overlap)
+            arrays[BASE_TABLE_SCALE] = create_scalar(1 if current.is_frozen else decay**current.row_overlap)
             arrays[ROW_OVERLAP] = create_scalar(current.row_overlap)
-        return {**arrays, **restart, **table_changes}, metrics
+        return {**arrays, **others, **table_changes}, metrics
+
+    def restart_training(self, previous: Arrays, step: Changes, max_step_count: float) -> Arrays:
+        """Return the changes that restart a warm start after `step`, if it needs that and has the steps left.
+
+        The tables stay, because they forget by themselves. So does the census.
+        """
+        state = previous | {name: change for name, change in step.items() if isinstance(change, np.ndarray)}
+        if not restart.needs_restart(state):
+            return {}
+        current = unpack_state(ServerState, state)
+        if max_step_count < restart.MIN_TRAINED_SHARE * server.compute_horizon(self._settings, current):
+            return {}
+        offset_means = self._settings.structure.create_optional_blocks().get(
+            OFFSET_MEANS, current.initial_offset_means
+        )
+        initial = create_server_state(
+            self._settings,
+            current.block_sizes,
+            state[restart.COLD_POINT],
+            np.zeros_like(current.weighting.logits),
+            PrivatePrior(offset_means, INITIAL_HEAD_PRECISION),
+            current.warm_rounds + current.round,
+        )
+        changes = {restart.COLD_POINT: np.zeros(0, np.float32), CONVERGED: create_scalar(0)}
+        for name, is_new in get_group(NEW_ROWS, state).items():
+            if isinstance(rows := step.get(name), RowValues):
+                moved = tables.find_moved_rows(rows.write_to(state[name].copy()), rows.width)
+                changes[f"{NEW_ROWS}/{name}"] = is_new * moved
+        return pack_state(replace(initial, census=current.census)) | changes
+
+    def describe_training(self, state: Arrays) -> Arrays:
+        """Return the blocks that tell a later warm start which banks and rows `state` has learned."""
+        step_count, horizon, counts = self.get_progress(state)
+        blocks = {BANK_COUNT: create_scalar(counts.bank_count)}
+        if ROW_SKETCH in state:
+            is_trained = get_scalar(state, CONVERGED) > 0 or step_count >= restart.MIN_TRAINED_SHARE * horizon
+            blocks[ROW_SKETCH] = restart.select_model_sketch(state, is_trained)
+        return blocks
 
     def get_model(self, state: Arrays) -> Arrays:
         """Return the tables, the moving average of the dense matrices, and the private parameters' prior."""
@@ -277,7 +325,7 @@ class Fallowmere:
     def get_progress(self, state: Arrays) -> tuple[int, float, census.Census]:
         """Return the number of steps taken, the horizon, and the census."""
         current = unpack_state(ServerState, state)
-        return current.round, server.compute_horizon(self._settings, current), current.census
+        return current.round, server.compute_horizon(self._get_settings(state), current), current.census
 
     def convert_state(self, arrays: Arrays) -> Arrays:
         """Return a warm start from the model of a state of format version 1."""
@@ -286,7 +334,7 @@ class Fallowmere:
         if get_scalar(arrays, "round"):
             parameters[WARM_START] = create_scalar(1)
         state = self.initialize(parameters) | select_blocks(model, (POSITIVE_RATIO,))
-        omitted_names = (REVISION, ROW_OVERLAP, BASE_TABLE_SCALE)
+        omitted_names = (REVISION, ROW_SKETCH, ROW_OVERLAP, BASE_TABLE_SCALE, f"{NEW_ROWS}/{EFFECTS}")
         return {name: array for name, array in state.items() if name not in omitted_names}
 
     def convert_private_state(self, arrays: Arrays) -> Arrays:
@@ -297,6 +345,10 @@ class Fallowmere:
         """Return a model of format version 1 with the initial values of the blocks that it lacks."""
         prior = pack_state(PrivatePrior(arrays[OFFSETS], INITIAL_HEAD_PRECISION))
         return prior | self._settings.structure.create_optional_blocks() | arrays
+
+    def _get_settings(self, state: Arrays) -> Settings:
+        share = restart.FROZEN_HORIZON_SHARE if restart.is_frozen(state) else 1.0
+        return replace(self._settings, horizon_share=share)
 
     def _select_copied(self, arrays: Arrays) -> Arrays:
         """Return the arrays that a view and a model take over unchanged."""

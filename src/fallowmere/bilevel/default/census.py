@@ -40,8 +40,14 @@ class Census:
         return self.example_count * math.exp(-LOG_FACTOR_DEVIATION / math.sqrt(self.bank_count))
 
 
-def report_count(example_count: float, secret_seed: int, is_first_contribution: bool) -> Arrays:
-    """Return a bank's upload. The factor is the same in every round, so that it cannot be averaged out."""
+def report_count(
+    example_count: float, secret_seed: int | np.random.Generator, is_first_contribution: bool
+) -> Arrays:
+    """Return a bank's upload.
+
+    A plain upload needs the same `secret_seed` in every round, so that its factor cannot be averaged out.
+    A masked one draws a new factor: the other banks' factors hide it, and the estimate becomes precise.
+    """
     log_factor = np.random.default_rng(secret_seed).normal(0, LOG_FACTOR_DEVIATION)
     log_count = math.log(max(example_count, 1)) + log_factor - CENTRAL_LOG_COUNT
     return {LOG_COUNT: create_scalar(log_count), NEW_BANK: create_scalar(is_first_contribution)}

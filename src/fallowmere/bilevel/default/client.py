@@ -54,6 +54,7 @@ def run_local_steps(
     rng: np.random.Generator,
     revision: int,
     bounds: EncoderBounds,
+    is_masked: bool = False,
 ) -> tuple[Segments, PrivateState]:
     """Return the upload and the next private state."""
     options, step_count, layout = (
@@ -106,7 +107,9 @@ def run_local_steps(
     upload |= {
         **create_segments(layout, weight * direction),
         **_summarize_tables(settings, objective, steps, weight, revision),
-        **report_count(objective.total_example_count, objective.secret_seed, private.round < 0),
+        **report_count(
+            objective.total_example_count, rng if is_masked else objective.secret_seed, private.round < 0
+        ),
         WEIGHTING_DIRECTION: weight * np.mean([step.weighting for step in steps], axis=0),
         PRIOR_DIRECTION: weight * objective.prior_direction,
         DISAGREEMENT: vote,

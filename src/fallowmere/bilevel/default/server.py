@@ -18,7 +18,7 @@ from fallowmere.bilevel.default.curvature import (
     update_curvature,
 )
 from fallowmere.bilevel.default.momentum import adapt_scale, add_step
-from fallowmere.bilevel.default.objective import FIRST_REVISION, SECOND_REVISION
+from fallowmere.bilevel.default.objective import FIRST_REVISION, SECOND_REVISION, THIRD_REVISION
 from fallowmere.bilevel.default.outliers import DISAGREEMENT
 from fallowmere.bilevel.default.prior import (
     INITIAL_PRECISION,
@@ -29,6 +29,7 @@ from fallowmere.bilevel.default.prior import (
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
     HISTORY,
+    NEW_ROWS,
     PRIOR_DIRECTION,
     VALIDATION,
     WEIGHTING_DIRECTION,
@@ -67,11 +68,13 @@ class Round:
     revision: int
     bounds: EncoderBounds
     row_overlap: float = 0.0
+    is_restarted: bool = False
+    is_frozen: bool = False
 
     @property
     def dense_prior_factor(self) -> float:
         """The factor on the dense prior. It replaces early stopping for rows that were fitted before."""
-        return 1 + self.row_overlap
+        return 1 if self.is_restarted else 1 + self.row_overlap
 
     @cached_property
     def means(self) -> Arrays:
@@ -82,7 +85,7 @@ class Round:
 
 def compute_horizon(settings: Settings, state: ServerState) -> float:
     """Return the number of rounds after which more training would mostly fit the examples' noise."""
-    return min(
+    return settings.horizon_share * min(
         HORIZON_SCALE * math.pow(state.census.example_count, HORIZON_POWER), settings.options.max_rounds
     )
 
@@ -151,7 +154,7 @@ def restart_dense_matrices(
 ) -> ServerState | None:
     """Return the initial `state` at the cold start's `point` if the consortium has grown, and otherwise None.
 
-    A network that was fitted to fewer banks keeps its errors: training it on ends below a cold start.
+    Only the third revision does this. `fallowmere.bilevel.default.restart` has replaced it.
     """
     state = count_examples(state, current)
     if state.census.bank_count < RESTART_BANK_RATIO * parent_bank_count:
@@ -255,6 +258,7 @@ TRANSFORMS = (
     whiten_direction,
     move_source_weights,
 )
+FROZEN_TRANSFORMS = (count_examples, track_disagreement, track_curvature, keep_best_average, whiten_direction)
 
 
 def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) -> dict[str, RowValues]:
@@ -270,14 +274,16 @@ def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) ->
         changes[name], changes[history] = update_table(
             replace(
                 table,
-                step=options.table_step * table.step,
+                step=0 if current.is_frozen else options.table_step * table.step,
                 precision=options.prior_scale * table.precision,
                 tail_weight=table.tail_weight * (current.revision > SECOND_REVISION),
+                catch_up_gain=table.catch_up_gain * (current.revision > THIRD_REVISION),
             ),
             values,
             arrays[history],
             RowValues(total.indices, np.float32(weight) * total.values),
             round_index=state.warm_rounds + state.round,
             round_passes=current.contributor_count * weight**2 / example_count,
+            is_new=arrays.get(f"{NEW_ROWS}/{name}"),
         )
     return changes

@@ -13,12 +13,16 @@ from fallowmere.bilevel.problem import AUXILIARY, ENCODER, HEAD, NOISE, Arrays, 
 
 @dataclass(frozen=True)
 class Settings:
-    """The head mode, the number of local steps, the options and the model's structure."""
+    """The head mode, the number of local steps, the options and the model's structure.
+
+    `horizon_share` is below 1 in a warm start that continues from a trained network.
+    """
 
     head: HeadMode
     local_steps: int
     options: FallowmereOptions
     structure: Structure
+    horizon_share: float = 1.0
 
     @property
     def max_example_count(self) -> int:

@@ -5,9 +5,12 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from fallowmere.bilevel.default.census import Census
-from fallowmere.bilevel.default.curvature import CurvatureState
+from fallowmere.bilevel.default.curvature import CurvatureState, initialize_curvature
 from fallowmere.bilevel.default.momentum import MomentumState
-from fallowmere.bilevel.default.monitor import MonitorState
+from fallowmere.bilevel.default.monitor import MonitorState, initialize_monitor
+from fallowmere.bilevel.default.outliers import INITIAL_MEDIAN
+from fallowmere.bilevel.default.prior import initialize_precisions
+from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.stopping import StoppingState
 from fallowmere.bilevel.default.weighting import WeightingState
 from fallowmere.bilevel.problem import Arrays, Vector
@@ -17,10 +20,10 @@ WEIGHTING_DIRECTION = "weighting"
 PRIOR_DIRECTION, VALIDATION = "prior_direction", "validation"
 INITIAL_HEAD_PRECISION = 200.0
 HISTORY = "history"  # The group of the state that has the history of each table.
+NEW_ROWS = "new_rows"  # The group of a warm start's state that has `find_new_rows` of some tables.
 WEIGHTING_PRIOR_SCALE = "weighting_prior_scale"  # Constant in a state. Those of 9d71605 lack it: 1.
 ROW_OVERLAP = "row_overlap"  # Set by a warm start's first step. Cold starts and earlier releases lack it: 0.
-# Until a warm start's first step: the point of a cold start, and the number of banks of the export.
-RESTART_POINT, PARENT_BANK_COUNT = "restart_point", "parent_bank_count"
+RESTART_POINT = "restart_point"  # Until the first step of a warm start of the third revision.
 REVISION = "revision"  # Constant in a run's states, views and models. Those up to e486f15 lack it: 1.
 
 
@@ -63,6 +66,37 @@ class ServerState:
     median_disagreement: float
     census: Census
     monitor: MonitorState
+
+
+def create_server_state(
+    settings: Settings,
+    block_sizes: Vector,
+    point: Vector,
+    weighting: Vector,
+    prior: PrivatePrior,
+    warm_rounds: int,
+) -> ServerState:
+    """Return the state before the first step."""
+    layout = settings.get_layout(block_sizes)
+    return ServerState(
+        round=0,
+        warm_rounds=warm_rounds,
+        block_sizes=block_sizes,
+        point=point,
+        step_size=0.0,
+        direction=np.zeros_like(point),
+        average=point.copy(),
+        precisions=initialize_precisions(layout),
+        curvature=initialize_curvature(layout, settings.options.damping),
+        weighting=WeightingState(weighting),
+        private_prior=prior,
+        initial_offset_means=prior.offset_means,
+        momentum=MomentumState(np.zeros_like(point), np.zeros_like(point)),
+        stopping=StoppingState(point),
+        median_disagreement=INITIAL_MEDIAN,
+        census=Census(),
+        monitor=initialize_monitor(),
+    )
 
 
 @dataclass(frozen=True)

@@ -24,6 +24,7 @@ class Table:
         threshold: A row is shrunk toward 0 by this many standard errors.
         max_curvature: A bank scales down the rows of its upload that have more curvature than this.
         tail_weight: If positive, the prior is a Student-t with about 1 / `tail_weight` degrees of freedom.
+        catch_up_gain: The multiple of the Newton step that a row with a significant gradient takes at once.
     """
 
     width: int
@@ -34,6 +35,7 @@ class Table:
     threshold: float = 0.0
     max_curvature: float = math.inf
     tail_weight: float = 0.0
+    catch_up_gain: float = 0.0
 
 
 @dataclass(frozen=True)

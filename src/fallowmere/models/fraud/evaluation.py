@@ -26,7 +26,8 @@ from fallowmere.models.fraud.sampling import (
     compute_source_rates,
     draw_noisy_rows,
 )
-from fallowmere.models.stratified import MAX_CALIBRATION_ROWS, apply_sigmoid, fit_shift
+from fallowmere.models.logistic import apply_sigmoid, fit_shift
+from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 
 MAX_HELD_OUT_FRAUDS = 500
 FIT_ROW_COUNTS = (2_000, 12_000)  # The fraud labels and the legitimate ones to which each head is fitted.

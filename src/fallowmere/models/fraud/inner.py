@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fallowmere.bilevel.problem import Matrix, Vector
+from fallowmere.models.base_rate import MISSED_SHIFT
 from fallowmere.models.fraud.likelihood import Likelihood, Observations
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, MISSED_LOGIT, NoisyRows
@@ -20,7 +21,7 @@ RATE_INDEX = 1  # In OFFSET_MEANS: the logarithm of all frauds over those that h
 MAX_LOG_RATE_RATIO = 1.5
 RATE_STEP = 0.03  # The size of a vote on the entry RATE_INDEX. Larger votes make that entry oscillate.
 # The prior mean of that entry, and the number of opposite votes that balance a distance of 1 from it.
-PRIOR_LOG_RATE_RATIO, RATE_PRIOR_VOTES = 0.15, 6.0
+PRIOR_LOG_RATE_RATIO, RATE_PRIOR_VOTES = MISSED_SHIFT, 6.0
 MAX_LOGIT_CHANGE = 1.5  # The limit on one iteration's change of an intercept, and of the frauds' logits.
 TOLERANCE = 0.5  # The fit stops once an iteration is expected to lower the loss by less.
 

@@ -25,7 +25,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.problem import Matrix, Vector
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
 
 MIN_LOG_PROBABILITY = -25.0  # Smaller probabilities would give subnormal products, which are slow.
 # Without a limit on b, false positives could explain frauds that are far from all legitimate rows.

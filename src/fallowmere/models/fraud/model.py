@@ -12,7 +12,7 @@ from fallowmere.bilevel.default.state import INITIAL_HEAD_PRECISION
 from fallowmere.bilevel.default.structure import Structure, Table
 from fallowmere.bilevel.problem import (
     AUXILIARY,
-    BANK_COUNT,
+    CATEGORY_SUBSTITUTES,
     CORRECTION,
     EFFECTS,
     EMBEDDING,
@@ -21,7 +21,6 @@ from fallowmere.bilevel.problem import (
     HEAD,
     HEAD_PRECISION,
     HEAD_PRIOR,
-    INITIAL_ENCODER,
     INITIAL_HEAD,
     NEWTON_HEAD,
     NOISE,
@@ -49,11 +48,12 @@ from fallowmere.models.fraud.inner import (
 )
 from fallowmere.models.fraud.network import TAIL_LOGIT, Network
 from fallowmere.models.fraud.problem import FraudProblem, list_chunks
-from fallowmere.models.fraud.range_limits import apply_range_limits
 from fallowmere.models.fraud.sample import FraudSample
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT
 from fallowmere.models.fraud.weights import WEIGHTING_ROWS, ExampleWeights, get_weighting_indices
-from fallowmere.models.stratified import POSITIVE_SHARE, BatchLayout, apply_sigmoid
+from fallowmere.models.input_limits import apply_input_limits
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.models.stratified import POSITIVE_SHARE, BatchLayout
 
 ModelSize: TypeAlias = Literal["small", "full"]
 
@@ -68,7 +68,7 @@ VERSION_ONE_DIMENSIONS = Dimensions(
 VERSION_ONE_FULL_WIDTHS = (256, 256)
 MAX_KNOT_COUNT, MAX_RAMP_COUNT = 8, 128
 TABLES = {
-    EFFECTS: Table(1, 1536, 6000, 5.0, 0.8, tail_weight=0.5),
+    EFFECTS: Table(1, 1536, 6000, 5.0, 0.8, tail_weight=0.5, catch_up_gain=3.0),
     EMBEDDING: Table(4, 192, 1000, 600.0, 15.0),
 }
 THRESHOLD_SCALE, UNPENALIZED_COLUMN_COUNT = 0.7, 5
@@ -139,11 +139,8 @@ class FraudModel:
     def initialize(self, rng: np.random.Generator) -> Arrays:
         """Return random dense layers and zeros elsewhere, so that an unseen category has no effect."""
         parameters = {name: np.zeros(size, np.float32) for name, size in self.block_sizes.items()}
-        encoder = self.network.initialize_encoder(rng)
         return parameters | {
-            ENCODER: encoder,
-            INITIAL_ENCODER: encoder.copy(),
-            BANK_COUNT: create_scalar(0),
+            ENCODER: self.network.initialize_encoder(rng),
             **self._create_optional_blocks(),
             HEAD_PRECISION: create_scalar(INITIAL_HEAD_PRECISION),
             HEAD_PRIOR: self._create_head(PRIOR_NORM, -PRIOR_NORM),
@@ -167,7 +164,7 @@ class FraudModel:
 
     def create_problem(self, bank: BankData) -> FraudProblem:
         """Return the bilevel problem on one bank's data."""
-        return FraudProblem(self, bank, self.network)
+        return FraudProblem(self, bank, self.network, has_input_limits=True)
 
     def score(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the fraud probability of each row."""
@@ -187,9 +184,7 @@ class FraudModel:
     def compute_logits(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the logit of each of `rows`, given full blocks."""
         self._check_sizes(parameters, rows)
-        if RANGE_LIMITS in parameters:
-            rows = apply_range_limits(rows, parameters[RANGE_LIMITS])
-        encoded = EncodedRows(self.network, rows, parameters)
+        encoded = EncodedRows(self.network, apply_input_limits(rows, parameters), parameters)
         logits = np.concatenate(
             [encoded.run_forward(parameters, chunk).logits for chunk in list_chunks(len(rows))]
         )
@@ -216,6 +211,7 @@ class FraudModel:
     def _check_sizes(self, parameters: Arrays, rows: Rows) -> None:
         """Raise `InputError` unless `parameters`, which may come from a file, and `rows` fit the network."""
         sizes = self.block_sizes | {FLOOR_LOGIT: 1, RANGE_LIMITS: self.network.numeric_width}
+        sizes[CATEGORY_SUBSTITUTES] = self.network.categorical_count
         for name, size in sizes.items():
             if name in parameters and parameters[name].size != size:
                 raise InputError(f"model block {name!r} has {parameters[name].size} values, expected {size}")

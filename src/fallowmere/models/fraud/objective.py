@@ -31,7 +31,7 @@ from fallowmere.bilevel.problem import (
 from fallowmere.data.bank import BankData
 from fallowmere.data.cache import CACHE_FORMAT_VERSION
 from fallowmere.data.rows import Rows, concatenate_rows
-from fallowmere.models.base_rate import LogitHistogram, estimate_enrichment
+from fallowmere.models.base_rate import Enrichment, LogitHistogram, estimate_enrichment
 from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
 from fallowmere.models.fraud.fit import create_inner_problem, create_unlabelled_problem, fit_private
 from fallowmere.models.fraud.inner import PRIOR_LOG_RATE_RATIO, RATE_INDEX, RATE_STEP, InnerProblem
@@ -209,12 +209,12 @@ class FraudObjective:
             np.nan_to_num(self._fit.fraud_odds) * trusted.negative_count
         )
         sign = int(np.sign(trusted.positive_count - drawn))
-        return 0 if sign > 0 and self._estimate_enrichment(trusted_outputs) else sign
+        return 0 if sign > 0 and self._estimate_enrichment(trusted_outputs).share else sign
 
-    def _estimate_enrichment(self, trusted_outputs: Outputs) -> float:
+    def _estimate_enrichment(self, trusted_outputs: Outputs) -> Enrichment:
         fit, rows, table = self._fit, self._trusted.rows, self._bank.trusted
         if not (len(rows) and len(fit.sources)):
-            return 0.0
+            return Enrichment()
         logits = fit.compute_head_logits(trusted_outputs, fit.own.parameters)
         trusted = LogitHistogram.from_logits(logits + np.float32(fit.rate_shift), self._trusted.table_weights)
         shift = PRIOR_LOG_RATE_RATIO + max(math.log(MIN_ENRICHED_PRECISION / fit.precision), 0)

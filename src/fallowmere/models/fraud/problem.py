@@ -12,16 +12,13 @@ from fallowmere.bilevel.problem import (
     FLOOR_LOGIT,
     HEAD,
     POSITIVE_RATIO,
-    RANGE_LIMITS,
     Arrays,
-    Vector,
 )
 from fallowmere.models.fraud.encoded_rows import EncodedRows
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
 from fallowmere.models.fraud.inner import get_log_rate_ratio
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.objective import FraudObjective
-from fallowmere.models.fraud.range_limits import fit_range_limits
 from fallowmere.models.fraud.sampling import (
     NoisyRows,
     add_source_model,
@@ -29,15 +26,13 @@ from fallowmere.models.fraud.sampling import (
     draw_noisy_rows,
 )
 from fallowmere.models.fraud.score_floor import fit_floor_and_shift
-from fallowmere.models.stratified import StratifiedProblem, apply_sigmoid
+from fallowmere.models.stratified import StratifiedProblem
 
 CHUNK_ROW_COUNT = 1000  # Activations of this many rows stay in the processor's cache.
 # The fraud labels and the legitimate ones in the final fit of the private parameters.
 FINAL_ROW_COUNTS = {"local": (10_000, 50_000), "global": (2_500, 17_500)}
 FINAL_ITERATIONS = 8
 MIN_FLOOR_LOGIT = -60.0
-RANGE_ROW_COUNTS = {1: 10_000, 0: 50_000}  # By label, the training rows that give the columns' ranges.
-MIN_REFERENCE_ROWS, MAX_REFERENCE_ROWS = 500, 1000
 
 
 def list_chunks(row_count: int) -> list[slice]:
@@ -94,30 +89,12 @@ class FraudProblem(StratifiedProblem):
         }
 
     def calibrate(self, parameters: Arrays) -> Arrays:
-        """Shift the bias. Given the FLOOR_LOGIT of `fit_head`, also set the floor and the RANGE_LIMITS."""
+        """Shift the bias. Given the FLOOR_LOGIT of `fit_head`, also set the floor."""
         if FLOOR_LOGIT not in parameters:
             return super().calibrate(parameters)
         parameters = dict(parameters)
         limit, prior_shift = float(parameters.pop(FLOOR_LOGIT)[0]), self.compute_prior_shift(parameters)
+        parameters = self.add_input_limits(parameters)
         floor, shift = fit_floor_and_shift(self.read_calibration_rows(parameters), limit, prior_shift)
         parameters[HEAD] = self.classifier.shift_logits(parameters[HEAD], shift)
-        parameters[FLOOR_LOGIT] = create_scalar(floor + shift)
-        limits = self._fit_range_limits(parameters)
-        return parameters if limits is None else parameters | {RANGE_LIMITS: limits}
-
-    def _fit_range_limits(self, parameters: Arrays) -> Vector | None:
-        train, trusted, rng = self.bank.train, self.bank.trusted, np.random.default_rng(0)
-        fraud_count, legitimate_count = (
-            min(count, int(train.cache.count_records(label).sum()))
-            for label, count in RANGE_ROW_COUNTS.items()
-        )
-        if not legitimate_count:
-            return None
-        # The scores are calibrated on the trusted rows, which can be older than the training rows.
-        table = trusted if trusted.negative_count >= MIN_REFERENCE_ROWS else train
-        return fit_range_limits(
-            train.sample(rng, 0, legitimate_count),
-            train.sample(rng, fraud_count, 0),
-            table.sample(rng, 0, MAX_REFERENCE_ROWS),
-            lambda rows: apply_sigmoid(self.classifier.compute_logits(parameters, rows)),
-        )
+        return parameters | {FLOOR_LOGIT: create_scalar(floor + shift)}

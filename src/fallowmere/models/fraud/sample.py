@@ -30,7 +30,8 @@ from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.linear import GroupedLinear, create_membership
 from fallowmere.models.fraud.network import Activations, Network, compact_indices
 from fallowmere.models.fraud.weights import ExampleWeights, get_weighting_indices
-from fallowmere.models.stratified import BatchLayout, apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.models.stratified import BatchLayout
 
 RIDGE = 1e-3
 

@@ -13,7 +13,7 @@ from fallowmere.data.rows import Records, Rows
 from fallowmere.models.fraud.label_delay import estimate_reporting_curves
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.source_assignment import SourceAssignment, estimate_source_assignment
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
 
 MAX_SOURCE_COUNT = 32  # Sources are ranked, so up to this many have parameters of their own.
 LEGITIMATE_MASS = 10.0  # The total weight of the legitimate labels over that of the fraud labels.

@@ -18,7 +18,8 @@ from fallowmere.models.base_rate import (
     compute_posterior_mean,
     compute_shift_posterior,
 )
-from fallowmere.models.stratified import CalibrationRows, apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.models.stratified import CalibrationRows
 
 # The shares of rho that are frauds, and their prior probabilities: labels are right, or wrong, or in between.
 FRAUD_SHARES = np.array([0.01, 0.1, 0.3, 0.6, 1.0])
@@ -36,8 +37,17 @@ def fit_floor_and_shift(rows: CalibrationRows, limit: float, prior_shift: float)
 
     `limit` is log(rho). `prior_shift` gives the expected fraud rate, which a floor does not raise.
     """
-    if enrichment := rows.estimate_enrichment(prior_shift):
-        prior_shift = rows.limit_shift(prior_shift)
+    enrichment = rows.estimate_enrichment(prior_shift)
+    floor, shift = _fit_posterior(rows, limit, prior_shift, 0)
+    if not enrichment.share:
+        return floor, shift
+    enriched = _fit_posterior(rows, limit, rows.limit_shift(prior_shift), enrichment.log_factor)
+    return enrichment.blend_shifts(floor, enriched[0]), enrichment.blend_shifts(shift, enriched[1])
+
+
+def _fit_posterior(
+    rows: CalibrationRows, limit: float, prior_shift: float, enrichment: float
+) -> tuple[float, float]:
     rate, fraud_count = (
         float(apply_sigmoid(rows.train_logits + np.float32(prior_shift)).mean()),
         float(rows.labels.sum()),

@@ -6,7 +6,7 @@ from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import StratifiedRows
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS
-from fallowmere.models.stratified import apply_sigmoid, find_root
+from fallowmere.models.logistic import apply_sigmoid, find_root
 
 MAX_CLASS_ROW_COUNT = 1000
 BIAS_DEVIATION = 1.5

@@ -13,7 +13,7 @@ from fallowmere.bilevel.problem import OFFSETS, WEIGHTING, Arrays, Matrix, Vecto
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.linear import GroupedLinear, create_membership
 from fallowmere.models.fraud.network import Indices
-from fallowmere.models.stratified import apply_sigmoid
+from fallowmere.models.logistic import apply_sigmoid
 
 SOURCE_COUNT = 64  # Sources are ranked by frequency, so up to this many have a row of their own.
 WEIGHTING_ROWS = 2 + 2 * SOURCE_COUNT  # One row for each class, then one for each source and class.

@@ -33,10 +33,12 @@ from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows
 from fallowmere.errors import InputError
 from fallowmere.models.fraud.weights import WEIGHTING_ROWS, get_weighting_indices
+from fallowmere.models.input_limits import apply_input_limits
+from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.models.pytorch.autograd import AutogradSample, Tensors, convert_blocks
 from fallowmere.models.pytorch.bounds import Interval, reflect_parameters, resolve_bounds, run_within_domain
 from fallowmere.models.pytorch.dropout import NoDropoutMode
-from fallowmere.models.stratified import BatchLayout, StratifiedProblem, apply_sigmoid
+from fallowmere.models.stratified import BatchLayout, StratifiedProblem
 
 RowLoss: TypeAlias = Callable[[Tensor, Tensor], Tensor]
 """Maps logits [n] and 0/1 float labels [n] to the loss of each row [n]."""
@@ -144,7 +146,7 @@ class TorchModel:
 
     def create_problem(self, bank: BankData) -> BilevelProblem:
         """Return the bilevel problem on one bank's data."""
-        return StratifiedProblem(self, bank)
+        return StratifiedProblem(self, bank, has_input_limits=True)
 
     def score(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the fraud probability of each row."""
@@ -153,7 +155,7 @@ class TorchModel:
     def compute_logits(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the logit of each row."""
         with torch.no_grad():
-            return self._run_network(convert_blocks(parameters), rows).numpy()
+            return self._run_network(convert_blocks(parameters), apply_input_limits(rows, parameters)).numpy()
 
     def shift_logits(self, head: Vector, shift: float) -> Vector:
         """Return `head` with its bias raised by `shift`."""

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.rows import Rows
@@ -25,7 +26,8 @@ MAX_OUTLIER_FRAUD_SHARE = (
     0.005  # If outliers have a larger share of the fraud labels, they keep their values.
 )
 ROUNDING_MARGIN = 1e-3
-MIN_SCORE_RATIO = 0.9
+MIN_SCORE_RATIO, LOW_END_SCORE_RATIO = 0.9, 0.7
+MIN_MISSING_COUNT = 20
 CANDIDATE_QUANTILES = np.linspace(0.1, 0.9, 17)
 
 
@@ -40,29 +42,38 @@ def apply_range_limits(rows: Rows, limits: Vector) -> Rows:
 
 def fit_range_limits(
     legitimate: Rows, frauds: Rows, reference: Rows, compute_scores: Callable[[Rows], Vector]
-) -> Vector | None:
-    """Return the argument of `apply_range_limits`, or None if no column of the training rows ends abruptly.
+) -> tuple[Vector, NDArray[np.bool_]]:
+    """Return the argument of `apply_range_limits`, and which columns end abruptly with low scores.
 
     `reference` holds the rows whose mean score is right.
     """
     column_count = legitimate.numeric.shape[1] // 2
-    limits = np.zeros((2, column_count), np.float32)
+    limits, has_low_end = np.zeros((2, column_count), np.float32), np.zeros(column_count, np.bool_)
     limits[0] = NO_LIMIT
     mean_score = float(compute_scores(reference).mean())
     for index in range(column_count):
-        values = _select_values(legitimate.numeric, index)
-        if (limit := _find_limit(values, _select_values(frauds.numeric, index))) is None:
+        values = select_values(legitimate.numeric, index)
+        if (limit := _find_limit(values, select_values(frauds.numeric, index))) is None:
             continue
         substitute = limit
-        if _compute_mean_score(reference, index, limit, compute_scores) < MIN_SCORE_RATIO * mean_score:
+        score_ratio = _compute_mean_score(reference, index, limit, compute_scores) / (mean_score + 1e-30)
+        if score_ratio < MIN_SCORE_RATIO:
             candidates = np.quantile(values, CANDIDATE_QUANTILES)
             means = [_compute_mean_score(reference, index, value, compute_scores) for value in candidates]
             substitute = candidates[np.abs(np.subtract(means, mean_score)).argmin()]
+            limit = _limit_to_reference(limit, values, select_values(reference.numeric, index))
         limits[:, index] = limit + ROUNDING_MARGIN, substitute
-    return limits.ravel() if (limits[0] < NO_LIMIT).any() else None
+        has_low_end[index] = score_ratio < LOW_END_SCORE_RATIO
+    return limits.ravel(), has_low_end
 
 
-def _select_values(numeric: Matrix, column_index: int) -> Vector:
+def _limit_to_reference(limit: float, values: Vector, reference_values: Vector) -> float:
+    """Return where the reference rows end, if that is earlier than by chance: newer labels are not final."""
+    end = float(reference_values.max(initial=-np.inf))
+    return end if (values > end).mean() * len(reference_values) > MIN_MISSING_COUNT else limit
+
+
+def select_values(numeric: Matrix, column_index: int) -> Vector:
     """Return a column's scaled values that are not null."""
     values: Vector = numeric[numeric[:, numeric.shape[1] // 2 + column_index] == 0, column_index]
     return values

@@ -1,0 +1,54 @@
+"""Whether a warm start continues from its parent's dense matrices or restarts them.
+
+A network that was fitted to less data keeps its errors, and one that trains on with the same data overfits:
+both end below a cold start (journal/warm-start-restarts.md). So a run with enough new rows restarts, and any
+other is frozen: in a short horizon, only the table rows with significant new evidence change.
+"""
+
+from fallowmere.bilevel.arrays import get_scalar
+from fallowmere.bilevel.default.row_sketch import count_banks, create_empty_sketch, measure_novelty
+from fallowmere.bilevel.default.state import ROW_OVERLAP
+from fallowmere.bilevel.problem import ROW_SKETCH, Arrays, Vector
+
+# Arrays of a warm start's state. A restart empties the first, which is the point of a cold start.
+COLD_POINT, PARENT_SKETCH, PARENT_BANK_COUNT = "cold_point", "parent_sketch", "parent_bank_count"
+MIN_NEW_SHARE = 0.04  # Tables that have grown by a tenth, or have a twentieth of their rows replaced.
+MIN_PRESENT_SHARE = 0.95  # Of the banks of a parent without a sketch.
+FROZEN_HORIZON_SHARE = 0.4
+MIN_TRAINED_SHARE = 0.6  # A network counts as trained after this share of its horizon.
+
+
+def is_restarted(state: Arrays) -> bool:
+    """Return whether `state` is a warm start that has left its parent's dense matrices."""
+    return COLD_POINT in state and not state[COLD_POINT].size
+
+
+def has_parent_sketch(state: Arrays) -> bool:
+    """Return whether `state` is a warm start that knows the rows of its parent."""
+    return PARENT_SKETCH in state and count_banks(state[PARENT_SKETCH]) > 0
+
+
+def is_continued(state: Arrays) -> bool:
+    """Return whether `state` continues from the dense matrices of a parent that was trained to its end."""
+    return has_parent_sketch(state) and not is_restarted(state)
+
+
+def is_frozen(state: Arrays) -> bool:
+    """Return whether only catch-up steps change the model, because the parent has fitted nearly all rows."""
+    return is_continued(state) and get_scalar(state, ROW_OVERLAP) > 1 - MIN_NEW_SHARE
+
+
+def needs_restart(state: Arrays) -> bool:
+    """Return whether the banks that have contributed so far have enough rows that the parent may lack."""
+    if COLD_POINT not in state or is_restarted(state):
+        return False
+    if has_parent_sketch(state):
+        return measure_novelty(state[ROW_SKETCH], state[PARENT_SKETCH]).net_share >= MIN_NEW_SHARE
+    return count_banks(state[ROW_SKETCH]) >= MIN_PRESENT_SHARE * get_scalar(state, PARENT_BANK_COUNT)
+
+
+def select_model_sketch(state: Arrays, is_trained: bool) -> Vector:
+    """Return the sketch of the rows on which the dense matrices were last trained from the start."""
+    if is_continued(state):
+        return state[PARENT_SKETCH]
+    return state[ROW_SKETCH] if is_trained else create_empty_sketch()
