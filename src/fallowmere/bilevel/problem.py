@@ -38,11 +38,15 @@ OFFSET_MEANS = "offset_means"  # The consortium's mean of the banks' private int
 HEAD_PRECISION = "head_precision"  # The prior precision of a private head's difference from the shared one.
 BANK_COUNT = "bank_count"  # In an evaluated model: the number of banks whose data it has learned.
 ROW_SKETCH = "row_sketch"  # In an evaluated model: which rows it has learned (`bilevel.default.row_sketch`).
+# In a mixture: the bytes of `trees.forest`, and their share of the logit.
+FOREST, TREE_WEIGHT = "forest", "tree_weight"
+MEMBER_BLOCKS = (FOREST, TREE_WEIGHT)
 
 # Optional among the parameters with which one bank scores.
 FLOOR_LOGIT = "floor_logit"  # The logarithm of what is added to every row's odds.
 RANGE_LIMITS = "range_limits"  # Each numeric column's largest scaled value, then what replaces a larger one.
 CATEGORY_SUBSTITUTES = "category_substitutes"  # The id that replaces all of each categorical column, or -1.
+ENTITY_BINS = "entity_bins"  # The bytes of `trees.entity_bins`: the bank's private statistics for the FOREST.
 
 # Optional among the initial parameters: a head that stays fixed, toward which private heads are shrunk.
 HEAD_PRIOR = "head_prior"
@@ -63,7 +67,7 @@ RATE_CALIBRATION = "rate_calibration"
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)
 EXPORTED_BLOCKS = (
-    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, CATEGORY_SUBSTITUTES),
+    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, CATEGORY_SUBSTITUTES, *MEMBER_BLOCKS, ENTITY_BINS),
     *(WEIGHTING, NOISE, CORRECTION, SOURCE_WEIGHTS, OFFSET_MEANS, HEAD_PRECISION, BANK_COUNT, ROW_SKETCH),
 )
 

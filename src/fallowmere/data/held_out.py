@@ -172,7 +172,7 @@ def hash_numbers(records: Records) -> Keys:
     numeric = restore_round_amounts(records["numeric"])
     # NaN and zero each have several bit patterns.
     numeric = np.where(np.isnan(numeric), np.float32(np.nan), numeric + np.float32(0))
-    return _mix_columns(np.zeros(len(records), np.uint64), numeric.view(np.uint32))
+    return mix_columns(np.zeros(len(records), np.uint64), numeric.view(np.uint32))
 
 
 def _hash_features(batch: Batch, schema: Schema) -> Keys:
@@ -182,7 +182,7 @@ def _hash_features(batch: Batch, schema: Schema) -> Keys:
     # A comparison with models of earlier releases needs their held-out rows, so other spellings stay apart.
     is_typed = np.column_stack([_find_typed_values(batch, name) for name in schema.categorical])
     number_keys, portable = hash_numbers(records), np.where(is_typed, records["categorical"], stored)
-    return np.array([_mix_columns(number_keys, words) for words in (stored, portable)])
+    return np.array([mix_columns(number_keys, words) for words in (stored, portable)])
 
 
 def _find_typed_values(batch: Batch, name: str) -> NDArray[np.bool_]:
@@ -193,7 +193,8 @@ def _find_typed_values(batch: Batch, name: str) -> NDArray[np.bool_]:
     return np.array([_NUMBER_OR_TIME.fullmatch(text) is not None for text in texts], np.bool_).take(indices)
 
 
-def _mix_columns(keys: Keys, words: NDArray[np.uint32]) -> Keys:
+def mix_columns(keys: Keys, words: NDArray[np.uint32]) -> Keys:
+    """Return `keys` mixed with each column of `words`."""
     for column in words.T:
         keys = mix_bits(keys + column)
     return keys

@@ -89,6 +89,8 @@ class Rows:
         segment: [n] rank by frequency in the consortium, from 0. Take it modulo the table size.
         source: [n] rank like `segment`. Meaningful for training rows only.
         label: [n] 0 or 1. All 0 for rows that were read without labels.
+        hashes: Like `categorical`, before the vocabulary has replaced them by ids. Only a bank's private
+            statistics read them.
     """
 
     numeric: NDArray[np.float32]
@@ -96,6 +98,7 @@ class Rows:
     segment: NDArray[np.int64]
     source: NDArray[np.int64]
     label: NDArray[np.float32]
+    hashes: NDArray[np.uint32] | None = None
 
     def __len__(self) -> int:
         return len(self.label)
@@ -107,9 +110,11 @@ class Rows:
             self.segment[index],
             self.source[index],
             self.label[index],
+            None if self.hashes is None else self.hashes[index],
         )
 
 
 def concatenate_rows(batches: Sequence[Rows]) -> Rows:
     """Join one or more batches, in order."""
-    return Rows(*(np.concatenate([getattr(rows, field.name) for rows in batches]) for field in fields(Rows)))
+    columns = ([getattr(rows, field.name) for rows in batches] for field in fields(Rows))
+    return Rows(*(np.concatenate(parts) for parts in columns if all(part is not None for part in parts)))

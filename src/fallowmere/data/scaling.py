@@ -205,6 +205,7 @@ class Scaling:
             segment=self.rank_segments(hashes[:, schema.segment_index]),
             source=self.rank_sources(get_hashes(records, "source", self.spelling)),
             label=records["label"].copy(),
+            hashes=hashes,
         )
 
     def rank_segments(self, hashes: NDArray[np.uint32]) -> NDArray[np.int64]:

@@ -13,7 +13,7 @@ import numpy as np
 
 from fallowmere.bilevel.problem import CATEGORY_SUBSTITUTES, RANGE_LIMITS, Arrays, Vector
 from fallowmere.data.bank import BankData, StratifiedRows
-from fallowmere.data.rows import Rows
+from fallowmere.data.rows import Rows, concatenate_rows
 from fallowmere.models.logistic import apply_sigmoid, fit_logistic, fit_shift
 from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits, select_values
 
@@ -22,8 +22,9 @@ MIN_REFERENCE_ROWS, MAX_REFERENCE_ROWS = 500, 1000
 # In nats, what the trusted rows must gain from a constant column. Under a right model, the probability of
 # that is below exp(-gain). A column that ends abruptly with low scores is already likely to be a time.
 MIN_GAIN, MIN_SUSPECT_GAIN = 5.0, 1.5
-MAX_CONSTANT_COUNT, TESTED_COUNT, QUANTILE_COUNT = 6, 3, 8
-MAX_CATEGORY_COUNT = 128  # A column with more values among the trusted rows is no week or month.
+# Besides those, the columns with the most evidence of missing labels are tested.
+TESTED_COUNT, MIN_EVIDENCE, QUANTILE_COUNT = 4, 4.0, 8
+MAX_CATEGORY_COUNT = 128  # A column with more values is no week or month.
 NO_SUBSTITUTE, MAX_SUBSTITUTE = -1, 2**24  # A larger id is not exact in float32.
 
 LogitFunction = Callable[[Rows], Vector]
@@ -64,7 +65,7 @@ def fit_input_limits(bank: BankData, compute_logits: LogitFunction) -> Arrays:
         CATEGORY_SUBSTITUTES: np.full(train.categorical.shape[1], NO_SUBSTITUTE, np.float32),
     }
     if 0 < trusted.label.sum() < len(trusted):
-        blocks = _fix_columns(blocks, np.flatnonzero(is_suspect).tolist(), frauds, trusted, compute_logits)
+        blocks = _fix_columns(blocks, np.flatnonzero(is_suspect).tolist(), train, trusted, compute_logits)
     is_needed = {
         RANGE_LIMITS: (blocks[RANGE_LIMITS][: len(is_suspect)] < NO_LIMIT).any(),
         CATEGORY_SUBSTITUTES: (blocks[CATEGORY_SUBSTITUTES] != NO_SUBSTITUTE).any(),
@@ -78,48 +79,53 @@ def _draw_rows(table: StratifiedRows, counts: tuple[int, int], rng: np.random.Ge
 
 
 def _fix_columns(
-    blocks: Arrays, suspects: list[int], frauds: Rows, trusted: Rows, compute_logits: LogitFunction
+    blocks: Arrays, suspects: list[int], train: Rows, trusted: Rows, compute_logits: LogitFunction
 ) -> Arrays:
     """Make columns constant while the trusted rows gain enough. Categorical ones have the last indices."""
 
-    def fit_labels(candidate: Arrays) -> tuple[float, Vector]:
+    def measure_likelihood(candidate: Arrays) -> float:
         # A free scale keeps an overconfident model from gaining by the loss of its best column.
         logits = compute_logits(apply_input_limits(trusted, candidate))
-        fit = fit_logistic((logits - logits.mean())[None], trusted.label)
-        return fit.log_likelihood, fit.probabilities
+        return fit_logistic((logits - logits.mean())[None], trusted.label)
 
-    log_likelihood, probabilities = fit_labels(blocks)
-    for _ in range(MAX_CONSTANT_COUNT):
-        misfits = _measure_misfits(apply_input_limits(trusted, blocks), probabilities)
-        tested = [index for index in np.argsort(-misfits)[:TESTED_COUNT].tolist() if misfits[index] > 0]
-        options = [([index], MIN_GAIN) for index in tested if index not in suspects]
+    evidence, frauds = _measure_missing_labels(train, trusted), train[train.label > 0]
+    others = [
+        index for index in np.argsort(-evidence)[:TESTED_COUNT].tolist() if evidence[index] > MIN_EVIDENCE
+    ]
+    others, log_likelihood = [index for index in others if index not in suspects], measure_likelihood(blocks)
+    while others or suspects:
+        options = [([index], MIN_GAIN) for index in others]
         # Columns such as a day and a week can stand in for each other.
         groups = [[index] for index in suspects] + [suspects] * (len(suspects) > 1)
         options += [(group, MIN_SUSPECT_GAIN * len(group)) for group in groups]
         candidates = [_substitute_columns(blocks, indices, frauds) for indices, _ in options]
-        fits = list(map(fit_labels, candidates))
-        gains = [fit[0] - log_likelihood - cost for fit, (_, cost) in zip(fits, options, strict=True)]
-        if max(gains, default=0) <= 0:
+        likelihoods = np.array([measure_likelihood(candidate) for candidate in candidates])
+        gains = likelihoods - log_likelihood - [cost for _, cost in options]
+        if gains[best := int(gains.argmax())] <= 0:
             break
-        best = int(np.argmax(gains))
-        blocks, (log_likelihood, probabilities) = candidates[best], fits[best]
-        suspects = [index for index in suspects if index not in options[best][0]]
+        blocks, log_likelihood = candidates[best], likelihoods[best]
+        others, suspects = (
+            [index for index in part if index not in options[best][0]] for part in (others, suspects)
+        )
     return blocks
 
 
-def _measure_misfits(rows: Rows, probabilities: Vector) -> Vector:
-    """Return for each column how much more than by chance the residuals differ between its values."""
-    quantiles = np.linspace(0, 1, QUANTILE_COUNT + 1)[1:-1]
+def _measure_missing_labels(train: Rows, trusted: Rows) -> Vector:
+    """Return for each column the evidence, in nats, that one value or quantile lacks fraud labels."""
+    quantiles, rows = np.linspace(0, 1, QUANTILE_COUNT + 1)[1:-1], concatenate_rows([trusted, train])
     values = np.hsplit(rows.numeric, 2)[0].T
-    columns = [np.searchsorted(np.quantile(column, quantiles), column) for column in values]
+    columns = [np.searchsorted(np.quantile(column[: len(trusted)], quantiles), column) for column in values]
     columns += [np.unique(column, return_inverse=True)[1] for column in rows.categorical.T]
-    misfits = np.zeros(len(columns), np.float32)
+    kinds = 2 * (np.arange(len(rows)) >= len(trusted)) + rows.label.astype(np.intp)
+    evidence = np.zeros(len(columns), np.float32)
     for index, groups in enumerate(columns):
-        if groups.max() < MAX_CATEGORY_COUNT:
-            residuals = np.bincount(groups, rows.label - probabilities)
-            variances = np.bincount(groups, probabilities * (1 - probabilities))
-            misfits[index] = ((residuals**2 - variances) / (variances + 1)).sum()
-    return misfits
+        if (group_count := groups.max() + 1) <= MAX_CATEGORY_COUNT:
+            counts = np.bincount(kinds * group_count + groups, minlength=4 * group_count).reshape(4, -1)
+            expected = (counts[0] + 0.5) * (counts[3] + 0.5) / (counts[2] + 0.5)
+            expected *= counts[1].sum() / expected.sum()
+            observed = np.maximum(counts[1], expected)
+            evidence[index] = (observed * np.log(observed / expected) - observed + expected).max()
+    return evidence
 
 
 def _substitute_columns(blocks: Arrays, indices: list[int], frauds: Rows) -> Arrays:

@@ -1,7 +1,6 @@
 """Logistic regression on a few inputs, and on a shift alone."""
 
 from collections.abc import Callable
-from typing import NamedTuple
 
 import numpy as np
 
@@ -11,21 +10,14 @@ BASE_RATE_DEVIATION = 0.7  # Prior standard deviation of a bank's true log-odds.
 _RIDGE, _MAX_STEP_COUNT, _MAX_LOGIT_STEP = 0.1, 30, 2.0
 
 
-class LogisticFit(NamedTuple):
-    """The result of `fit_logistic`."""
-
-    log_likelihood: float
-    probabilities: Vector
-
-
 def apply_sigmoid(logits: Vector) -> Vector:
     """Return `1 / (1 + exp(-logits))`, without overflow and with full precision near 0."""
     result: Vector = 1 / (1 + np.exp(np.minimum(-logits, 80)))
     return result
 
 
-def fit_logistic(inputs: Matrix, labels: Vector) -> LogisticFit:
-    """Fit an intercept and a coefficient for each row of the centered `inputs` by Newton's method."""
+def fit_logistic(inputs: Matrix, labels: Vector) -> float:
+    """Return the highest log-likelihood with an intercept and a coefficient for each centered input."""
     features = np.vstack([inputs, np.ones(len(labels))])
     coefficients = np.append(np.zeros(len(inputs)), np.log(labels.mean() / (1 - labels.mean())))
     precisions = np.append(np.full(len(inputs), _RIDGE), 1e-6)
@@ -38,7 +30,7 @@ def fit_logistic(inputs: Matrix, labels: Vector) -> LogisticFit:
         if gradient @ step < 1e-4:
             break
     logits = coefficients @ features
-    return LogisticFit(float(logits @ labels - np.logaddexp(0, logits).sum()), apply_sigmoid(logits))
+    return float(logits @ labels - np.logaddexp(0, logits).sum())
 
 
 def fit_shift(

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.bilevel.default import FallowmereOptions
-from fallowmere.bilevel.problem import OFFSET_MEANS, SOURCE_WEIGHTS, WEIGHTING, Arrays, Vector
+from fallowmere.bilevel.problem import ENTITY_BINS, OFFSET_MEANS, SOURCE_WEIGHTS, WEIGHTING, Arrays, Vector
 from fallowmere.bilevel.registry import parse_options
 from fallowmere.data.bank import BankData, StratifiedRows
 from fallowmere.data.columns import encode_categories
@@ -104,6 +104,8 @@ def _explain_table(
     schema = model.header.schema
     architecture = restore_model(model.header.settings, schema, model.header.dimensions)
     scaling = model.scaling.restore_null_codes(parameters)
+    # A row's own label is part of these statistics, and would confirm itself.
+    parameters = {name: block for name, block in parameters.items() if name != ENTITY_BINS}
     trusted = data.trusted.read(MAX_CALIBRATION_ROWS)
     trusted_scores = architecture.score(parameters, trusted)
     calibration = fit_score_calibration(trusted_scores, trusted.segment, trusted.label)

@@ -6,21 +6,23 @@ All are standard but MurmurHash3, which is built into ONNX Runtime.
 
 import json
 from collections.abc import Mapping
-from typing import Any
 
 import numpy as np
 import onnx
 from numpy.typing import ArrayLike
-from onnx import TensorProto, helper, numpy_helper
+from onnx import TensorProto, helper
 
+from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import (
     CATEGORY_SUBSTITUTES,
     EFFECTS,
     EMBEDDING,
     ENCODER,
     FLOOR_LOGIT,
+    FOREST,
     HEAD,
     RANGE_LIMITS,
+    TREE_WEIGHT,
     Arrays,
 )
 from fallowmere.data.group_ranks import list_spare_ranks
@@ -34,40 +36,20 @@ from fallowmere.data.scaling import (
 )
 from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import HASHES, PREFERS_CURRENT_SPELLING
+from fallowmere.models.fraud.encoded_rows import scale_effects
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 from fallowmere.models.input_limits import NO_SUBSTITUTE
+from fallowmere.serving.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, GraphBuilder
 
 NUMERIC_INPUT, CATEGORICAL_INPUT, SCORE_OUTPUT = "numeric", "categorical", "score"
-_RUNTIME_DOMAIN, _ML_DOMAIN = "com.microsoft", "ai.onnx.ml"
 _OPSET_VERSION, _IR_VERSION = 18, 8
-
-
-class _GraphBuilder:
-    """Collects nodes. A value is the name of a tensor, and any other input becomes a constant."""
-
-    def __init__(self) -> None:
-        self.nodes: list[onnx.NodeProto] = []
-        self.constants: list[TensorProto] = []
-
-    def add_node(self, operator: str, *inputs: str | ArrayLike, output: str = "", **attributes: Any) -> str:
-        output = output or f"{operator}_{len(self.nodes)}"
-        names = [value if isinstance(value, str) else self._add_constant(value) for value in inputs]
-        # ONNX Runtime before 1.22 names a fused node after its parts, and refuses equal names.
-        self.nodes.append(helper.make_node(operator, names, [output], name=output, **attributes))
-        return output
-
-    def _add_constant(self, value: ArrayLike) -> str:
-        array = np.asarray(value)
-        array = array.astype(np.float32 if array.dtype.kind == "f" else np.int64)
-        self.constants.append(numpy_helper.from_array(array, f"constant_{len(self.constants)}"))
-        return self.constants[-1].name
 
 
 def build_onnx_model(
     network: Network, parameters: Arrays, schema: Schema, scaling: Scaling, metadata: Mapping[str, str]
 ) -> onnx.ModelProto:
     """Return the graph. Its inputs are matrices with the columns in the order of `schema`."""
-    graph = _GraphBuilder()
+    graph = GraphBuilder()
     hashes = [
         _add_aliases(graph, _add_hash(graph, index), scaling) for index in range(len(schema.categorical))
     ]
@@ -76,10 +58,16 @@ def build_onnx_model(
         if substitute != NO_SUBSTITUTE:
             ids[index] = graph.add_node("Expand", int(substitute), graph.add_node("Shape", ids[index]))
     indices = [graph.add_node("Mod", column, network.dimensions.embedding_rows) for column in ids]
-    features = _add_encoder(graph, network, parameters, scaling, indices)
+    scaled, weight = _add_scaling(graph, scaling, parameters), get_scalar(parameters, TREE_WEIGHT, 0.0)
+    features = _add_encoder(graph, network, parameters, scaled, indices)
     terms = [_add_head(graph, network, parameters, scaling, features, hashes[schema.segment_index])]
+    if FOREST in parameters:
+        from fallowmere.serving.onnx_trees import add_tree_logits  # It loads the compiler.
+
+        tree_logits = add_tree_logits(graph, parameters, schema, scaled, ids, hashes)
+        terms = [graph.add_node("Mul", terms[0], 1 - weight), graph.add_node("Mul", tree_logits, weight)]
     if EFFECTS in parameters:
-        effects = graph.add_node("Identity", parameters[EFFECTS])
+        effects = graph.add_node("Identity", scale_effects(parameters[EFFECTS], weight))
         terms += [graph.add_node("Gather", effects, column) for column in indices]
     logits = graph.add_node("Sum", *terms)
     if FLOOR_LOGIT in parameters:
@@ -103,8 +91,8 @@ def build_onnx_model(
         helper.make_graph(graph.nodes, "fraud_model", inputs, outputs, graph.constants),
         opset_imports=[
             helper.make_opsetid("", _OPSET_VERSION),
-            helper.make_opsetid(_RUNTIME_DOMAIN, 1),
-            helper.make_opsetid(_ML_DOMAIN, 2),
+            helper.make_opsetid(RUNTIME_DOMAIN, 1),
+            helper.make_opsetid(ML_DOMAIN, 2),
         ],
         ir_version=_IR_VERSION,
         producer_name="fallowmere",
@@ -122,14 +110,14 @@ def build_onnx_model(
     return model
 
 
-def _add_floor(graph: _GraphBuilder, logits: str, floor: ArrayLike) -> str:
+def _add_floor(graph: GraphBuilder, logits: str, floor: ArrayLike) -> str:
     """Return `logaddexp(logits, floor)`."""
     larger = graph.add_node("Max", logits, floor)
     ratio = graph.add_node("Exp", graph.add_node("Sub", graph.add_node("Min", logits, floor), larger))
     return graph.add_node("Add", larger, graph.add_node("Log", graph.add_node("Add", ratio, 1.0)))
 
 
-def _add_scaling(graph: _GraphBuilder, scaling: Scaling, parameters: Arrays) -> tuple[str, str]:
+def _add_scaling(graph: GraphBuilder, scaling: Scaling, parameters: Arrays) -> tuple[str, str]:
     """Return the scaled values after `apply_range_limits`, and the null indicators."""
     value = graph.add_node("Div", graph.add_node("Sub", NUMERIC_INPUT, scaling.center), scaling.width)
     value = graph.add_node("Sub", graph.add_node("Asinh", value), scaling.mean)
@@ -145,44 +133,36 @@ def _add_scaling(graph: _GraphBuilder, scaling: Scaling, parameters: Arrays) -> 
     return graph.add_node("Where", is_null, 0.0, value), graph.add_node("Cast", is_null, to=TensorProto.FLOAT)
 
 
-def _add_hash(graph: _GraphBuilder, column_index: int) -> str:
+def _add_hash(graph: GraphBuilder, column_index: int) -> str:
     text = graph.add_node("Gather", CATEGORICAL_INPUT, column_index, axis=1)
     text = graph.add_node(
         "StringNormalizer", text, case_change_action="LOWER", is_case_sensitive=1, locale="C"
     )
-    hashes = graph.add_node("MurmurHash3", text, domain=_RUNTIME_DOMAIN, seed=column_index, positive=1)
+    hashes = graph.add_node("MurmurHash3", text, domain=RUNTIME_DOMAIN, seed=column_index, positive=1)
     return graph.add_node("Cast", hashes, to=TensorProto.INT64)
 
 
-def _add_aliases(graph: _GraphBuilder, hashes: str, scaling: Scaling) -> str:
+def _add_aliases(graph: GraphBuilder, hashes: str, scaling: Scaling) -> str:
     """Return `hashes` with each of `Vocabulary.aliases` replaced by its value."""
     vocabulary = scaling.vocabulary
     if vocabulary is None or vocabulary.aliases is None:
         return hashes
     aliases = np.setdiff1d(vocabulary.aliases, vocabulary.values)
-    values = graph.add_node(
-        "LabelEncoder",
-        hashes,
-        domain=_ML_DOMAIN,
-        keys_int64s=aliases.tolist(),
-        values_int64s=vocabulary.replace_unknown_hashes(aliases, aliases).tolist(),
-        default_int64=-1,
+    values = graph.add_lookup(
+        hashes, aliases.tolist(), vocabulary.replace_unknown_hashes(aliases, aliases).tolist()
     )
     return graph.add_node("Where", graph.add_node("Less", values, 0), hashes, values)
 
 
-def _add_ids(graph: _GraphBuilder, hashes: list[str], scaling: Scaling) -> list[str]:
+def _add_ids(graph: GraphBuilder, hashes: list[str], scaling: Scaling) -> list[str]:
     """Return each column's ids, as `Vocabulary.encode_hashes` does."""
     if scaling.vocabulary is None:
         return hashes
     keys = [-1, *scaling.vocabulary.values.tolist()]  # No hash is -1, and the operator needs a key.
-    ids = graph.add_node(
-        "LabelEncoder",
+    ids = graph.add_lookup(
         graph.add_node("Concat", *(graph.add_node("Unsqueeze", column, [0]) for column in hashes), axis=0),
-        domain=_ML_DOMAIN,
-        keys_int64s=keys,
-        values_int64s=list(range(len(hashes) - 1, len(hashes) - 1 + len(keys))),
-        default_int64=-1,
+        keys,
+        list(range(len(hashes) - 1, len(hashes) - 1 + len(keys))),
     )
     return [
         graph.add_node("Max", graph.add_node("Gather", ids, index), index) for index in range(len(hashes))
@@ -190,9 +170,9 @@ def _add_ids(graph: _GraphBuilder, hashes: list[str], scaling: Scaling) -> list[
 
 
 def _add_encoder(
-    graph: _GraphBuilder, network: Network, parameters: Arrays, scaling: Scaling, indices: list[str]
+    graph: GraphBuilder, network: Network, parameters: Arrays, scaled: tuple[str, str], indices: list[str]
 ) -> str:
-    values, null_indicators = _add_scaling(graph, scaling, parameters)
+    values, null_indicators = scaled
     table = graph.add_node("Identity", parameters[EMBEDDING].reshape(-1, network.dimensions.embedding_width))
     embedded = [graph.add_node("Gather", table, column) for column in indices]
     ramps = [
@@ -206,31 +186,24 @@ def _add_encoder(
     return graph.add_node("Concat", features, graph.add_node("Mul", direct, DIRECT_SCALE), axis=1)
 
 
-def _add_activation(graph: _GraphBuilder, value: str) -> str:
+def _add_activation(graph: GraphBuilder, value: str) -> str:
     """Return `x (1 + x / sqrt(1 + x^2)) / 2`."""
     root = graph.add_node("Sqrt", graph.add_node("Add", graph.add_node("Mul", value, value), 1.0))
     gate = graph.add_node("Add", graph.add_node("Div", value, root), 1.0)
     return graph.add_node("Mul", graph.add_node("Mul", value, gate), 0.5)
 
 
-def _add_coarse_ranks(graph: _GraphBuilder, segment_hashes: str, scaling: Scaling) -> str:
+def _add_coarse_ranks(graph: GraphBuilder, segment_hashes: str, scaling: Scaling) -> str:
     bucket = graph.add_node("Mod", segment_hashes, HASH_BUCKET_COUNT)
     return graph.add_node("Gather", scaling.segment_ranks, bucket)
 
 
-def _add_ranks(graph: _GraphBuilder, segment_hashes: str, scaling: Scaling) -> str:
+def _add_ranks(graph: GraphBuilder, segment_hashes: str, scaling: Scaling) -> str:
     """Return the result of `Scaling.rank_segments`."""
     if (buckets := scaling.segment_buckets) is None:
         return _add_coarse_ranks(graph, segment_hashes, scaling)
     bucket = graph.add_node("Mod", segment_hashes, FINE_BUCKET_COUNT)
-    rank = graph.add_node(
-        "LabelEncoder",
-        bucket,
-        domain=_ML_DOMAIN,
-        keys_int64s=buckets.tolist(),
-        values_int64s=list(range(len(buckets))),
-        default_int64=-1,
-    )
+    rank = graph.add_lookup(bucket, buckets.tolist(), list(range(len(buckets))))
     if scaling.is_upgraded:
         spare_rank = _add_coarse_ranks(graph, segment_hashes, scaling)
     else:
@@ -241,7 +214,7 @@ def _add_ranks(graph: _GraphBuilder, segment_hashes: str, scaling: Scaling) -> s
 
 
 def _add_head(
-    graph: _GraphBuilder,
+    graph: GraphBuilder,
     network: Network,
     parameters: Arrays,
     scaling: Scaling,

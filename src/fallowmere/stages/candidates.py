@@ -7,7 +7,7 @@ import numpy as np
 
 from fallowmere.bilevel.algorithm import Algorithm
 from fallowmere.bilevel.default.algorithm import Fallowmere
-from fallowmere.bilevel.problem import CORRECTION, HEAD_PRECISION, Arrays, Vector
+from fallowmere.bilevel.problem import CORRECTION, FOREST, HEAD_PRECISION, TREE_WEIGHT, Arrays, Vector
 from fallowmere.bilevel.segments import SparseRows
 from fallowmere.codec.downloads import (
     CompressedArray,
@@ -26,6 +26,7 @@ PROPOSAL = "evaluation/proposal"  # The weighted average of the checkpoints.
 CHANGE = "evaluation/correction_change"  # What the trusted rows add to the CORRECTION of DELIVERED.
 NEW_FOREST = "evaluation/new_forest"  # The trees that this run has grown, until they have a weight.
 DELIVERED_FOREST = "evaluation/forest"  # Those of a warm start's parent, or of the latest evaluation.
+DELIVERED_TREE_WEIGHT = "evaluation/tree_weight"
 EMPTY = np.zeros(0, np.float32)
 
 
@@ -75,6 +76,13 @@ def read_delivered_model(arrays: Arrays) -> Arrays:
     model = unpack_candidate(arrays[DELIVERED])
     model.setdefault(HEAD_PRECISION, arrays[f"private_prior/{HEAD_PRECISION}"])
     return model | {CORRECTION: model[CORRECTION] + arrays[CHANGE]} if has_array(arrays, CHANGE) else model
+
+
+def select_members(arrays: Arrays) -> Arrays:
+    """Return the MEMBER_BLOCKS that complete the delivered network, or none."""
+    if not has_array(arrays, DELIVERED_FOREST):
+        return {}
+    return {FOREST: arrays[DELIVERED_FOREST], TREE_WEIGHT: arrays[DELIVERED_TREE_WEIGHT]}
 
 
 def unpack_candidate(packed: Vector) -> Arrays:

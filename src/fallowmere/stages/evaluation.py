@@ -3,6 +3,7 @@
     weighting    The banks score the checkpoints, and the server averages them into a proposal.
     comparison   The banks score the proposal against the reference: the parent model, or the last checkpoint.
     correction   Two Newton steps refit the trusted correction of the chosen model.
+    mixture      Only after shared trees: the banks score their mixtures with the chosen network.
     baseline     Only in a run with a baseline: the banks score the delivered model against it.
 
 Each step is one sum, in which a bank occurs at most once. A step whose round is skipped is repeated.
@@ -39,13 +40,14 @@ from fallowmere.models.fraud.evaluation import (
 from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
-from fallowmere.stages import paired_losses, trusted_correction
+from fallowmere.stages import mixture, paired_losses, trusted_correction
 from fallowmere.stages.baseline import BASELINE, unpack_baseline
 from fallowmere.stages.bilevel import list_download_segments
 from fallowmere.stages.candidates import (
     CHANGE,
     DELIVERED,
     EMPTY,
+    NEW_FOREST,
     PROPOSAL,
     average_candidates,
     get_checkpoint_name,
@@ -54,10 +56,11 @@ from fallowmere.stages.candidates import (
     pack_candidate,
     pack_current_model,
     read_delivered_model,
+    select_members,
     unpack_candidate,
 )
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
-from fallowmere.stages.states import EvaluationState, EvaluationStep, TrainingState
+from fallowmere.stages.states import TREE_WEIGHTS, EvaluationState, EvaluationStep, TrainingState
 from fallowmere.stages.warnings import warn_once
 
 MIN_FRAUD_COUNT = 20  # With fewer held-out fraud labels, the reference is delivered.
@@ -95,6 +98,8 @@ class EvaluationServer:
         arrays = {_get_view_name(index): item for index, item in enumerate(self._list_candidates(state))}
         if has_array(state.arrays, CHANGE) and self.stage.steps[0] == "correction":
             arrays[CHANGE] = state.arrays[CHANGE]
+        if self.stage.steps[0] == "mixture" and has_array(state.arrays, NEW_FOREST):
+            arrays[NEW_FOREST] = state.arrays[NEW_FOREST]
         if self.stage.steps[0] == "baseline":
             arrays[BASELINE] = state.arrays[BASELINE]
         declarations = {name: Dense(array.size, UNCOMPRESSED_BITS) for name, array in arrays.items()}
@@ -111,6 +116,7 @@ class EvaluationServer:
             "weighting": self._average_checkpoints,
             "comparison": self._compare_proposal,
             "correction": self._fit_correction,
+            "mixture": self._weigh_members,
             "baseline": self._compare_baseline,
         }[self.stage.steps[0]]
         changes, figures = merge_step(state, total.decode())
@@ -129,10 +135,12 @@ class EvaluationServer:
         arrays, step = state.arrays, self.stage.steps[0]
         if step == "correction":
             return [arrays[DELIVERED]]
+        if step == "mixture":
+            return [self._pack_model(state, read_delivered_model(arrays))]
         if step == "baseline":
             if not has_array(arrays, DELIVERED):
                 return [pack_current_model(self.algorithm, arrays)]
-            return [self._pack_model(state, read_delivered_model(arrays))]
+            return [self._pack_model(state, read_delivered_model(arrays) | select_members(arrays))]
         if step == "weighting":
             checkpoints = [
                 arrays[get_checkpoint_name(item)] for item in self.stage.training.checkpoint_rounds
@@ -191,25 +199,35 @@ class EvaluationServer:
             "evaluation_min_fraud_count": float(losses.fraud_count),
             "evaluation_has_few_frauds": float(has_few_frauds),
         }
-        figures |= self._describe_gain(state, losses, index, "evaluation_gain")
+        figures |= self._describe_gain(state, losses, losses.get_difference(index), "evaluation_gain")
         return {DELIVERED: chosen, PROPOSAL: EMPTY, CHANGE: EMPTY}, figures
+
+    def _weigh_members(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
+        losses = paired_losses.summarize_losses(sums, len(TREE_WEIGHTS))
+        if not has_array(state.arrays, NEW_FOREST):
+            return {}, {}
+        has_frauds = losses.fraud_count >= MIN_FRAUD_COUNT
+        weight = mixture.choose_tree_weight(losses, self.stage.bank_ratio) if has_frauds else 0.0
+        figures = self._describe_gain(
+            state, losses, mixture.interpolate_loss(losses, weight), "evaluation_tree_gain"
+        )
+        return mixture.deliver_forest(state.arrays, weight), figures | {"evaluation_tree_weight": weight}
 
     def _compare_baseline(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
         losses = paired_losses.summarize_losses(sums, 1)
         figures = {"baseline_bank_count": float(losses.bank_count)}
-        return {}, figures | self._describe_gain(state, losses, 0, "baseline_gain")
+        return {}, figures | self._describe_gain(state, losses, losses.get_difference(0), "baseline_gain")
 
     def _describe_gain(
-        self, state: RunState, losses: paired_losses.PairedLosses, index: int, name: str
+        self, state: RunState, losses: paired_losses.PairedLosses, difference: tuple[float, float], name: str
     ) -> dict[str, float]:
-        """Return the gain of model `index` in nats for each fraud label, unless there are too few of them."""
+        """Return `difference` and its standard error as a gain for each fraud label, if there are enough."""
         if losses.fraud_count < MIN_FRAUD_COUNT:
             return {}
         example_count = self.algorithm.get_progress(state.arrays)[2].bank_example_count
         held_out_count = min(VALIDATION_SHARE * example_count, MAX_HELD_OUT_FRAUDS)
         scale = 1 / losses.bank_count / math.sqrt(max(held_out_count, losses.fraud_count / losses.bank_count))
-        gain = -scale * float(losses.differences[index])
-        margin = INTERVAL_QUANTILE * scale * float(losses.standard_errors[index])
+        gain, margin = -scale * difference[0], INTERVAL_QUANTILE * scale * difference[1]
         return {name: gain, f"{name}_low": gain - margin, f"{name}_high": gain + margin}
 
     def _fit_correction(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
@@ -309,6 +327,8 @@ class EvaluationBank:
             case "comparison":
                 for share in (0.0, *self.stage.shares):
                     yield average_candidates([first, arrays[_get_view_name(1)]], [1 - share, share])
+            case "mixture":
+                yield from mixture.iterate_mixtures(unpack_candidate(first), arrays)
             case "correction" | "baseline":
                 yield read_delivered_model(arrays | {DELIVERED: first})
 

@@ -41,6 +41,10 @@ class PairedLosses(NamedTuple):
     differences: NDArray[np.float64]
     standard_errors: NDArray[np.float64]
 
+    def get_difference(self, index: int) -> tuple[float, float]:
+        """Return the total of model `index` and its standard error."""
+        return float(self.differences[index]), float(self.standard_errors[index])
+
     @property
     def temperature(self) -> float:
         """The difference of two totals that changes the ratio of the models' weights by a factor of e."""

@@ -38,6 +38,8 @@ def compute_row_sketch(cache: TableCache, key: CategoryKey) -> Vector:
     keys = mix_bits(number_equal_keys(hash_numbers(records)) ^ salt)
     total = np.zeros(SKETCH_WIDTH)
     for start in range(0, len(keys), _CHUNK_ROW_COUNT):
-        words = keys[start : start + _CHUNK_ROW_COUNT, None] + np.arange(SKETCH_WIDTH // 4, dtype=np.uint64)
+        words = np.add.outer(
+            keys[start : start + _CHUNK_ROW_COUNT], np.arange(SKETCH_WIDTH // 4, dtype=np.uint64)
+        )
         total += mix_bits(words).view("<i2").sum(axis=0)
     return report_sketch(total.astype(np.float32))

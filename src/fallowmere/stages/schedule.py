@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from fallowmere.bilevel.algorithm import CONVERGED
+from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import Segment
@@ -19,6 +20,7 @@ from fallowmere.stages.candidates import (
     has_array,
     pack_current_model,
     read_delivered_model,
+    select_members,
 )
 from fallowmere.stages.evaluation import list_steps, start_evaluation
 from fallowmere.stages.interface import RunState, StageResult, StageView
@@ -99,7 +101,8 @@ class EvaluatedTrainingServer:
 def find_delivered_model(stage: StageState, round_count: int | None, state: RunState) -> Arrays | None:
     """Return the model of `state`, or None if that is the algorithm's latest.
 
-    No evaluation has checked the latest model, so it does not replace the parent at the end of a run.
+    No evaluation has checked the latest model, so it does not replace the parent at the end of a run, nor
+    while a restarted network is still being trained.
     """
     is_chosen = isinstance(stage, EvaluationState) or state.round >= (
         round_count or MAX_AUTOMATIC_ROUND_COUNT
@@ -107,4 +110,7 @@ def find_delivered_model(stage: StageState, round_count: int | None, state: RunS
     if isinstance(stage, TrainingState):
         is_chosen |= stage.evaluated_round == state.round
         is_chosen |= round_count is None and stage.has_evaluated_convergence
-    return read_delivered_model(state.arrays) if is_chosen and has_array(state.arrays, DELIVERED) else None
+        is_chosen |= restart.is_restarted(state.arrays) and stage.evaluated_round is None
+    if not (is_chosen and has_array(state.arrays, DELIVERED)):
+        return None
+    return read_delivered_model(state.arrays) | select_members(state.arrays)

@@ -48,6 +48,7 @@ class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=T
     has_evaluated_convergence: bool = False
 
 
+TREE_WEIGHTS = (0.15, 0.3, 0.5, 0.75)  # The shares of a new forest in the logit that an evaluation compares.
 EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction", "mixture", "baseline"]
 
 
@@ -85,7 +86,7 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
             "weighting": len(self.training.checkpoint_rounds),
             "comparison": len(self.shares),
             "correction": 0,
-            "mixture": 1,
+            "mixture": len(TREE_WEIGHTS),
             "baseline": 1,
         }
         return 1 + other_counts[self.steps[0]]

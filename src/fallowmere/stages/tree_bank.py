@@ -13,7 +13,7 @@ from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.fraud import FraudModel
-from fallowmere.models.fraud.tree_rows import LabelledRows, bin_bank_rows, label_bank_rows
+from fallowmere.models.fraud.tree_rows import LabelledRows, bin_bank_rows
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.stages import tree_arrays
 from fallowmere.stages.candidates import read_delivered_model
@@ -69,9 +69,11 @@ class TreeBank:
         cache = self.cache
         if self.stage.step == "categories":
             labelled = self._get_labelled_rows(bank, task)
+            # Private statistics belong to a private head.
+            weight = cache.weight * (self.algorithm.head_mode == "local")
             return {
                 CATEGORY_COUNTS: count_categories(labelled.ids).ravel(),
-                ENTITY_GAINS: cache.weight * measure_entity_gains(labelled.history),
+                ENTITY_GAINS: weight * measure_entity_gains(labelled.history),
             }, task.private
         rows = self._get_training_rows(bank, task)
         if self.stage.step == "bins":
@@ -92,7 +94,7 @@ class TreeBank:
             scaling = Scaling.from_arrays(task.scaling)
             model = decrypt_model(read_delivered_model(task.arrays), scaling, bank.category_key)[0]
             problem = self.model.create_problem(bank.open_data(scaling))
-            self.cache.labelled = label_bank_rows(problem, *self.algorithm.create_fit_inputs(model), task.rng)
+            self.cache.labelled = problem.label_rows(*self.algorithm.create_fit_inputs(model), task.rng)
             median = get_scalar(task.arrays, "median_disagreement")
             self.cache.weight = report_disagreement(self.cache.labelled.disagreement, median)[1]
         return self.cache.labelled

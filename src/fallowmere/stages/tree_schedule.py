@@ -10,6 +10,7 @@ from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.protocol.settings import MAX_AUTOMATIC_ROUND_COUNT
 from fallowmere.stages.evaluation import EvaluationServer
 from fallowmere.stages.interface import RunState, StageResult, StageView
+from fallowmere.stages.mixture import needs_new_forest
 from fallowmere.stages.states import TreeState
 
 ROUNDS_PER_BUDGET_HOUR, MIN_ROUND_COUNT, MAX_ROUND_COUNT = 100, 30, 400
@@ -65,6 +66,8 @@ class TreePlanningServer:
         result, stage = self.evaluation.merge_sum(state, total), self.evaluation.stage
         step, *later_steps = stage.steps
         if not result.is_applied or step != "correction" or "correction" in later_steps:
+            return result
+        if not needs_new_forest(state.arrays, result.metrics):
             return result
         census = self.evaluation.algorithm.get_progress(state.arrays)[2]
         remaining_count = MAX_AUTOMATIC_ROUND_COUNT - state.round - len(stage.steps) - 3

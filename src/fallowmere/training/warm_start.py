@@ -17,12 +17,14 @@ from fallowmere.bilevel.problem import (
     EMBEDDING,
     ENCODER,
     EXPORTED_BLOCKS,
+    FOREST,
     HEAD,
     HEAD_PRECISION,
     INITIAL_ENCODER,
     NEWTON_HEAD,
     ROW_SKETCH,
     SCORED_BLOCKS,
+    TREE_WEIGHT,
     WARM_START,
     Arrays,
 )
@@ -41,7 +43,13 @@ from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import ModelSize
 from fallowmere.privacy.base_tables import detach_tables
 from fallowmere.stages.baseline import BASELINE, pack_baseline
-from fallowmere.stages.candidates import DELIVERED, list_table_widths, pack_candidate
+from fallowmere.stages.candidates import (
+    DELIVERED,
+    DELIVERED_FOREST,
+    DELIVERED_TREE_WEIGHT,
+    list_table_widths,
+    pack_candidate,
+)
 from fallowmere.training.blobs import SharedModel, is_finite, read_model_blob
 from fallowmere.training.job import create_learner, create_rng
 from fallowmere.training.settings import TrainingSettings
@@ -165,7 +173,16 @@ def create_parent_arrays(parent: Parent, algorithm: Fallowmere, state: Arrays) -
             model[name] = create_scalar(value.item())
     if has_parent_sketch(state):
         model[ROW_SKETCH] = state[PARENT_SKETCH]
-    return {DELIVERED: pack_candidate(model, list_table_widths(algorithm, state))}
+    return {DELIVERED: pack_candidate(model, list_table_widths(algorithm, state))} | _read_members(parent)
+
+
+def _read_members(parent: Parent) -> Arrays:
+    """Return the parent's trees. Those of a plain export read category ids that a warm start changes."""
+    tensors = parent.file.tensors
+    if PARAMETERS_PREFIX + FOREST not in tensors or SCALING_PREFIX + TOKENS not in tensors:
+        return {}
+    names = {DELIVERED_FOREST: FOREST, DELIVERED_TREE_WEIGHT: TREE_WEIGHT}
+    return {name: tensors[PARAMETERS_PREFIX + block] for name, block in names.items()}
 
 
 def _check_algorithm(

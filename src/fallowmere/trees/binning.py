@@ -16,7 +16,7 @@ NULL_BIN = 0  # Also holds the categories without a rank.
 MAX_CATEGORY_RANK = 62
 # Vocabulary ids are ordered by the number of banks that have the value, so the frequent ones are low.
 COUNTED_ID_COUNT = 8192
-_MAX_VALUE = 8.0
+MAX_VALUE = 8.0
 _MIN_MASS = 1e-4  # Of a column's total. Less is rounding noise of the sum.
 
 Words = NDArray[np.uint32]
@@ -46,9 +46,14 @@ def rank_categories(counts: Floats, column_count: int) -> Bins:
 
 def bin_rows(numbers: Floats, ids: Words, category_ranks: Bins) -> Bins:
     """Return the [row, column] bins of scaled `numbers`, in which NaN is null, and of vocabulary `ids`."""
-    positions = np.arcsinh(numbers.clip(-_MAX_VALUE, _MAX_VALUE)) / np.float32(np.arcsinh(_MAX_VALUE))
+    return np.hstack([bin_numbers(numbers), category_ranks.take(ids, mode="clip")])
+
+
+def bin_numbers(numbers: Floats) -> Bins:
+    """Return the bin of each of the scaled `numbers`."""
+    positions = np.arcsinh(numbers.clip(-MAX_VALUE, MAX_VALUE)) / np.float32(np.arcsinh(MAX_VALUE))
     grid = np.nan_to_num(np.rint(BIN_COUNT // 2 + (BIN_COUNT // 2 - 1) * positions), nan=NULL_BIN)
-    return np.hstack([grid.astype(np.uint8), category_ranks.take(ids, mode="clip")])
+    return np.asarray(grid, np.uint8)
 
 
 def count_bins(bins: Bins, weights: Floats) -> Floats:

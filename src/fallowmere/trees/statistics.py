@@ -16,7 +16,7 @@ FOLD_COUNT = 3
 _PRIOR_FRAUD_COUNT = 1.0
 # With fewer rows outside its most frequent values, the trees read a column well enough as a category.
 _MIN_TAIL_SHARE = 0.1
-_LOG_COUNT_OFFSET = 3.0  # Moves typical counts to the middle of the numeric grid.
+LOG_COUNT_OFFSET = 3.0  # Moves typical counts to the middle of the numeric grid.
 
 Keys = NDArray[np.uint64]
 
@@ -72,7 +72,7 @@ class EntityStatistics:
     @classmethod
     def from_history(cls, history: History, entity: int) -> "EntityStatistics":
         """Return the statistics of one bank."""
-        pairs = _create_pairs(history.hashes, entity)
+        pairs = create_pairs(history.hashes, entity)
         tables = tuple(_Table.from_history(keys, history) for keys in pairs)
         return cls(entity, _compute_fraud_rate(history), tables)
 
@@ -81,10 +81,10 @@ class EntityStatistics:
 
         `folds` must be given for rows of the history, and omitted for new rows.
         """
-        pairs = zip(self.tables, _create_pairs(hashes, self.entity), strict=True)
+        pairs = zip(self.tables, create_pairs(hashes, self.entity), strict=True)
         sums = [table.get_sums(keys, FOLD_COUNT if folds is None else folds) for table, keys in pairs]
         ratios = [_compute_log_ratios(pair_sums, self.fraud_rate) for pair_sums in sums]
-        return np.column_stack([*ratios, np.log1p(sums[self.entity][:, 1]) - _LOG_COUNT_OFFSET])
+        return np.column_stack([*ratios, np.log1p(sums[self.entity][:, 1]) - LOG_COUNT_OFFSET])
 
 
 def measure_entity_gains(history: History) -> Floats:
@@ -105,7 +105,8 @@ def choose_entity(gains: Floats) -> int | None:
     return int(gains.argmax()) if gains.max(initial=0) > 0 else None
 
 
-def _create_pairs(hashes: Words, entity: int) -> Keys:
+def create_pairs(hashes: Words, entity: int) -> Keys:
+    """Return [column, row]: the key of each value's pair with that of the column `entity`."""
     columns = hashes.T.astype(np.uint64)
     keys: Keys = columns[entity] << np.uint64(32) | columns
     return keys

@@ -64,6 +64,7 @@ from fallowmere.bilevel.problem import (
     HEAD,
     HEAD_PRECISION,
     INITIAL_ENCODER,
+    MEMBER_BLOCKS,
     NEWTON_HEAD,
     OFFSET_MEANS,
     OFFSETS,
@@ -90,6 +91,11 @@ class Fallowmere:
         self, head: HeadMode, local_steps: int, options: FallowmereOptions, structure: Structure | None = None
     ) -> None:
         self._settings = Settings(head, local_steps, options, structure or Structure())
+
+    @property
+    def head_mode(self) -> HeadMode:
+        """Whether each bank has a private head."""
+        return self._settings.head
 
     def initialize(self, parameters: Arrays) -> Arrays:
         """Return the server state for initial `parameters`."""
@@ -303,7 +309,9 @@ class Fallowmere:
             return select_blocks(model, (*SCORED_BLOCKS, POSITIVE_RATIO))
         point, context = self.create_fit_inputs(model)
         fitted = _get_source(problem).fit_head(point, context, rng)
-        return _replace_dense_parts(select_blocks(model, SCORED_BLOCKS) | context.tables, fitted)
+        return _replace_dense_parts(
+            select_blocks(model, SCORED_BLOCKS) | context.tables | context.members, fitted
+        )
 
     def create_fit_inputs(self, model: Arrays) -> tuple[Arrays, RoundContext]:
         """Return the dense parts of `model`, and the context in which a bank fits its head to them."""
@@ -320,6 +328,7 @@ class Fallowmere:
             get_scalar(model, HEAD_PRECISION),
             private={},
             revision=_get_revision(model),
+            members={name: model[name] for name in MEMBER_BLOCKS if name in model},
         )
 
     def get_progress(self, state: Arrays) -> tuple[int, float, census.Census]:

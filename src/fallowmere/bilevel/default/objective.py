@@ -6,7 +6,7 @@ is then the same at every bank, and a bank's weight in the consortium's loss is 
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
@@ -30,6 +30,7 @@ class RoundContext:
             private head's difference from the shared one.
         private: The objective's `private` arrays after the bank's last round, or none if they are stale.
         revision: The revision of the method with which the run began.
+        members: The MEMBER_BLOCKS of a delivered mixture. Training rounds have none.
     """
 
     head: HeadMode
@@ -41,6 +42,7 @@ class RoundContext:
     head_precision: float
     private: Arrays
     revision: int = CURRENT_REVISION
+    members: Arrays = field(default_factory=dict)
 
 
 class Directions(NamedTuple):

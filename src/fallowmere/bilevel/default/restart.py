@@ -13,7 +13,8 @@ from fallowmere.bilevel.problem import ROW_SKETCH, Arrays, Vector
 # Arrays of a warm start's state. A restart empties the first, which is the point of a cold start.
 COLD_POINT, PARENT_SKETCH, PARENT_BANK_COUNT = "cold_point", "parent_sketch", "parent_bank_count"
 MIN_NEW_SHARE = 0.04  # Tables that have grown by a tenth, or have a twentieth of their rows replaced.
-MIN_PRESENT_SHARE = 0.95  # Of the banks of a parent without a sketch.
+# A restart forgets absent banks. It needs this share of the parent's, and more if the parent has no sketch.
+MIN_PRESENT_SHARE, MIN_BLIND_PRESENT_SHARE = 0.8, 0.95
 FROZEN_HORIZON_SHARE = 0.4
 MIN_TRAINED_SHARE = 0.6  # A network counts as trained after this share of its horizon.
 
@@ -42,9 +43,11 @@ def needs_restart(state: Arrays) -> bool:
     """Return whether the banks that have contributed so far have enough rows that the parent may lack."""
     if COLD_POINT not in state or is_restarted(state):
         return False
-    if has_parent_sketch(state):
-        return measure_novelty(state[ROW_SKETCH], state[PARENT_SKETCH]).net_share >= MIN_NEW_SHARE
-    return count_banks(state[ROW_SKETCH]) >= MIN_PRESENT_SHARE * get_scalar(state, PARENT_BANK_COUNT)
+    present_share = count_banks(state[ROW_SKETCH]) / get_scalar(state, PARENT_BANK_COUNT)
+    if not has_parent_sketch(state):
+        return present_share >= MIN_BLIND_PRESENT_SHARE
+    novelty = measure_novelty(state[ROW_SKETCH], state[PARENT_SKETCH])
+    return present_share >= MIN_PRESENT_SHARE and novelty.net_share >= MIN_NEW_SHARE
 
 
 def select_model_sketch(state: Arrays, is_trained: bool) -> Vector:

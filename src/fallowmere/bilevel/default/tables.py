@@ -43,7 +43,7 @@ def initialize_history(table: Table, values: Vector, warm_rounds: int) -> Vector
 
 def find_new_rows(table: Table, values: Vector) -> Vector:
     """Return 1 for each row for which a warm start's parent has found little or no evidence, and else 0."""
-    return (np.abs(values.reshape(-1, table.width)).max(axis=1) < MAX_NEW_VALUE).astype(np.float32)
+    return np.asarray(np.abs(values.reshape(-1, table.width)).max(axis=1) < MAX_NEW_VALUE, np.float32)
 
 
 def find_moved_rows(values: Vector, width: int) -> Vector:
@@ -51,7 +51,7 @@ def find_moved_rows(values: Vector, width: int) -> Vector:
 
     Only these stay new after a restart. Under an untrained network, many more have a significant gradient.
     """
-    return (np.abs(values.reshape(-1, width)).max(axis=1) > MAX_NEW_VALUE + MAX_CHANGE).astype(np.float32)
+    return np.asarray(np.abs(values.reshape(-1, width)).max(axis=1) > MAX_NEW_VALUE + MAX_CHANGE, np.float32)
 
 
 def compute_initial_decay(warm_rounds: int, round_count: int) -> float:

@@ -19,6 +19,13 @@ from fallowmere.models.fraud.linear import GroupedLinear, create_membership
 from fallowmere.models.fraud.network import Activations, Indices, Network, compact_indices
 
 DENSE_HEAD_ROWS = 12  # The shared row and those of the most frequent segments. The others form a table.
+MAX_SHARED_EFFECT = 1.0
+CHUNK_ROW_COUNT = 1000  # Activations of this many rows stay in the processor's cache.
+
+
+def list_chunks(row_count: int) -> list[slice]:
+    """Return at least one slice, which together cover `row_count` rows."""
+    return [slice(start, start + CHUNK_ROW_COUNT) for start in range(0, max(row_count, 1), CHUNK_ROW_COUNT)]
 
 
 class Center(NamedTuple):
@@ -26,6 +33,19 @@ class Center(NamedTuple):
 
     features: Vector
     logit: float
+
+
+class TreeTerm(NamedTuple):
+    """The trees' logit of each row, and their share of a mixture's logit."""
+
+    logits: Vector
+    weight: float
+
+
+def scale_effects(effects: Vector, tree_weight: float) -> Vector:
+    """Return the EFFECTS in a mixture. The trees know few category values, so a large effect stays large."""
+    shared: Vector = effects.clip(-MAX_SHARED_EFFECT, MAX_SHARED_EFFECT)
+    return effects - np.float32(tree_weight) * shared
 
 
 class Outputs(NamedTuple):
@@ -48,9 +68,9 @@ class Outputs(NamedTuple):
 
 
 class EncodedRows:
-    """Rows, and compact copies of the table rows that they read."""
+    """Rows, and compact copies of the table rows that they read. With `trees`, there is no backward pass."""
 
-    def __init__(self, network: Network, rows: Rows, tables: Arrays) -> None:
+    def __init__(self, network: Network, rows: Rows, tables: Arrays, trees: TreeTerm | None = None) -> None:
         dimensions = network.dimensions
         self._network, self._numeric, self.labels = network, rows.numeric, rows.label
         categories, self._embedding_indices = compact_indices(network.get_embedding_indices(rows))
@@ -65,6 +85,9 @@ class EncodedRows:
             tables[EFFECTS].take(categories) if EFFECTS in tables else np.zeros(len(categories), np.float32)
         )
         self._head = tables[HEAD].reshape(-1, network.head_width).take(head_rows, axis=0)
+        self._trees = trees
+        if trees is not None:
+            self._effects = scale_effects(self._effects, trees.weight)
 
     def run_forward(self, point: Arrays, batch: slice, center: Center | None = None) -> Outputs:
         """Run the network on `batch`. `point` has ENCODER and the first values of HEAD."""
@@ -75,7 +98,10 @@ class EncodedRows:
         dense = slice(DENSE_HEAD_ROWS * network.head_width)
         coefficients[dense] = point[HEAD][dense]
         head = GroupedLinear(activations.features, membership)
-        logits = head.apply(coefficients) + self._effects.take(indices).sum(axis=0)
+        logits = head.apply(coefficients)
+        if self._trees is not None:
+            logits += np.float32(self._trees.weight) * (self._trees.logits[batch] - logits)
+        logits += self._effects.take(indices).sum(axis=0)
         if center is None:
             return Outputs(activations, indices, head, coefficients, logits)
         head.features[:-1] -= center.features[:, None]

@@ -1,6 +1,7 @@
 """What the evaluation stage measures with the built-in model on one bank's data."""
 
 from dataclasses import replace
+from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -12,12 +13,12 @@ from fallowmere.bilevel.default.evaluation import (
 )
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
-from fallowmere.bilevel.problem import CORRECTION, HEAD, Arrays, Vector
+from fallowmere.bilevel.problem import CORRECTION, FOREST, HEAD, Arrays, Vector
 from fallowmere.data.rows import Rows
-from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
+from fallowmere.models.fraud.encoded_rows import Outputs, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, create_inner_problem, fit_private
 from fallowmere.models.fraud.network import Network
-from fallowmere.models.fraud.problem import FINAL_ITERATIONS, FraudProblem, list_chunks
+from fallowmere.models.fraud.problem import FINAL_ITERATIONS, FraudProblem
 from fallowmere.models.fraud.sampling import (
     MAX_SOURCE_COUNT,
     VALIDATION_LEGITIMATE_RATIO,
@@ -28,6 +29,9 @@ from fallowmere.models.fraud.sampling import (
 )
 from fallowmere.models.logistic import apply_sigmoid, fit_shift
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
+
+if TYPE_CHECKING:
+    from fallowmere.models.fraud.tree_member import BankTrees
 
 MAX_HELD_OUT_FRAUDS = 500
 FIT_ROW_COUNTS = (2_000, 12_000)  # The fraud labels and the legitimate ones to which each head is fitted.
@@ -47,6 +51,8 @@ class HeldOutNoisyRows:
             problem.bank.train, rates, count, VALIDATION_LEGITIMATE_RATIO * count, rng, is_held_out=True
         )
         self._sample = _draw_fit_rows(problem, context, rng)
+        self._rng = rng
+        self._trees: dict[bytes, BankTrees | None] = {}
         self._held_out = replace(held_out, assignment=self._sample.assignment)
 
     def compute_losses(self, point: Arrays, context: RoundContext) -> RowLosses:
@@ -54,8 +60,10 @@ class HeldOutNoisyRows:
         held_out, is_fraud = self._held_out, self._held_out.outcomes > 0
         if not held_out.example_count:
             return NO_LOSSES
-        fit = _fit_head(self._problem, self._sample, point, context)
-        outputs = _run_forward(self._problem, held_out.rows, point, context, fit)
+        if (key := context.members[FOREST].tobytes() if context.members else b"") not in self._trees:
+            self._trees[key] = self._problem.open_trees(point, context, self._rng)
+        fit = _fit_head(self._problem, self._sample, point, context, self._trees[key])
+        outputs = _run_forward(self._problem, held_out.rows, point, context, fit, self._trees[key])
         inner = create_inner_problem(held_out, [slice(None)], outputs.logits, outputs.features, point)
         # The intercepts absorb the rates at which the two samples were drawn.
         shifts, own = np.tile(held_out.log_masses - self._sample.log_masses, 2), fit.own.parameters
@@ -96,12 +104,25 @@ def _draw_fit_rows(problem: FraudProblem, context: RoundContext, rng: np.random.
     return add_source_model(sample, problem.bank, context)
 
 
-def _fit_head(problem: FraudProblem, sample: NoisyRows, point: Arrays, context: RoundContext) -> PrivateFit:
-    rows = EncodedRows(problem.network, sample.rows, context.tables)
+def _fit_head(
+    problem: FraudProblem,
+    sample: NoisyRows,
+    point: Arrays,
+    context: RoundContext,
+    trees: "BankTrees | None" = None,
+) -> PrivateFit:
+    rows = problem.encode_rows(sample.rows, context, trees, is_training=True)
     return fit_private(rows, sample, list_chunks(len(sample.rows)), point, context, FINAL_ITERATIONS)
 
 
 def _run_forward(
-    problem: FraudProblem, rows: Rows, point: Arrays, context: RoundContext, fit: PrivateFit
+    problem: FraudProblem,
+    rows: Rows,
+    point: Arrays,
+    context: RoundContext,
+    fit: PrivateFit,
+    trees: "BankTrees | None" = None,
 ) -> Outputs:
-    return EncodedRows(problem.network, rows, context.tables).run_forward(point, slice(None), fit.center)
+    return problem.encode_rows(rows, context, trees, is_training=False).run_forward(
+        point, slice(None), fit.center
+    )

@@ -7,7 +7,7 @@ from typing import Literal, TypeAlias
 import msgspec
 import numpy as np
 
-from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.default.state import INITIAL_HEAD_PRECISION
 from fallowmere.bilevel.default.structure import Structure, Table
 from fallowmere.bilevel.problem import (
@@ -18,6 +18,7 @@ from fallowmere.bilevel.problem import (
     EMBEDDING,
     ENCODER,
     FLOOR_LOGIT,
+    FOREST,
     HEAD,
     HEAD_PRECISION,
     HEAD_PRIOR,
@@ -28,6 +29,7 @@ from fallowmere.bilevel.problem import (
     OFFSETS,
     RANGE_LIMITS,
     SOURCE_WEIGHTS,
+    TREE_WEIGHT,
     WEIGHTING,
     Arrays,
     Matrix,
@@ -38,7 +40,7 @@ from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
-from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, EncodedRows
+from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, EncodedRows, TreeTerm, list_chunks
 from fallowmere.models.fraud.inner import (
     PRIOR_LOG_RATE_RATIO,
     RATE_INDEX,
@@ -47,7 +49,7 @@ from fallowmere.models.fraud.inner import (
     initialize_offset_means,
 )
 from fallowmere.models.fraud.network import TAIL_LOGIT, Network
-from fallowmere.models.fraud.problem import FraudProblem, list_chunks
+from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.fraud.sample import FraudSample
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT
 from fallowmere.models.fraud.weights import WEIGHTING_ROWS, ExampleWeights, get_weighting_indices
@@ -184,7 +186,12 @@ class FraudModel:
     def compute_logits(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the logit of each of `rows`, given full blocks."""
         self._check_sizes(parameters, rows)
-        encoded = EncodedRows(self.network, apply_input_limits(rows, parameters), parameters)
+        rows, trees = apply_input_limits(rows, parameters), None
+        if FOREST in parameters:
+            from fallowmere.models.fraud.tree_member import compute_tree_logits
+
+            trees = TreeTerm(compute_tree_logits(parameters, rows), get_scalar(parameters, TREE_WEIGHT))
+        encoded = EncodedRows(self.network, rows, parameters, trees)
         logits = np.concatenate(
             [encoded.run_forward(parameters, chunk).logits for chunk in list_chunks(len(rows))]
         )
@@ -210,7 +217,7 @@ class FraudModel:
 
     def _check_sizes(self, parameters: Arrays, rows: Rows) -> None:
         """Raise `InputError` unless `parameters`, which may come from a file, and `rows` fit the network."""
-        sizes = self.block_sizes | {FLOOR_LOGIT: 1, RANGE_LIMITS: self.network.numeric_width}
+        sizes = self.block_sizes | {FLOOR_LOGIT: 1, TREE_WEIGHT: 1, RANGE_LIMITS: self.network.numeric_width}
         sizes[CATEGORY_SUBSTITUTES] = self.network.categorical_count
         for name, size in sizes.items():
             if name in parameters and parameters[name].size != size:

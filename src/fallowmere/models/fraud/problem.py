@@ -2,19 +2,23 @@
 
 import math
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.default.objective import SECOND_REVISION, RoundContext
 from fallowmere.bilevel.problem import (
     CORRECTION,
     FLOOR_LOGIT,
+    FOREST,
     HEAD,
     POSITIVE_RATIO,
+    TREE_WEIGHT,
     Arrays,
 )
-from fallowmere.models.fraud.encoded_rows import EncodedRows
+from fallowmere.data.rows import Rows
+from fallowmere.models.fraud.encoded_rows import EncodedRows, TreeTerm, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
 from fallowmere.models.fraud.inner import get_log_rate_ratio
 from fallowmere.models.fraud.network import Network
@@ -28,16 +32,14 @@ from fallowmere.models.fraud.sampling import (
 from fallowmere.models.fraud.score_floor import fit_floor_and_shift
 from fallowmere.models.stratified import StratifiedProblem
 
-CHUNK_ROW_COUNT = 1000  # Activations of this many rows stay in the processor's cache.
+if TYPE_CHECKING:  # These load the compiler, which only a mixture needs.
+    from fallowmere.models.fraud.tree_member import BankTrees
+    from fallowmere.models.fraud.tree_rows import LabelledRows
+
 # The fraud labels and the legitimate ones in the final fit of the private parameters.
 FINAL_ROW_COUNTS = {"local": (10_000, 50_000), "global": (2_500, 17_500)}
 FINAL_ITERATIONS = 8
 MIN_FLOOR_LOGIT = -60.0
-
-
-def list_chunks(row_count: int) -> list[slice]:
-    """Return at least one slice, which together cover `row_count` rows."""
-    return [slice(start, start + CHUNK_ROW_COUNT) for start in range(0, max(row_count, 1), CHUNK_ROW_COUNT)]
 
 
 @dataclass(frozen=True)
@@ -53,25 +55,54 @@ class FraudProblem(StratifiedProblem):
         return FraudObjective(self.network, self.bank, point, context, rng)
 
     def fit_final(
-        self, point: Arrays, context: RoundContext, rng: np.random.Generator
+        self, point: Arrays, context: RoundContext, rng: np.random.Generator, trees: "BankTrees | None" = None
     ) -> tuple[NoisyRows, EncodedRows, PrivateFit]:
-        """Fit the private parameters on many more rows than a round has."""
+        """Fit the private parameters on many more rows than a round has. Without `trees`, to the network."""
         counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
         rates = compute_source_rates(train, context.weighting, context.offset_means, counts[0])
         sample = add_source_model(draw_noisy_rows(train, rates, *counts, rng), self.bank, context)
-        rows = EncodedRows(self.network, sample.rows, context.tables)
+        rows = self.encode_rows(sample.rows, context, trees, is_training=True)
         return (
             sample,
             rows,
             fit_private(rows, sample, list_chunks(len(sample.rows)), point, context, FINAL_ITERATIONS),
         )
 
+    def open_trees(
+        self, point: Arrays, context: RoundContext, rng: np.random.Generator
+    ) -> "BankTrees | None":
+        """Return the forest of a mixture with this bank's statistics, or None for a network alone."""
+        if FOREST not in context.members:
+            return None
+        from fallowmere.models.fraud.tree_member import BankTrees
+
+        return BankTrees.from_block(
+            context.members[FOREST], lambda: self.label_rows(point, context, rng).history
+        )
+
+    def label_rows(self, point: Arrays, context: RoundContext, rng: np.random.Generator) -> "LabelledRows":
+        """Return the bank's rows with their posterior labels under the network `point` and its head."""
+        from fallowmere.models.fraud.tree_rows import label_fitted_rows
+
+        sample, _, fit = self.fit_final(point, context, rng)
+        return label_fitted_rows(self.network, self.bank, point, context, sample, fit)
+
+    def encode_rows(
+        self, rows: Rows, context: RoundContext, trees: "BankTrees | None", is_training: bool
+    ) -> EncodedRows:
+        """Return `rows` as the mixture with `trees` reads them, or as the network does."""
+        weight = get_scalar(context.members, TREE_WEIGHT, 0.0)
+        term = None if trees is None else TreeTerm(trees.compute_logits(rows, is_training), weight)
+        return EncodedRows(self.network, rows, context.tables, term)
+
     def fit_head(self, point: Arrays, context: RoundContext, rng: np.random.Generator) -> Arrays:
         """Return the bank's feature coefficients, and the POSITIVE_RATIO that gives the fitted fraud rate.
 
-        From the third revision on, FLOOR_LOGIT is the highest floor that the noisy labels allow.
+        From the third revision on, FLOOR_LOGIT is the highest floor that the noisy labels allow. In a
+        mixture, the coefficients are added to the members' weighted logits.
         """
-        sample, _, fit = self.fit_final(point, context, rng)
+        trees = self.open_trees(point, context, rng)
+        sample, _, fit = self.fit_final(point, context, rng, trees)
         coefficients = fit.split_parameters(fit.own.parameters)[0]
         correction, biases = np.split(point[CORRECTION], [len(fit.center.features)])
         difference = correction + np.pad(coefficients[:-1], (0, self.network.head_width - coefficients.size))
@@ -80,9 +111,11 @@ class FraudProblem(StratifiedProblem):
         shift += fit.rate_shift if len(sample.sources) else -math.log(self.bank.train.negative_count + 1)
         shift += get_log_rate_ratio(context.offset_means)
         head = point[HEAD].reshape(-1, self.network.head_width).copy()
-        head[0, :-1] += difference / self.network.head_scales[0]
-        head[1:, -1] += biases / self.network.head_scales[1]
+        scales = self.network.head_scales * _get_network_weight(context.members)
+        head[0, :-1] += difference / scales[0]
+        head[1:, -1] += biases / scales[1]
         return {
+            **({} if trees is None else trees.create_blocks()),
             HEAD: head.ravel(),
             POSITIVE_RATIO: create_scalar(math.exp(min(max(shift - self.compute_balance_shift(), -30), 30))),
             **(floor if context.revision > SECOND_REVISION else {}),
@@ -96,5 +129,11 @@ class FraudProblem(StratifiedProblem):
         limit, prior_shift = float(parameters.pop(FLOOR_LOGIT)[0]), self.compute_prior_shift(parameters)
         parameters = self.add_input_limits(parameters)
         floor, shift = fit_floor_and_shift(self.read_calibration_rows(parameters), limit, prior_shift)
-        parameters[HEAD] = self.classifier.shift_logits(parameters[HEAD], shift)
+        parameters[HEAD] = self.classifier.shift_logits(
+            parameters[HEAD], shift / _get_network_weight(parameters)
+        )
         return parameters | {FLOOR_LOGIT: create_scalar(floor + shift)}
+
+
+def _get_network_weight(parameters: Arrays) -> float:
+    return 1 - get_scalar(parameters, TREE_WEIGHT, 0.0)

@@ -8,11 +8,12 @@ from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.problem import Arrays, Matrix, Vector
 from fallowmere.data.bank import BankData, StratifiedRows
 from fallowmere.data.rows import Records, Rows
-from fallowmere.models.fraud.encoded_rows import EncodedRows
+from fallowmere.models.fraud.encoded_rows import EncodedRows, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, create_unlabelled_problem
 from fallowmere.models.fraud.label_delay import estimate_reporting_curves
-from fallowmere.models.fraud.problem import FraudProblem, list_chunks
+from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows
+from fallowmere.models.fraud.tree_member import assign_folds, get_hashes, restore_nulls
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.trees.bank import TrainingRows
 from fallowmere.trees.binning import Words, bin_rows
@@ -45,38 +46,23 @@ class LabelledRows:
     disagreement: float | None
 
 
-def restore_nulls(rows: Rows) -> Matrix:
-    """Return the scaled values of `rows`, with NaN for null."""
-    numbers, is_null = np.hsplit(rows.numeric, 2)
-    return np.where(is_null > 0, np.float32(np.nan), numbers)
-
-
-def label_bank_rows(
-    problem: FraudProblem, point: Arrays, context: RoundContext, rng: np.random.Generator
-) -> LabelledRows:
-    """Fit the bank's head to the network `point`, and label its rows."""
-    sample, _, fit = problem.fit_final(point, context, rng)
-    return label_fitted_rows(problem, point, context, sample, fit)
-
-
 def label_fitted_rows(
-    problem: FraudProblem, point: Arrays, context: RoundContext, sample: NoisyRows, fit: PrivateFit
+    network: Network, bank: BankData, point: Arrays, context: RoundContext, sample: NoisyRows, fit: PrivateFit
 ) -> LabelledRows:
     """Label the bank's rows under `fit`, which was fitted to `sample`. The choice of the rows is fixed."""
-    bank, rng = problem.bank, np.random.default_rng(0)
-    noisy, trusted, weights = _draw_records(bank, rng)
-    records = np.concatenate([noisy, trusted])
-    rows, hashes = bank.train.transform_records(records), bank.train.scaling.get_category_hashes(records)
+    noisy, trusted, weights = _draw_records(bank, np.random.default_rng(0))
+    rows = bank.train.transform_records(np.concatenate([noisy, trusted]))
     fraud_count = int(noisy["label"].sum())
     scored = rows[: min(fraud_count + MISS_RATE_ROW_COUNT, len(noisy))]
-    posteriors = _compute_posteriors(problem, point, context, sample, fit, scored)
+    posteriors = _compute_posteriors(network, point, context, sample, fit, scored)
     targets, miss_rates = rows.label.copy(), np.zeros_like(rows.label)
     targets[:fraud_count] = posteriors[:fraud_count]
     if 0 < fraud_count < len(noisy):
         missed_count = posteriors[fraud_count:].mean() * weights[fraud_count : len(noisy)].sum()
         miss_rate = missed_count / (missed_count + weights[:fraud_count] @ targets[:fraud_count] + 1)
         miss_rates[fraud_count : len(noisy)] = _add_delays(bank.train, noisy[fraud_count:], miss_rate)
-    folds, is_noisy = rng.integers(FOLD_COUNT, size=len(noisy), dtype=np.int32), slice(len(noisy))
+    hashes, is_noisy = get_hashes(rows), slice(len(noisy))
+    folds = assign_folds(rows[is_noisy])
     history = History(hashes[is_noisy], (targets * weights)[is_noisy], weights[is_noisy], folds)
     return LabelledRows(
         restore_nulls(rows), rows.categorical, hashes, targets, miss_rates, weights, history, fit.disagreement
@@ -111,7 +97,7 @@ def _draw_records(bank: BankData, rng: np.random.Generator) -> tuple[Records, Re
 
 
 def _compute_posteriors(
-    problem: FraudProblem,
+    network: Network,
     point: Arrays,
     context: RoundContext,
     sample: NoisyRows,
@@ -121,7 +107,7 @@ def _compute_posteriors(
     """Return the probability that each noisy row is a fraud, given its features, label and source."""
     if not (len(sample.sources) and len(rows)):
         return rows.label
-    encoded, parts = EncodedRows(problem.network, rows, context.tables), []
+    encoded, parts = EncodedRows(network, rows, context.tables), []
     for chunk in list_chunks(len(rows)):
         outputs, part = encoded.run_forward(point, chunk, fit.center), rows[chunk]
         inner = create_unlabelled_problem(sample, part, outputs.logits, outputs.features, point)

@@ -1,0 +1,64 @@
+"""What a bank's export keeps of its `EntityStatistics`: the bin that each of them gives a new row."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.trees.binning import Words, bin_numbers
+from fallowmere.trees.kernels import Bins
+from fallowmere.trees.statistics import LOG_COUNT_OFFSET, EntityStatistics, Keys, create_pairs
+
+_Packed = list[tuple[memoryview, memoryview]]
+
+
+@dataclass(frozen=True, eq=False)
+class BinTable:
+    """The ascending `keys` of pairs of the entity and the categorical `column`, and each key's bin."""
+
+    column: int
+    keys: Keys
+    bins: Bins
+    unseen_bin: int
+
+    def get_bins(self, keys: Keys) -> Bins:
+        """Return the bin of each of `keys`."""
+        if not len(self.keys):
+            return np.full(len(keys), self.unseen_bin, np.uint8)
+        indices = np.searchsorted(self.keys, keys).clip(max=len(self.keys) - 1)
+        return np.where(self.keys[indices] == keys, self.bins[indices], np.uint8(self.unseen_bin))
+
+
+def pack_entity_bins(statistics: EntityStatistics, hashes: Words) -> NDArray[Any]:
+    """Return the bytes of one table for each of `statistics.compute_columns`. `hashes` are the history's."""
+    pairs, bins = create_pairs(hashes, statistics.entity), bin_numbers(statistics.compute_columns(hashes))
+    tables = []
+    for index, (column, unseen_bin) in enumerate(_list_columns(statistics.entity, hashes.shape[1])):
+        is_seen = bins[:, index] != unseen_bin
+        keys, first_indices = np.unique(pairs[column, is_seen], return_index=True)
+        tables.append((keys.astype("<u8").tobytes(), bins[is_seen, index][first_indices].tobytes()))
+    return np.frombuffer(msgspec.msgpack.encode(tables), np.uint8)
+
+
+def unpack_entity_bins(packed: NDArray[Any] | None, entity: int, column_count: int) -> list[BinTable]:
+    """Invert `pack_entity_bins`, or raise `ValueError`. Without `packed`, every entity is unseen."""
+    columns, empty = _list_columns(entity, column_count), memoryview(b"")
+    stored = (
+        [(empty, empty)] * len(columns)
+        if packed is None
+        else msgspec.msgpack.decode(packed.data, type=_Packed)
+    )
+    if any(len(keys) != 8 * len(bins) for keys, bins in stored):
+        raise ValueError("a table of entity statistics has unequal numbers of keys and bins")
+    return [
+        BinTable(column, np.frombuffer(keys, "<u8").copy(), np.frombuffer(bins, np.uint8), unseen_bin)
+        for (column, unseen_bin), (keys, bins) in zip(columns, stored, strict=True)
+    ]
+
+
+def _list_columns(entity: int, column_count: int) -> list[tuple[int, int]]:
+    """Return the paired column and the bin of an unseen pair, for each ratio and then for the row count."""
+    ratio_bin, count_bin = bin_numbers(np.array([0, -LOG_COUNT_OFFSET], np.float32)).tolist()
+    return [*((column, ratio_bin) for column in range(column_count)), (entity, count_bin)]
