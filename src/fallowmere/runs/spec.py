@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Iterable, Sequence
-from typing import Annotated, Literal, get_args
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
@@ -12,7 +12,7 @@ from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.settings import BudgetSettings, Policy, RoundSettings, resolve_policy
-from fallowmere.stages.states import ConversionState, StageState
+from fallowmere.stages.states import EncodingState, EvaluationState, TrainingState
 from fallowmere.training.descriptions import describe_differences, describe_settings
 from fallowmere.training.origin import ModelOrigin
 from fallowmere.training.settings import TrainingSettings, compute_job_digest
@@ -37,8 +37,8 @@ class StageSpec(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def list_builtin_stages() -> tuple[StageSpec, ...]:
-    """Return the stages of a run that this release begins."""
-    states = (state for state in get_args(StageState) if state is not ConversionState)
+    """Return the stages of a run of an earlier release. A leader resolves those of a new run."""
+    states = (EncodingState, TrainingState, EvaluationState)
     return tuple(StageSpec(state.__struct_config__.tag) for state in states)
 
 

@@ -1,0 +1,44 @@
+"""Runs the `fallowmere` command with the faults that files in `hosts/faults` ask of the coordinators."""
+
+import os
+import signal
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from fallowmere.cli.main import main
+from fallowmere.coordinator.run_store import RunStore
+from fallowmere.training.server import ServerTrainer
+
+
+def install_faults(directory):
+    write_change, merge_round = RunStore.write_change, ServerTrainer.merge_round
+
+    def kill_if_requested(moment, puts):
+        """The file `moment` has a text. The first process that writes a value with that text dies."""
+        with suppress(FileNotFoundError):
+            if any((directory / moment).read_bytes() in value for value in puts.values()):
+                (directory / moment).unlink()
+                os.kill(os.getpid(), signal.SIGKILL)
+
+    async def write_change_with_kills(self, change, write):
+        async def write_with_kills(puts, deletes):
+            kill_if_requested("before", puts)
+            result = await write(puts, deletes)
+            kill_if_requested("after", puts)
+            return result
+
+        return await write_change(self, change, write_with_kills)
+
+    def merge_round_with_error(self, state, *arguments):
+        if state.round == 1 and (directory / f"seed-{self._settings.seed}").exists():
+            raise ZeroDivisionError("planted in the merge")
+        return merge_round(self, state, *arguments)
+
+    RunStore.write_change, ServerTrainer.merge_round = write_change_with_kills, merge_round_with_error
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "coordinator":
+        install_faults(Path(sys.argv[2]).parent / "faults")
+    main()

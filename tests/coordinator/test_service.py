@@ -1,0 +1,153 @@
+"""The promises of docs/service.md, on real processes whose leader is killed."""
+
+import asyncio
+import shutil
+import signal
+from itertools import pairwise
+
+import pytest
+from msgspec.structs import replace
+
+from fallowmere.client.model_store import read_version
+from fallowmere.errors import InputError
+from tests.coordinator.service_deployment import ROUND_COUNT, start_service, wait_for_kill, write_fault
+from tests.support.tables import SCHEMA
+
+ENDLESS_ROUND_COUNT = 1000
+
+
+async def test_submission_makes_one_run_and_one_version_wherever_the_leader_dies(tmp_path):
+    async with start_service(tmp_path) as deployment:
+        kills = [("after", "queued"), ("after", "running"), ("before", "finished"), ("after", "finished")]
+        for number, (moment, status) in enumerate(kills, start=2):
+            write_fault(deployment, moment, f'"status":"{status}"')
+            submission = asyncio.create_task(deployment.submit(parent="current"))
+            await deployment.restart_coordinator(await wait_for_kill(deployment))
+            run = await submission
+            assert await deployment.wait_for_end(run) == "finished"
+            service = await deployment.call_service("list_runs")
+            assert len(service.runs) == len(service.models[0].versions) == number
+            records, version = deployment.list_rounds(run), service.models[0].versions[-1]
+            assert (version.run_id, version.parent) == (run, number - 1)
+            assert version.model_digest == records[ROUND_COUNT].model
+            assert all(record.seal for record in records[1:])
+        await deployment.wait_for_version(number)
+
+        await deployment.call_service("roll_back_model")
+        await deployment.kill_leader()
+        assert (await deployment.call_service("get_model")).current_number == number - 1
+        await deployment.wait_for_version(number - 1)
+        await deployment.check_audit()
+
+
+async def test_failed_paused_and_cancelled_runs_stop_alone_and_stay_so_under_the_next_leader(tmp_path):
+    async with start_service(tmp_path) as deployment:
+        fault_path = write_fault(deployment, "seed-13")
+        failed = await deployment.submit(name="failing", training={"seed": 13})
+        paused, cancelled, running = [
+            await deployment.submit(ENDLESS_ROUND_COUNT, name=name) for name in ("a", "b", "c")
+        ]
+        await deployment.wait_until(
+            lambda: min(len(deployment.list_rounds(run)) for run in (paused, cancelled)) > 2
+        )
+        assert await deployment.wait_for_end(failed) == "failed"
+        await deployment.call_service("control_run", "pause", paused)
+        await deployment.call_service("control_run", "cancel", cancelled)
+        stopped = [await deployment.get_run(run) for run in (failed, paused, cancelled)]
+        assert [entry.status for entry in stopped] == ["failed", "paused", "cancelled"]
+        assert stopped[0].failure == "ZeroDivisionError: planted in the merge"
+
+        await deployment.kill_leader()
+        round_count = len(deployment.list_rounds(running))
+        await deployment.wait_until(lambda: len(deployment.list_rounds(running)) > round_count + 2)
+        for entry in stopped:
+            assert await deployment.get_run(entry.id) == entry
+            assert deployment.list_rounds(entry.id)[-1].round == entry.last_round
+        with pytest.raises(InputError, match="cannot resume a run whose status is cancelled"):
+            await deployment.call_service("control_run", "resume", cancelled)
+
+        fault_path.unlink()
+        for run in (failed, paused):
+            await deployment.call_service("control_run", "resume", run)
+        await deployment.wait_for_version(1, name="failing")
+        await deployment.wait_until(lambda: deployment.list_rounds(paused)[-1].round > stopped[1].last_round)
+        # The failed run's seal was stored before its merge, so the resumed run needs no second sum.
+        assert not any(record.is_skipped for record in deployment.list_rounds(failed))
+        await deployment.check_audit()
+
+
+async def test_schedule_outlasts_its_leader_and_all_servers(tmp_path):
+    async with start_service(tmp_path) as deployment:
+
+        async def wait_for_more_versions():
+            count = len((await deployment.call_service("get_model")).versions)
+            await deployment.wait_for_service(lambda status: len(status.models[0].versions) > count + 1)
+
+        write_fault(deployment, "after", '"period":1,')
+        schedule = await deployment.submit(parent="current", every="2s")
+        await deployment.restart_coordinator(await wait_for_kill(deployment))
+        await wait_for_more_versions()
+        await deployment.stop_servers(signal.SIGKILL)
+        deployment.start_servers()
+        await wait_for_more_versions()
+        await deployment.call_service("control_run", "cancel", schedule)
+        status = await deployment.wait_for_service(lambda item: item.runs[-1].status.has_ended)
+
+        runs = status.runs[1:]
+        assert {(entry.status, entry.schedule) for entry in runs} == {("finished", schedule)}
+        assert [entry.period for entry in runs] == sorted({entry.period for entry in runs})
+        assert [entry.parent_version for entry in runs] == list(range(1, len(runs) + 1))
+        assert all(earlier.end_time <= later.submit_time for earlier, later in pairwise(runs))
+        assert status.schedules[0].skipped_count == runs[-1].period + 1 - len(runs)
+        await deployment.wait_for_version(len(runs) + 1)
+        await deployment.check_audit()
+
+
+async def test_invalid_specs_are_refused_and_a_cold_run_is_compared_with_the_current_version(tmp_path):
+    async with start_service(tmp_path, coordinator_count=1) as deployment:
+        for options, expected_message in (
+            ({"training": {"model": "absent_module:create"}}, "loads only the built-in models"),
+            ({"training": {"model": "full"}, "parent": 1}, "cannot change the model"),
+            ({"training": {"algorithm": "fedavg"}, "parent": 1}, "training.algorithm is 'fedavg'"),
+            ({"schema": replace(SCHEMA, numeric=("salary",)), "parent": "current"}, "numeric"),
+            ({"parent": 7}, "no version 7"),
+        ):
+            with pytest.raises(InputError, match=expected_message):
+                await deployment.submit(**options)
+        assert len((await deployment.call_service("list_runs")).runs) == 1
+
+        assert await deployment.wait_for_end(await deployment.submit(training={"seed": 1})) == "finished"
+        series = await deployment.call_service("get_model")
+        comparison = series.get_version(2).comparison
+        assert (comparison.baseline, series.current_number) == (1, 2 if comparison.lower_bound <= 0 else 1)
+        await deployment.check_audit()
+
+
+async def test_one_submission_continues_from_the_model_of_restored_replicas(tmp_path):
+    async with start_service(tmp_path, coordinator_count=1) as deployment:
+        state_directory = deployment.get_state_directory(deployment.coordinators[0].name)
+        lost = await deployment.submit(ENDLESS_ROUND_COUNT, parent="current")
+        await deployment.wait_until(lambda: len(deployment.list_rounds(lost)) > 3)
+        await deployment.stop_servers()
+        restored_round = deployment.list_rounds(lost)[-1].round
+        shutil.copytree(state_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("etcd"))
+        deployment.start_servers()
+        await deployment.wait_until(lambda: deployment.list_rounds(lost)[-1].round > restored_round + 5)
+        lost_version = await deployment.promote_run(await deployment.submit(parent="current"))
+        await deployment.wait_for_version(lost_version)
+        await deployment.stop_servers()
+        shutil.rmtree(state_directory)
+        shutil.copytree(tmp_path / "backup", state_directory)
+        deployment.start_servers()
+
+        run = await deployment.submit(parent_run=lost)
+        assert await deployment.promote_run(run) == lost_version
+        spec = (await deployment.call_service("show_run", run))[1].spec
+        # The round that was open in the backup may have had a sum, so it is skipped.
+        assert spec.parent_run == lost
+        assert spec.parent_round in (restored_round, restored_round + 1)
+        for bank in deployment.banks:
+            await deployment.wait_until(
+                lambda bank=bank: read_version(deployment.get_current_path(bank)).record.run == run
+            )
+        await deployment.check_audit("--run", run)
