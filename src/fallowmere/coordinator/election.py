@@ -70,22 +70,29 @@ class Election:
             await wait_for_event(self._epoch_starts.next_change, timeout_seconds)
         return self.runner
 
-    def get_status(self) -> CoordinatorStatus:
-        """Return this coordinator's health."""
-        head, now, runner = self._replica.head, get_loop_time(), self.runner
-        provisioned = self.stored_run.spec.id
-        leaders = {
-            run: runner.leader.get_status(run, now, self.node.run.banks)
-            for run, driver in (runner.drivers if runner else {}).items()
-            if runner and (run == provisioned or driver.machine.phase is not Phase.FINISHED)
-        }
+    async def get_status(self) -> CoordinatorStatus:
+        """Return this coordinator's health. The rounds go on while the banks are described."""
+        provisioned, scheduler, leaders = self.stored_run.spec.id, None, {}
+        if runner := self.runner:
+            runs = [
+                run
+                for run, machine in runner.leader.machines.items()
+                if run == provisioned or machine.phase is not Phase.FINISHED
+            ]
+            scan = runner.leader.scan_status(runs, self.node.run.banks)
+            while scan.scan_banks(get_loop_time()):  # noqa: ASYNC110 (it yields, and does not poll)
+                await asyncio.sleep(0)
+            if runner is self.runner:
+                scheduler = scan.get_scheduler_status(get_loop_time())
+                leaders = {run: scan.get_run_status(run, get_loop_time()) for run in runs}
+        head = self._replica.head
         return CoordinatorStatus(
             replica=self._replica.get_status(),
             leader=leaders.pop(provisioned, None),
             training_metrics=head.metrics if head else {},
             run_conflict=self.stored_run.conflict,
             service=summarize_service(self.service) if self.service else None,
-            scheduler=runner.leader.get_scheduler_status(now) if runner else None,
+            scheduler=scheduler,
             leaders=leaders,
             head_rounds=self.index.list_head_rounds(),
         )
@@ -105,7 +112,12 @@ class Election:
     async def _create_runner(self, service: RunService, leadership: Leadership) -> EpochRunner:
         revocations = self.node.revocations
         leader = await create_leader(
-            self.stored_run.policy, self.node.run.parents, leadership, revocations.serials, random.Random()
+            self.stored_run.policy,
+            self.node.run.parents,
+            leadership,
+            revocations.serials,
+            random.Random(),
+            self.node.run.banks,
         )
         leader.observe_process_start(self._started_at)
         revocations.add(leader.revoked_serials)

@@ -12,8 +12,10 @@ from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_
 from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.keys import (
     encode_ledger_write,
+    read_groups,
     read_ledger,
     read_revoked_serials,
+    write_groups,
     write_revoked_serials,
 )
 from fallowmere.coordinator.rounds import RecordSigner, RoundDriver, TotalFetcher
@@ -28,6 +30,7 @@ from fallowmere.protocol.actions import (
     VerifyUpload,
     WriteEntry,
 )
+from fallowmere.protocol.groups import STORED_GROUP_SIZE, assign_groups
 from fallowmere.protocol.leader import Leader
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS
 from fallowmere.protocol.messages import Directive, Report
@@ -59,17 +62,22 @@ async def create_leader(
     leadership: Leadership,
     local_revoked_serials: frozenset[int],
     rng: random.Random,
+    banks: Iterable[str] = (),
 ) -> Leader:
     """Return the state machine of a new epoch, after storing the revocations that only this node knew.
 
     Args:
         first_policy: That of the first run in the log, which owns the ledger entries of earlier releases.
+        banks: The configured ones. Each gets a selection group, which it keeps for good.
     """
     first_stream = next(iter(leadership.list_streams()), "")
     entries = [upgrade_entry(entry, first_stream, first_policy) for entry in await read_ledger(leadership)]
     stored_serials = await read_revoked_serials(leadership)
     if new_serials := local_revoked_serials - stored_serials:
         await write_revoked_serials(leadership, new_serials)
+    stored_groups = await read_groups(leadership)
+    if (groups := assign_groups(stored_groups, banks, STORED_GROUP_SIZE, rng)) != stored_groups:
+        await write_groups(leadership, groups)
     # Replaying a long ledger would block the event loop.
     leader = await asyncio.to_thread(
         Leader,
@@ -79,6 +87,7 @@ async def create_leader(
         parents=parents,
         rng=rng,
         now=get_loop_time(),
+        groups=groups,
     )
     leader.revoke_serials(local_revoked_serials | stored_serials)
     return leader

@@ -1,14 +1,16 @@
-"""The ledger entries and revocations in the replicated key-value store."""
+"""The ledger entries, selection groups and revocations in the replicated key-value store."""
 
 from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from fallowmere.protocol.groups import Groups
 from fallowmere.protocol.ledger import LedgerEntry
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.writes import REVOKED_PREFIX
 
 _LEDGER_PREFIX = "ledger/"
+_GROUPS_KEY = "selection/groups"
 
 
 def _format_ledger_key(sequence: int) -> str:
@@ -25,6 +27,17 @@ def encode_ledger_write(entry: LedgerEntry, obsolete: Sequence[int]) -> tuple[di
     """Return the puts that add `entry`, and the deletes of the entries with the numbers `obsolete`."""
     puts = {_format_ledger_key(entry.sequence): msgspec.msgpack.encode(entry)}
     return puts, [_format_ledger_key(sequence) for sequence in obsolete]
+
+
+async def read_groups(leadership: Leadership) -> Groups:
+    """Return the selection groups of the deployment; none before `write_groups`."""
+    encoded = (await leadership.read_prefix(_GROUPS_KEY)).get(_GROUPS_KEY)
+    return () if encoded is None else msgspec.msgpack.decode(encoded, type=Groups)
+
+
+async def write_groups(leadership: Leadership, groups: Groups) -> None:
+    """Durably replace the selection groups."""
+    await leadership.write({_GROUPS_KEY: msgspec.msgpack.encode(groups)}, ())
 
 
 async def read_revoked_serials(leadership: Leadership) -> set[int]:

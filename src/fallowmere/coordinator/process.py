@@ -100,9 +100,9 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
             group.create_task(telemetry.watch_event_loop())
 
 
-def _get_status(
+async def _get_status(
     election: Election, replica_set: ReplicaSetBinding, recovery: RevocationRecovery
 ) -> CoordinatorStatus:
-    status = election.get_status()
+    status = await election.get_status()
     wait_reason = replica_set.wait_reason or recovery.wait_reason or status.replica.wait_reason
     return replace(status, replica=replace(status.replica, wait_reason=wait_reason))
