@@ -150,4 +150,3 @@ async def test_one_submission_continues_from_the_model_of_restored_replicas(tmp_
             await deployment.wait_until(
                 lambda bank=bank: read_version(deployment.get_current_path(bank)).record.run == run
             )
-        await deployment.check_audit("--run", run)

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from functools import partial
 from importlib.metadata import version
 
+from msgspec.structs import replace
+
 from fallowmere.config import NodeConfig
 from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
@@ -18,12 +20,13 @@ from fallowmere.replication.leadership import Commit, Leadership
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.lifecycle import import_run, record_commit
-from fallowmere.runs.spec import RunSpec, resolve_run_policy
+from fallowmere.runs.spec import RunSpec, encode_spec, resolve_run_policy
 from fallowmere.runs.stages import resolve_stages
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.submissions import check_spec, inherit_key
+from fallowmere.training.descriptions import compute_tensor_digest
 from fallowmere.training.server import ServerTrainer
-from fallowmere.training.warm_start import check_parent_blob
+from fallowmere.training.warm_start import check_parent_blob, read_parent
 
 # Read at the start, because an upgrade may replace the files while this process runs.
 RELEASE = version("fallowmere")
@@ -85,9 +88,9 @@ class RunFactory:
         return resolve_run_policy(spec, self._node.run.budget, len(self._node.run.banks))
 
     async def complete_submission(self, spec: RunSpec, parent_model: str | None) -> RunSpec:
-        """Return `spec` with its stages and key, or raise `InputError`, also about `parent_model`."""
+        """Return `spec` with its stages, or raise `InputError`, also about `parent_model`."""
         check_spec(spec, self._node.run.training.model)
-        spec = await asyncio.to_thread(resolve_stages, inherit_key(spec, self.stored_run.spec))
+        spec = await asyncio.to_thread(resolve_stages, spec)
         await asyncio.to_thread(_create_trainer, spec, self.get_policy(spec))
         if parent_model is not None:
             blob = await self._replica.get_blob(parent_model)
@@ -115,21 +118,27 @@ class RunFactory:
         Raises:
             RefusalError: No reachable replica has an intact copy of a blob at the moment.
         """
-        store = epoch.store
-        spec = store.state.get_spec(entry)
-        stream = draw_stream() if entry.stream is None else entry.stream
-        identity = RunIdentity(stream, entry.id, store.state.specs[entry.spec_digest])
-        committer = await self.create_committer(spec, identity, epoch)
+        state = epoch.store.state
         if entry.stream is None:
-            baseline = await self._replica.get_blob(spec.baseline_model) if spec.baseline_model else None
-            head = await committer.commit_initial_round(
-                parent=await self._read_parent(spec, store.state), baseline=baseline
-            )
+            committer, head = await self._begin_run(state.get_spec(entry), epoch)
         else:
-            head = await epoch.leadership.read_head(stream)
+            identity = RunIdentity(entry.stream, entry.id, state.specs[entry.spec_digest])
+            committer = await self.create_committer(state.get_spec(entry), identity, epoch)
+            head = await epoch.leadership.read_head(entry.stream)
         if head.model is None or not committer.policy.is_final_round(head.round, head.metrics):
             await committer.load_state(head)
         return committer, head
+
+    async def _begin_run(self, spec: RunSpec, epoch: EpochResources) -> tuple[Committer, CommitRecord]:
+        # The key is that of the present bundle, which may be newer than a schedule.
+        spec = inherit_key(spec, self.stored_run.spec)
+        baseline = await self._replica.get_blob(spec.baseline_model) if spec.baseline_model else None
+        if (parent := await self._read_parent(spec, epoch.store.state)) is not None:
+            spec = replace(spec, parent_digest=await asyncio.to_thread(_compute_export_digest, spec, parent))
+        committer = await self.create_committer(
+            spec, RunIdentity(draw_stream(), spec.id, encode_spec(spec)), epoch
+        )
+        return committer, await committer.commit_initial_round(parent=parent, baseline=baseline)
 
     async def _get_trainer(self, spec: RunSpec) -> ServerTrainer:
         if spec.id == self.stored_run.spec.id:
@@ -161,3 +170,10 @@ def _create_trainer(spec: RunSpec, policy: Policy) -> ServerTrainer:
     trainer.conversion_budget_bytes = policy.budget_bytes
     trainer.key_fingerprint = spec.key_fingerprint
     return trainer
+
+
+def _compute_export_digest(spec: RunSpec, blob: Buffer) -> str:
+    """Return the `tensor_digest` that a coordinator's export of the parent `blob` has."""
+    parent = read_parent(spec.training, blob)
+    assert parent is not None
+    return compute_tensor_digest(parent.file.tensors)

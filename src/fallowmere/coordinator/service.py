@@ -12,7 +12,7 @@ from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_
 from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.epoch import EpochRunner
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
-from fallowmere.coordinator.rounds import RoundDriver
+from fallowmere.coordinator.rounds import RecordSigner, RoundDriver
 from fallowmere.coordinator.run_factory import EpochResources, RunFactory
 from fallowmere.coordinator.run_index import RunIndex
 from fallowmere.coordinator.run_store import RunStore
@@ -38,9 +38,10 @@ from fallowmere.runs.state import ServiceState, create_catalog
 from fallowmere.runs.status import RunEvent, RunStatus
 
 TAKEOVER_RETRY_SECONDS = 1.0
-# Aggregators discard the uploads of a run that the first directive lacks, so a new leader waits this long
-# for the other runs once one is loaded.
-TAKEOVER_WAIT_SECONDS = 2.0
+# Aggregators discard the uploads of a run that the first directive lacks, so a new leader waits up to this
+# long for all states. It stops waiting for one that it has failed to read this many times.
+TAKEOVER_WAIT_SECONDS = 10.0
+TAKEOVER_ATTEMPT_COUNT = 2
 # A run stays in the directives for this long after its end, which bring the banks its last round.
 FINISHED_RUN_SECONDS = 30.0
 IDLE_SECONDS = 5.0
@@ -108,11 +109,15 @@ class RunService:
         """Execute the runs until `LeadershipLostError` is raised. Call `on_start` when `runner` is set."""
         async with open_task_group() as group:
             group.create_task(self._wait_for_loss())
-            provisioned = self.store.state.runs[self._factory.stored_run.spec.id]
-            if provisioned.status is RunStatus.FINISHED:
-                self._launch_run(provisioned, group)
+            for entry in self.store.state.runs.values():
+                is_served = (
+                    entry.status is RunStatus.FINISHED and entry.id == self._factory.stored_run.spec.id
+                )
+                if is_served or (entry.status is RunStatus.RUNNING and entry.stream is not None):
+                    self._loading_runs.add(entry.id)
+                    self._launch_run(entry, group)
             group.create_task(self._reconcile_runs(group))
-            await self._wait_for_loaded_runs()
+            await self._progress.wait_until(lambda: not self._loading_runs, TAKEOVER_WAIT_SECONDS)
             runner = await create_runner()
             self.runner = runner
             self._progress.notify()
@@ -139,13 +144,6 @@ class RunService:
     async def _wait_for_loss(self) -> None:
         await self._leadership.wait_until_lost()
         raise LeadershipLostError(f"epoch {self._leadership.epoch} has ended")
-
-    async def _wait_for_loaded_runs(self) -> None:
-        await asyncio.sleep(0)
-        await self._progress.wait_until(
-            lambda: not self._loading_runs or self._tasks.keys() - self._loading_runs
-        )
-        await self._progress.wait_until(lambda: not self._loading_runs, TAKEOVER_WAIT_SECONDS)
 
     async def _reconcile_runs(self, group: asyncio.TaskGroup) -> None:
         while True:
@@ -210,11 +208,9 @@ class RunService:
     def _launch_run(self, entry: RunEntry, group: asyncio.TaskGroup) -> None:
         def forget_task(_: asyncio.Task[None]) -> None:
             del self._tasks[entry.id]
-            self._loading_runs.discard(entry.id)
-            self._progress.notify()
+            self._stop_waiting(entry.id)
             self.store.changes.notify()
 
-        self._loading_runs.add(entry.id)
         task = self._tasks[entry.id] = group.create_task(self._supervise_run(entry.id))
         task.add_done_callback(forget_task)
 
@@ -243,23 +239,29 @@ class RunService:
                 self.runner.remove_run(run)
 
     async def _add_run(self, run: str) -> RoundDriver:
-        committer, head = await self._load_run(run)
-        sign_record = await self._index.get_record_signer(run)
-        self._loading_runs.discard(run)
-        self._progress.notify()
+        committer, head, sign_record = await self._load_run(run)
+        self._stop_waiting(run)
         await self._progress.wait_until(lambda: self.runner)
         assert self.runner is not None
         # Event format 1 calls an epoch a term.
         log_event("term_started", run=run, epoch=self._leadership.epoch, round=head.round + 1)
         return self.runner.add_run(run, committer, head, sign_record)
 
-    async def _load_run(self, run: str) -> tuple[Committer, CommitRecord]:
+    async def _load_run(self, run: str) -> tuple[Committer, CommitRecord, RecordSigner]:
+        failure_count = 0
         while True:
             try:
-                return await self._factory.load_run(self.store.state.runs[run], self._resources)
+                committer, head = await self._factory.load_run(self.store.state.runs[run], self._resources)
+                return committer, head, await self._index.get_record_signer(run)
             except RefusalError as error:
                 log_event("takeover_failed", run=run, epoch=self._leadership.epoch, cause=str(error))
+                if (failure_count := failure_count + 1) == TAKEOVER_ATTEMPT_COUNT:
+                    self._stop_waiting(run)
                 await asyncio.sleep(TAKEOVER_RETRY_SECONDS)
+
+    def _stop_waiting(self, run: str) -> None:
+        self._loading_runs.discard(run)
+        self._progress.notify()
 
     async def _drive_run(self, driver: RoundDriver) -> None:
         machine = driver.machine

@@ -13,9 +13,12 @@ from fallowmere.errors import InputError
 # A top-up can double the contributions of a round.
 MAX_COHORT_SIZE = MAX_CONTRIBUTORS // 2
 
-PositiveInt = Annotated[int, Meta(ge=1)]
+# A policy travels in every directive, so none of its values may be too large to encode.
+MAX_COUNT = 2**31
+
+PositiveInt = Annotated[int, Meta(ge=1, le=MAX_COUNT)]
 ContributorCount = Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)]
-NonNegativeInt = Annotated[int, Meta(ge=0)]
+NonNegativeInt = Annotated[int, Meta(ge=0, le=MAX_COUNT)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e7)]
 
 FULL_BUDGET_BYTES = 40_000_000

@@ -20,7 +20,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
 
     Attributes:
         sequence: Its index in the order of submission. The provisioned run has 0.
-        spec_digest: That of the spec's text. It changes when the run starts and its parent is resolved.
+        spec_digest: That of the spec's text. It changes until round 0, which fixes the parent and key.
         parent: As submitted.
         parent_run: The run whose latest committed model it was submitted to continue from.
         schedule: The schedule that has submitted it, for the period with the index `period`.

@@ -78,7 +78,7 @@ def resolve_parent(state: ServiceState, spec: RunSpec, parent: ParentChoice) -> 
     resolved = replace(
         spec,
         parent_model=version.model_digest if version else None,
-        baseline_model=current.model_digest if current and current != version else None,
+        baseline_model=current.model_digest if current else None,
     )
     return resolved, version.number if version else None
 
@@ -116,6 +116,11 @@ def start_run(state: ServiceState, run_id: str, now: float, parent_round: int | 
 def record_commit(state: ServiceState, run_id: str, record: CommitRecord, release: str) -> ServiceState:
     """Return the state that is written together with `record`, a round of the running run `run_id`."""
     entry = replace(state.runs[run_id], stream=record.run_id)
+    if record.round == 0 and record.spec:
+        state, entry = (
+            state.put_spec(record.spec),
+            replace(entry, spec_digest=compute_spec_digest(record.spec)),
+        )
     if record.model is None:
         return state.put_run(entry)
     state, number = add_finished_run(state, entry, record, release)

@@ -53,7 +53,7 @@ class RunSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         is_key_declared: The operator has set `key_fingerprint`. Otherwise it is that of the key in the
             bundles, and does not bind the banks that have chosen a key of their own.
         parent_model: The digest of the committed model blob that a submitted run begins from.
-        baseline_model: That of the version which was current when it began, unless that is the parent.
+        baseline_model: That of the version which was current when it began.
         parent_run: In place of `parent_model`, the run whose model of `parent_round` it begins from.
     """
 
