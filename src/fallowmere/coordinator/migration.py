@@ -1,6 +1,7 @@
 """Reads the state directories of earlier releases, which store no replica set or no run spec."""
 
 import asyncio
+import re
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,10 +20,32 @@ from fallowmere.runs.migration import describe_model_differences, describe_recor
 from fallowmere.runs.spec import RunSpec
 from fallowmere.training.warm_start import PARAMETERS_PREFIX
 
+_GATE_REASON_PATTERN = re.compile(
+    r"(?P<count>[0-9]+) replicas? reachable, [^;]*; waiting for (?P<names>[^;]+).*"
+)
+
 
 def list_witnessed_peers(state_directory: Path) -> set[str]:
     """Return replicas that the previous process in `state_directory` has met since the last reboot."""
     return read_peer_names(get_witness_path(state_directory))
+
+
+def count_logged_replicas(state_directory: Path) -> int:
+    """Return how many coordinators the logs in `state_directory` show. Their number was once unlimited."""
+    records = read_stored_history([state_directory]).records
+    # The shortest list of acknowledging replicas is taken for a bare majority.
+    majority_sizes = [len(record.replicas) for record in records if record.replicas]
+    gate_count = 0
+    with suppress(OSError, UnicodeDecodeError):
+        for event in read_events(state_directory):
+            if not isinstance(event, dict):
+                continue
+            if event.get("event") == "round_committed" and event.get("replicas"):
+                majority_sizes.append(len(event["replicas"]))
+            # Every start logs this before it reaches a peer.
+            elif match := _GATE_REASON_PATTERN.fullmatch(str(event.get("reason"))):
+                gate_count = max(gate_count, int(match["count"]) + len(match["names"].split(", ")))
+    return gate_count or 2 * min(majority_sizes, default=1) - 1
 
 
 def has_committed_alone(state_directory: Path, name: str) -> bool:
