@@ -39,7 +39,7 @@ class StageSpec(Struct, frozen=True, forbid_unknown_fields=True):
 def list_builtin_stages() -> tuple[StageSpec, ...]:
     """Return the stages of a run of an earlier release. A leader resolves those of a new run."""
     states = (EncodingState, TrainingState, EvaluationState)
-    return tuple(StageSpec(state.__struct_config__.tag) for state in states)
+    return tuple(StageSpec(str(state.__struct_config__.tag)) for state in states)
 
 
 class RunSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
