@@ -19,7 +19,7 @@ from tests.monitoring.observations import (
     create_observation,
     create_result,
 )
-from tests.protocol.script import Script
+from tests.protocol.script import RUN, Script
 from tests.support.bundles import create_run
 
 TWELVE_UNAVAILABLE = dict.fromkeys(BANKS[:12], Participation.UNAVAILABLE)
@@ -61,9 +61,9 @@ def test_bank_that_vanishes_with_its_grant_is_reported_before_the_timeout():
     script.connect("ab")
     script.advance()
     script.upload("a")
-    script.get_core("b").remove_candidate("b")
+    script.get_core("b").remove_candidate(RUN, "b")
     script.advance(11)
-    overview = assess_run(script.leader.get_status(script.now), banks=("a", "b"))
+    overview = assess_run(script.leader.get_status(RUN, script.now), banks=("a", "b"))
     assert (overview.state, overview.absent_banks, overview.aborted_attempts) == ("stalled", ["b"], 0)
 
 

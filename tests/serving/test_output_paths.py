@@ -124,7 +124,7 @@ def test_client_refuses_its_inputs_before_it_starts(output, monkeypatch):
 
 def test_report_replaces_only_an_earlier_report(monkeypatch):
     monkeypatch.setattr(
-        "fallowmere.cli.report.write_report", lambda _, path: path.write_text("<!doctype html>")
+        "fallowmere.cli.report.write_report", lambda _, path, run: path.write_text("<!doctype html>")
     )
     for _ in range(2):
         run_command("report", "bank")

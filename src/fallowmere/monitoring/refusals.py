@@ -18,6 +18,7 @@ _DESCRIPTIONS: dict[str, str] = {
     Reason.TRUNCATED: "incomplete upload",
     Reason.NON_FINITE: "update with NaN or infinite values",
     Reason.NORM_EXCEEDED: "update with implausibly large values",
+    Reason.REJECTED: "masked upload that failed the checks",
     Reason.WRONG_BASE: "update computed from another model state",
     Reason.STALE: "upload too old to merge",
     Reason.ROUND_SEALED: "upload after the round had closed",
