@@ -33,6 +33,12 @@ Ordering by the least service so far was rejected: three new runs would stop an 
 Only runs with a quorum of candidates are owed anything, and only at the banks that have enrolled in them. The cost: a run that is slow for another
 reason keeps its share unused while a fast one waits. A run that starts when the window is already spent waits for it like any other.
 
+## A run without banks
+
+Two rules for a stalled round let such a run harm the others, which a review of the finished code found. It ended every suspension of a slow aggregator after 5 s. And it had
+each closed grant recorded at once, in case that freed budget, which doubled the writes (101 against 51 in a scripted run). The first rule now needs a stall that began
+after the suspension, and the second a round that lacks only budget.
+
 ## What a pause must keep
 
 Ledger entries are deleted after their grants' lifetime plus a window, and the attempt was read from a run's last entry. A long pause would reset it,

@@ -227,3 +227,29 @@ def test_status_is_scanned_in_short_steps_while_the_runs_go_on():
     assert step_count >= 2 * len(banks) / SCAN_STEP_SIZE
     status = scan.get_run_status(RUN, script.now)
     assert (status.round, status.banks.keys()) == (2, {"absent", *"abc", *banks})
+
+
+def test_run_that_lacks_banks_does_not_end_the_suspensions_that_serve_another():
+    script = start_round("", "abc")
+    add_run(script, "other", "")
+    script.advance()
+    script.leader.scheduler.suspend_aggregator("left", "slow", script.now)
+    run_rounds(script, 200)
+    assert script.cores["left"].suspension == "slow"
+
+
+def test_run_that_has_lost_its_banks_to_a_suspension_ends_it_although_another_proceeds():
+    script = start_round("", "abc")
+    add_run(script, "other", "de")
+    script.advance()
+    script.leader.scheduler.suspend_aggregator("left", "slow", script.now)
+    run_rounds(script, 120, [RUN])
+    assert script.cores["left"].suspension is None
+
+
+def test_run_that_lacks_banks_adds_no_writes_to_the_rounds_of_another():
+    alone, shared = start_round(), start_round()
+    add_run(shared, "other", "")
+    for script in (alone, shared):
+        run_rounds(script, 100)
+    assert shared.leader.scheduler.ledger.sequence == alone.leader.scheduler.ledger.sequence

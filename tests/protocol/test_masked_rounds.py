@@ -183,3 +183,16 @@ def test_top_ups_never_exceed_what_the_masked_sum_holds():
         script.advance()
         accept_uploads(script, "abcdefghij", min_bank_count=5)
     assert (len(script.upload_log), script.seal) == (4, None)
+
+
+def test_upload_whose_verdict_never_arrives_is_replaced():
+    script = start_checks("abc", cohort_size=2)
+    honest = script.upload_log[0]
+    accept_uploads(script, honest)
+    script.advance(1)
+    spare = script.get_assigned_banks()
+    script.upload(spare)
+    script.advance(0.05)
+    accept_uploads(script, spare)
+    script.advance(1)
+    assert script.seal and set(script.commit()) == {honest, spare}

@@ -69,6 +69,9 @@ class GrantPlanner:
             return []
         if self._scheduler.awaits_takeover_reports(state.list_fresh_grants(), now):
             return []
+        if state.is_waiting_for_budget(now):
+            # Each report would otherwise cause a look at the budget of every candidate.
+            return []
         busy_banks = {*participation.held, *participation.working, *state.verdicts.rejections}
         contention = self._arbiter.get_contention(state, now)
         is_eligible = _create_eligibility_test(participation, contention, busy_banks, state.upload_bytes)
@@ -83,7 +86,7 @@ class GrantPlanner:
                 for bank in participation.iterate_candidates()
                 if bank not in busy_banks
             ):
-                state.budget_wait_at = now
+                state.budget_wait_at, state.budget_wait_sequence = now, self._scheduler.ledger.sequence
             return []
         if is_too_late:
             # Each further bank must first download the view, which delays the uploads that the round needs.

@@ -114,7 +114,11 @@ class Leader:
         for machine in machines:
             machine.advance(now)
         collecting = [machine for machine in machines if machine.phase is Phase.COLLECTING]
-        is_stalled = any(machine.open_round.is_stalled for machine in collecting)
+        stalled = [machine.open_round for machine in collecting if machine.open_round.is_stalled]
+        is_general = len(stalled) == sum(not machine.open_round.is_over for machine in machines)
+        for state in stalled:
+            scheduler.observe_stall(state.opened_at, None if is_general else state.lacks_banks_since, now)
+        awaits_budget = any(state.is_waiting_for_budget(now) for state in stalled)
         # If all open rounds are being merged, the next commit's entry serves.
         awaits_commit = not collecting and any(
             machine.phase in (Phase.SUMMING, Phase.MERGING) for machine in machines
@@ -122,7 +126,7 @@ class Leader:
         if (
             scheduler.pending_write is None
             and not awaits_commit
-            and scheduler.is_entry_due(now, bool(collecting), is_stalled)
+            and scheduler.is_entry_due(now, bool(collecting), awaits_budget)
         ):
             scheduler.outbox.actions.append(scheduler.begin_write(now))
         return scheduler.outbox.pop_actions()

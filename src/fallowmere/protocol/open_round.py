@@ -16,6 +16,9 @@ from fallowmere.protocol.tree import is_sum_pushed
 from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC, Verdicts
 from fallowmere.protocol.window import get_request_bound
 
+# A round that waits for budget looks at its candidates again after this time, or after a ledger entry.
+BUDGET_POLL_SECONDS = 0.1
+
 # The contributions at each aggregator.
 Holdings = dict[str, list[Contribution]]
 
@@ -29,6 +32,8 @@ class OpenRound:
         started_at: When the timer of this leader's first attempt started.
         budget_wait_at: When the round last lacked banks while a candidate had no budget.
         is_stalled: The held and the working banks are fewer than the quorum.
+        lacks_banks_since: Since when the candidates have been fewer than the quorum.
+        budget_wait_sequence: The ledger sequence number at `budget_wait_at`.
         overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
         closing_at: When the leader stopped waiting for uploads.
         withheld_banks: Those that the latest `select_sealable` has left out to protect others.
@@ -53,6 +58,8 @@ class OpenRound:
         self.started_at = math.inf
         self.budget_wait_at = -math.inf
         self.is_stalled = False
+        self.lacks_banks_since = math.inf
+        self.budget_wait_sequence = -1
         self.overdue_sequence = 0
         self.closing_at: float | None = None
         self.withheld_banks: set[str] = set()
@@ -88,6 +95,12 @@ class OpenRound:
             widened = self.verdicts.widen_difference(sealable, head.contributions, quorum)
             self.withheld_banks, sealable = {entry.bank for entry in sealable - widened}, widened
         return {name: [entry for entry in entries if entry in sealable] for name, entries in holdings.items()}
+
+    def is_waiting_for_budget(self, now: float) -> bool:
+        """Return whether it has lacked only budget just now, and the ledger has not changed since."""
+        is_recent = now < self.budget_wait_at + BUDGET_POLL_SECONDS
+        is_unchanged = self.budget_wait_sequence == self._scheduler.ledger.sequence
+        return is_recent and is_unchanged and self.lacks_banks_since == math.inf
 
     def leave_queue(self) -> None:
         """Stop waiting for a turn at the banks."""

@@ -271,8 +271,8 @@ class RoundMachine:
                 state.overdue_sequence = self._scheduler.ledger.sequence
         state.closing_at = None
         state.is_stalled = len(participation.held) + len(participation.working) < quorum
-        if state.is_stalled:
-            self._scheduler.observe_stall(state.opened_at, now)
+        lacks_banks = state.is_stalled and not participation.has_candidates(quorum)
+        state.lacks_banks_since = min(state.lacks_banks_since, now) if lacks_banks else math.inf
         if self._scheduler.pending_write is not None:
             return
         if is_timed_out:
@@ -319,11 +319,11 @@ class RoundMachine:
         if not has_passed(self.sums.reseal_at, now):
             return
         wait_seconds = min(max(timer.quorum_seconds or 0, MIN_BATCH_WAIT_SECONDS), MAX_BATCH_WAIT_SECONDS)
-        awaits_verdict = any(map(state.verdicts.is_pending, participation.list_contributions()))
+        awaits_verdict = any(map(state.verdicts.is_awaited, participation.list_contributions()))
         awaits_batch = state.is_sum_pushed and participation.has_open_batch()
         if state.is_sum_pushed and not awaits_batch:
             awaits_verdict = any(
-                map(state.verdicts.is_pending, chain(*participation.find_batches().values()))
+                map(state.verdicts.is_awaited, chain(*participation.find_batches().values()))
             )
         if (awaits_verdict or awaits_batch) and not has_passed(state.closing_at + wait_seconds, now):
             return
@@ -334,6 +334,8 @@ class RoundMachine:
         if holdings := holdings or state.select_sealable(participation.group_contributions()):
             relays = () if state.is_sum_pushed else self._scheduler.list_relays(now)
             self._seal_round(participation, holdings, relays, now)
+        elif has_passed(state.closing_at + wait_seconds, now):
+            state.verdicts.mark_overdue(participation.list_contributions())
 
     def _seal_round(
         self, participation: RoundParticipation, holdings: Holdings, relays: Collection[str], now: float

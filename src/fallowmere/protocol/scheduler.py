@@ -96,8 +96,15 @@ class Scheduler:
         for name in self.membership.record_lags(now):
             self.suspend_aggregator(name, "its link to the leader is slower than the others'", now)
 
-    def observe_stall(self, opened_at: float, now: float) -> None:
-        """Note that a round, which is open since `opened_at`, lacks banks. This can end all suspensions."""
+    def observe_stall(self, opened_at: float, lacks_banks_since: float | None, now: float) -> None:
+        """Note that a round, which is open since `opened_at`, is stalled. This can end all suspensions.
+
+        Args:
+            lacks_banks_since: Its `OpenRound.lacks_banks_since` if other runs proceed. The stall then counts
+                only if the latest suspension may have taken its banks.
+        """
+        if lacks_banks_since is not None and not self._suspended_at <= lacks_banks_since <= now:
+            return
         if now > max(self._suspended_at, opened_at) + MAX_SUSPENDED_STALL_SECONDS:
             self.membership.end_suspensions()
 
@@ -120,12 +127,12 @@ class Scheduler:
             if grant.incarnation == report.incarnation and grant.sequence > report.sequence
         )
 
-    def is_entry_due(self, now: float, is_collecting: bool, is_stalled: bool) -> bool:
+    def is_entry_due(self, now: float, is_collecting: bool, awaits_budget: bool) -> bool:
         """Return whether to write an entry without grants.
 
         Args:
             is_collecting: Some round is open, so the ledger time must advance.
-            is_stalled: Some round lacks banks.
+            awaits_budget: Some round lacks banks with budget.
         """
         members = self.membership.members.values()
         if any(max(member.query_sequences.values(), default=0) > self.ledger.sequence for member in members):
@@ -135,7 +142,7 @@ class Scheduler:
         if any(not queried_banks.isdisjoint(statement.bytes_by_bank) for statement in statements):
             # A catch-up waits for these bytes.
             return True
-        if is_stalled and any(statement.closed_grants for statement in statements):
+        if awaits_budget and any(statement.closed_grants for statement in statements):
             # The round may be waiting for the budget that these grants reserve.
             return True
         age_seconds = self.get_ledger_time(now) - self.ledger.time

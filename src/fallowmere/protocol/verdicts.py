@@ -23,6 +23,7 @@ class Verdicts:
         self.rejections = dict(rejections)
         self._evidence: dict[tuple[str, str], Evidence] = {}
         self._min_bank_counts: dict[tuple[str, str], int] = {}
+        self._overdue: set[Contribution] = set()
 
     def add_evidence(self, evidence: Evidence) -> bool:
         """Return whether `evidence` must be verified: it is the first of its payload."""
@@ -49,6 +50,10 @@ class Verdicts:
     def is_pending(self, contribution: Contribution) -> bool:
         """Return whether `contribution` awaits its acceptance."""
         return self.is_masked and (contribution.bank, contribution.digest) not in self._min_bank_counts
+
+    def is_awaited(self, contribution: Contribution) -> bool:
+        """Return whether `contribution` is pending and not overdue."""
+        return self.is_pending(contribution) and contribution not in self._overdue
 
     def select_sealable(self, contributions: Iterable[Contribution], max_count: int) -> set[Contribution]:
         """Return the most accepted `contributions`, up to `max_count`, that meet each member's minimum."""
@@ -77,8 +82,13 @@ class Verdicts:
         )
 
     def count_sealable(self, contributions: Iterable[Contribution]) -> int:
-        """Return the size of `select_sealable` if all pending `contributions` are accepted."""
-        return len(self._apply_minimums(contributions))
+        """Return the size of `select_sealable` if all `contributions` that are not overdue are accepted."""
+        expected = (entry for entry in contributions if self.is_awaited(entry) or not self.is_pending(entry))
+        return len(self._apply_minimums(expected))
+
+    def mark_overdue(self, contributions: Iterable[Contribution]) -> None:
+        """Stop expecting a verdict for the pending `contributions`. A late acceptance still counts."""
+        self._overdue.update(filter(self.is_pending, contributions))
 
     def list_envelopes(self, contributions: Iterable[Contribution]) -> tuple[bytes, ...]:
         """Return the envelope of each of the accepted `contributions`; none in a plain round."""
