@@ -39,6 +39,11 @@ def create_commit_event(round_number, replicas):
     return {"event": "round_committed", "round": round_number, "replicas": list(replicas)}
 
 
+def create_gate_event(missing_names):
+    reason = "1 replica reachable, 5 required to rule out a rolled-back disk; waiting for "
+    return {"event": "gate_waiting", "reason": reason + ", ".join(missing_names)}
+
+
 def create_report(names, has_records=True, is_stored=False):
     return ReplicaSetReport(tuple(names), has_records, is_stored)
 
@@ -142,3 +147,26 @@ def test_damaged_file_is_restored_from_a_peer(tmp_path):
         assert "waiting for b, c" in binding.wait_reason
         binding.accept_reports({"c": create_report("abc", is_stored=True)})
         assert path.read_bytes() == expected
+
+
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+@pytest.mark.parametrize(
+    ("events", "record_replicas"),
+    [
+        ([create_gate_event("bcdefg")], ""),
+        ([create_commit_event(HEAD_ROUND, "abcd")], ""),
+        ([], "adef"),
+    ],
+)
+def test_set_of_seven_from_an_earlier_release_is_not_cut_down(tmp_path, names, events, record_replicas):
+    write_records(tmp_path, replicas=tuple(record_replicas))
+    write_events(tmp_path, events)
+    with pytest.raises(InputError, match="had 7 coordinators"):
+        bind_names(tmp_path, names)
+    assert bind_names(tmp_path, names, is_forced=True).wait_reason is None
+
+
+def test_set_of_five_is_not_taken_for_a_larger_one_if_all_have_acknowledged(tmp_path):
+    write_records(tmp_path, replicas=tuple("abcde"))
+    write_events(tmp_path, [create_gate_event("bcde")])
+    assert "waiting for b, c, d, e" in bind_names(tmp_path, "abcde").wait_reason

@@ -146,6 +146,12 @@ async def test_member_inherits_the_environment_except_for_etcd_and_proxy_setting
     assert [name for name in names if name in message] == ["LD_LIBRARY_PATH"]
 
 
+async def test_failed_member_names_a_slow_lookup(tmp_path, monkeypatch):
+    monkeypatch.setattr("fallowmere.replication.member.MAX_LOOKUP_SECONDS", 0.0)
+    message = await read_member_error(tmp_path, "time.sleep(60)", EtcdError("connection refused"))
+    assert "too long for etcd" in message and "connection refused" in message
+
+
 @pytest.mark.parametrize("is_resolved", [False, True])
 async def test_failed_member_names_an_own_host_that_does_not_resolve(tmp_path, monkeypatch, is_resolved):
     async def raise_lookup_error(*_):

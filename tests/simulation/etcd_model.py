@@ -129,6 +129,7 @@ class EtcdModel:
         self.batches_held_watches = False
         self.unresolvable_names = set()
         self.join_delay_seconds = 0.0
+        self.versions = {}
         self._ids = itertools.count(1)
 
     def add_member(self, name, cluster, is_learner):
@@ -153,6 +154,7 @@ class ModelLauncher:
     def __init__(self, model, name):
         self._model = model
         self._name = name
+        self.version = model.versions.get(name, (3, 4))
 
     def get_client(self, name):
         return _ModelClient(self._model, self._name, name)
@@ -175,8 +177,11 @@ class ModelLauncher:
             member = next((item for item in members if item.name == self._name and item.is_learner), None)
             if member is None:
                 raise MemberExitedError("the member has been removed")
+            if self.version < member.cluster.version:
+                raise MemberExitedError("incompatible with current running cluster")
         else:
             member = model.add_member(self._name, _Cluster(model.links, model.rng), is_learner=False)
+            member.cluster.version = self.version
         assert not member.exited.is_set(), "a member starts twice, and has forgotten its votes"
 
         async def raise_on_exit():

@@ -20,6 +20,19 @@ class LostStagedWriteScript(FaultScript):
     fault_names = ("data_loss_during_proposal",)
 
 
+class WatchGapScript(FaultScript):
+    """The watch of a follower with a slow disk omits events, and then the leadership passes around."""
+
+    async def inject_faults(self):
+        self._replicas.etcd.watch_gap_rate = 0.5
+        await self._workload.wait_for_recovery()
+        for _ in range(3):
+            await self._inject_slow_disk()
+            await self._workload.wait_for_recovery()
+            if name := self._replicas.find_leader():
+                self._replicas.machines[name].replica._components.campaign.leadership.resign("a fault")
+
+
 class WholeStateScript(FaultScript):
     """Every round is a small whole state, and watches deliver several rounds in one batch."""
 
@@ -145,6 +158,7 @@ class RestoredStreamScript(AbandonedHistoryScript):
 SCRIPTS = {
     "mixed": FaultScript,
     "lost-staged-write": LostStagedWriteScript,
+    "watch-gaps": WatchGapScript,
     "whole-states": WholeStateScript,
     "abandoned-history": AbandonedHistoryScript,
     "streams": StreamScript,

@@ -2,6 +2,8 @@
 
 import asyncio
 
+from fallowmere.protocol.records import encode_record
+from fallowmere.replication.writes import HEAD_KEY
 from tests.simulation.consensus import RECOVERY_TIMEOUT_SECONDS
 
 
@@ -31,3 +33,25 @@ async def restart_replicas(replicas, backup=None):
         if backup is not None:
             machine.restore_relative_files(backup)
         replicas.start_replica(name)
+
+
+def has_round(machine, record):
+    staged, head = machine.storage.staged_write, machine.replica._components.history.position.head
+    return head.body == record or (staged and staged.changes.get(HEAD_KEY) == encode_record(record))
+
+
+async def stop_with_newest_leader(replicas, workload):
+    """Stop all replicas when only the leader has the latest round. Return its machine and that record."""
+    await workload.wait_for_recovery(round_count=5)
+    while True:
+        leader, *followers = get_machines(replicas)
+        for machine in followers:
+            machine.disk_seconds = 2.0
+        await asyncio.sleep(0.8)
+        for machine in followers:
+            machine.disk_seconds = leader.disk_seconds
+        record = leader.replica._components.history.position.head.body
+        if not any(has_round(machine, record) for machine in followers):
+            await stop_replicas(replicas)
+            return leader, record
+        await workload.wait_for_recovery()

@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.consensus import run_consensus_schedule
 from tests.simulation.consensus_faults import FaultScript
-from tests.simulation.history_faults import LostStagedWriteScript
+from tests.simulation.history_faults import LostStagedWriteScript, WatchGapScript
 from tests.support.mutation import Mutation
 
 SCHEDULE_COUNT = 100
@@ -83,7 +83,7 @@ PLANTED_BUGS = {
 # Only about one mixed schedule in a hundred exposes these.
 FOCUSED_SCRIPTS = dict.fromkeys(
     ("commit_counts_lost_staged_write", "join_without_barrier"), LostStagedWriteScript
-)
+) | {"mirror_ignores_watch_gap": WatchGapScript}
 
 
 def find_violating_seed(bug, seeds):

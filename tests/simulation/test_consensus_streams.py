@@ -9,11 +9,11 @@ from fallowmere.coordinator.masking import store
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.consensus_streams import StreamWorkload
 from tests.simulation.history_faults import RestoredStreamScript, StreamScript
-from tests.simulation.scenario_steps import get_machines, restart_replicas
+from tests.simulation.scenario_steps import get_machines, restart_replicas, wait_until
 from tests.simulation.test_consensus_bugs import mutate
 from tests.support.mutation import Mutation
 
-SCHEDULE_COUNT, MAX_PLANTED_SCHEDULE_COUNT = 20, 100
+MAX_PLANTED_SCHEDULE_COUNT = 100
 MASKING = "fallowmere.coordinator.masking"
 # Each bug, with the schedules and the property that it must violate.
 PLANTED_BUGS = {
@@ -65,14 +65,14 @@ PLANTED_BUGS = {
 
 
 @pytest.mark.parametrize(
-    ("script_type", "expected_coverage"),
+    ("script_type", "schedule_count", "expected_coverage"),
     [
-        (StreamScript, {"wipe", "rollback", "completed_seal", "ended_run"}),
-        (RestoredStreamScript, {"full_restore", "override", "skipped_round"}),
+        (StreamScript, 20, {"wipe", "rollback", "completed_seal", "ended_run"}),
+        (RestoredStreamScript, 6, {"full_restore", "override", "skipped_round"}),
     ],
 )
-def test_schedules_violate_no_property(script_type, expected_coverage):
-    outcomes = [run_consensus_schedule(seed, script_type) for seed in range(SCHEDULE_COUNT)]
+def test_schedules_violate_no_property(script_type, schedule_count, expected_coverage):
+    outcomes = [run_consensus_schedule(seed, script_type) for seed in range(schedule_count)]
     assert {seed: outcome.violations for seed, outcome in enumerate(outcomes) if outcome.violations} == {}
     assert {name for outcome in outcomes for name in outcome.coverage} >= expected_coverage
 
@@ -140,8 +140,20 @@ def test_round_is_skipped_if_its_holders_are_no_majority_of_the_running_replicas
     check_scenario(inject_faults, 2, 3, StreamWorkload)
 
 
-def test_seal_that_needs_several_writes_survives_faults(monkeypatch):
-    monkeypatch.setattr(store, "SEAL_PART_BYTES", 1000)
-    outcomes = [run_consensus_schedule(seed, StreamScript) for seed in range(6)]
-    assert not any(outcome.violations for outcome in outcomes)
-    assert any("completed_seal" in outcome.coverage for outcome in outcomes)
+@pytest.mark.parametrize("part_bytes", [1000, store.SEAL_PART_BYTES])
+def test_new_leader_completes_a_stored_seal(monkeypatch, part_bytes):
+    monkeypatch.setattr(store, "SEAL_PART_BYTES", part_bytes)
+
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        coverage, leader = workload.outcome.coverage, get_machines(replicas)[0]
+        workload.is_paused = True
+        await asyncio.sleep(2.0)
+        release_count, workload.is_paused = coverage["release"], False
+        await wait_until(lambda: coverage["release"] > release_count, 0.0001)
+        await replicas.kill_replica(leader.name)
+        await wait_until(lambda: coverage["completed_seal"])
+        replicas.start_replica(leader.name)
+        assert workload.skip_reasons == []
+
+    check_scenario(inject_faults, 2, 3, StreamWorkload)

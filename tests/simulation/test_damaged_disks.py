@@ -7,14 +7,12 @@ import time
 
 import pytest
 
-from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.archive import ARCHIVE_DIRECTORY_NAME
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from fallowmere.replication.disk import STALL_SECONDS
 from fallowmere.replication.reports import Phase
-from fallowmere.replication.writes import HEAD_KEY
 from tests.simulation.consensus import check_scenario
 from tests.simulation.history_faults import PERMANENT_SECONDS
 from tests.simulation.scenario_steps import (
@@ -22,30 +20,9 @@ from tests.simulation.scenario_steps import (
     get_status,
     restart_replicas,
     stop_replicas,
+    stop_with_newest_leader,
     wait_until,
 )
-
-
-def has_round(machine, record):
-    staged, head = machine.storage.staged_write, machine.replica._components.history.position.head
-    return head.body == record or (staged and staged.changes.get(HEAD_KEY) == encode_record(record))
-
-
-async def stop_with_newest_leader(replicas, workload):
-    """Stop all replicas when only the leader has the latest round. Return its machine and that record."""
-    await workload.wait_for_recovery(round_count=5)
-    while True:
-        leader, *followers = get_machines(replicas)
-        for machine in followers:
-            machine.disk_seconds = 2.0
-        await asyncio.sleep(0.8)
-        for machine in followers:
-            machine.disk_seconds = leader.disk_seconds
-        record = leader.replica._components.history.position.head.body
-        if not any(has_round(machine, record) for machine in followers):
-            await stop_replicas(replicas)
-            return leader, record
-        await workload.wait_for_recovery()
 
 
 def test_damaged_blob_of_an_unacknowledged_round_does_not_block_the_majority():

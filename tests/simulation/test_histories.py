@@ -14,7 +14,7 @@ from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from fallowmere.replication.mirror import MIRROR_FILE_NAME, STAGED_FILE_NAME
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.history_faults import AbandonedHistoryScript, LostStagedWriteScript, WholeStateScript
-from tests.simulation.scenario_steps import get_machines, restart_replicas, stop_replicas
+from tests.simulation.scenario_steps import get_machines, restart_replicas, stop_replicas, wait_until
 
 SCHEDULE_COUNT = 20
 
@@ -128,7 +128,28 @@ def test_two_replicas_that_return_together_after_an_override_both_rejoin(seed):
     assert run_consensus_schedule(seed, AbandonedHistoryScript).violations == {}
 
 
-@pytest.mark.xfail(strict=True, reason="neither history has a majority")
-def test_forced_history_goes_on_if_absent_replicas_return_before_its_first_leader(monkeypatch):
-    monkeypatch.setattr("tests.simulation.consensus.Workload.has_had_leader", lambda _: True)
-    assert run_consensus_schedule(1026, AbandonedHistoryScript).violations == {}
+def test_forced_history_goes_on_if_absent_replicas_return_before_its_first_leader():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery()
+        machines = list(replicas.machines.values())
+        backup = machines[0].read_relative_files()
+        await workload.wait_for_recovery(round_count=4)
+        await stop_replicas(replicas)
+        workload.abandon_history()
+        workload.foreign_names.update(machine.name for machine in machines[3:])
+        for machine in machines[:3]:
+            machine.restore_relative_files(backup)
+            replicas.start_replica(machine.name, force_recovery=True)
+
+        def count_forced_disks():
+            states = (machine.storage.state for machine in machines[:3] if machine.storage)
+            return sum(state.summary.ancestry[-1].is_forced for state in states)
+
+        await wait_until(count_forced_disks, 0.001)
+        await stop_replicas(replicas)
+        assert count_forced_disks() == 1
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery(list(replicas.machines), round_count=8)
+        assert all((machine.state_directory / ARCHIVE_DIRECTORY_NAME).exists() for machine in machines[3:])
+
+    check_scenario(inject_faults, replica_count=5)

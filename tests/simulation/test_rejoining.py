@@ -8,7 +8,13 @@ import pytest
 from fallowmere.replication.reports import Phase
 from tests.simulation.consensus import check_scenario
 from tests.simulation.history_faults import PERMANENT_SECONDS
-from tests.simulation.scenario_steps import get_machines, get_status, wait_until
+from tests.simulation.scenario_steps import (
+    get_machines,
+    get_status,
+    restart_replicas,
+    stop_with_newest_leader,
+    wait_until,
+)
 
 
 def test_two_replicas_without_a_link_do_not_compete_for_the_third_forever():
@@ -126,3 +132,21 @@ def test_leader_is_lost_while_a_replica_is_joining(has_witness):
         replicas.start_replica(leader.name)
 
     check_scenario(inject_faults, seed_count=12)
+
+
+@pytest.mark.parametrize("newer_count", [1, 2])
+def test_majority_commits_if_the_newest_disk_has_a_newer_etcd(newer_count):
+    async def inject_faults(replicas, workload, _):
+        seed, _ = await stop_with_newest_leader(replicas, workload)
+        names = sorted(replicas.machines, key=lambda name: name != seed.name)
+        replicas.etcd.versions = dict.fromkeys(names[:newer_count], (3, 5))
+        for machine in replicas.machines.values():
+            machine.witness_path.unlink()
+        workload.needs_all_replicas = newer_count == 1
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery(round_count=3)
+        if newer_count == 2:
+            older = replicas.machines[names[-1]]
+            await wait_until(lambda: "runs etcd 3.5" in (get_status(older).wait_reason or ""))
+
+    check_scenario(inject_faults)

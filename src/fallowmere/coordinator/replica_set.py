@@ -14,7 +14,7 @@ import msgspec
 from aiohttp import web
 
 from fallowmere.config import RUN_FILE_NAME, NodeConfig
-from fallowmere.coordinator.migration import has_committed_alone, list_witnessed_peers
+from fallowmere.coordinator.migration import count_logged_replicas, has_committed_alone, list_witnessed_peers
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.files import write_atomically
@@ -28,7 +28,7 @@ from fallowmere.transport.server import get_peer
 REPLICA_SET_FILE_NAME = "replicas.json"
 REPLICA_SET_PATH = "/v1/replica-set"
 # Any three replicas of a set of at most five include a member of each of its majorities.
-SUFFICIENT_DIRECTORY_COUNT = 3
+SUFFICIENT_DIRECTORY_COUNT, MAX_REPLICA_COUNT = 3, 5
 POLL_SECONDS = 0.2
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10.0)
 
@@ -65,6 +65,12 @@ class ReplicaSetBinding:
                 f"{state_directory}: the stored run's coordinators include {', '.join(known_names)}, but "
                 f"{RUN_FILE_NAME} lists {', '.join(self.names)}. That change could lose committed rounds. "
                 f"Restore the list, or {_CHANGE_ADVICE}. A new run needs an empty state directory"
+            )
+        elif (count := count_logged_replicas(state_directory)) > MAX_REPLICA_COUNT:
+            raise InputError(
+                f"{state_directory}: the stored run had {count} coordinators, but {RUN_FILE_NAME} lists "
+                f"{len(self.names)}, which may lack committed rounds. Start the earlier release with the "
+                f"earlier list, and {_CHANGE_ADVICE}"
             )
         elif len(self.names) > 1:
             self.accept_reports({})

@@ -62,6 +62,7 @@ class ReplicaComponents:
         return ReplicaReport(
             name=self._environment.name,
             replica_names=self.peers.replica_names,
+            etcd_version=self._environment.etcd.version,
             phase=self.supervisor.phase,
             is_trusted=self.supervisor.is_trusted,
             is_forced=self.history.is_forced,

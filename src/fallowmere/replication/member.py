@@ -22,7 +22,7 @@ from urllib.parse import urlsplit
 
 import aiohttp
 
-from fallowmere.concurrency import open_task_group
+from fallowmere.concurrency import get_loop_time, open_task_group
 from fallowmere.config import CoordinatorConfig, NodeConfig, format_address
 from fallowmere.errors import FallowmereError
 from fallowmere.replication.binary import read_etcd_version
@@ -40,6 +40,8 @@ MIN_ELECTION_TIMEOUT_SECONDS = 0.5
 ELECTION_ROUND_TRIP_COUNT = 1.5
 # The handshakes of TCP and TLS, the request, its forwarding to the Raft leader, and its replication.
 REQUEST_ROUND_TRIP_COUNT = 5
+# etcd looks up a peer for each connection, and gives that one second and an election timeout.
+MAX_LOOKUP_SECONDS = 1.0 + MIN_ELECTION_TIMEOUT_SECONDS
 MAX_REQUEST_BYTES = 16 << 20
 # etcd preallocates two log segments of 64 MB.
 MIN_FREE_BYTES = 150_000_000
@@ -62,8 +64,9 @@ _FIXED_FLAGS = {
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "30s",
     "snapshot-count": 1000,
-    "max-snapshots": 2,
     "max-wals": 2,
+    # The most that etcd recommends. Beyond it, and by default beyond 2 GiB, it refuses writes.
+    "quota-backend-bytes": 8 << 30,
     "max-txn-ops": 1 << 20,
     "max-request-bytes": MAX_REQUEST_BYTES,
     "client-cert-auth": "true",
@@ -91,7 +94,7 @@ class MemberLauncher:
         self._config = self._configs[node.name]
         self._node = node
         self._executable = executable
-        self._version = read_etcd_version(executable)
+        self.version = read_etcd_version(executable)[:2]
         self._session = session
         self._round_trip_seconds = 0.0
         self._crl_path = maintain_crl(node.credentials, node.state_directory / CRL_FILE_NAME)
@@ -146,10 +149,16 @@ class MemberLauncher:
                 watchdog.cancel()
         except EtcdError as error:
             # etcd 3.4.16 looks up its own peer URL before it serves, and logs nothing while that fails.
+            start_time = get_loop_time()
             if not await _can_resolve(self._config.host):
                 raise EtcdError(
                     f"this coordinator's host {self._config.host} does not resolve on this machine, which "
                     f"etcd may need to start; add it to /etc/hosts. The failure was: {error}"
+                ) from error
+            if (seconds := get_loop_time() - start_time) > MAX_LOOKUP_SECONDS:
+                raise EtcdError(
+                    f"looking up {self._config.host} took {seconds:.1f} s, which is too long for etcd; add "
+                    f"the hosts of all coordinators to /etc/hosts. The failure was: {error}"
                 ) from error
             raise
         finally:
@@ -184,7 +193,7 @@ class MemberLauncher:
         members = {f"{member.id:x}": member.peer_url for member in others}
         members[self._config.name] = get_peer_url(self._config)
         # etcd 3.6 added the flag without this prefix, and 3.7 removes the one with it.
-        prefix = "experimental-" if self._version < (3, 6) else ""
+        prefix = "experimental-" if self.version < (3, 6) else ""
         credentials = self._node.etcd_credentials
         tls_flags = {
             "trusted-ca-file": credentials.ca_path,

@@ -220,6 +220,10 @@ class EtcdApi(Protocol):
 class EtcdLauncher(Protocol):
     """Starts one replica's etcd members, one at a time."""
 
+    @property
+    def version(self) -> tuple[int, ...]:
+        """The major and minor version of the members."""
+
     def get_client(self, name: str) -> EtcdApi:
         """Return the client for the member of the replica `name`."""
 

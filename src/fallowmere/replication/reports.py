@@ -132,6 +132,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
 
     Attributes:
         replica_names: All replicas in its configuration, sorted. Earlier releases do not report them.
+        etcd_version: The major and minor version of its etcd. A cluster refuses members older than its seed.
         is_trusted: It has caught up since its process started, so its disk cannot be a rolled-back one.
         is_forced: It was started with the operator's override, and has not served since.
         is_damaged: As a seed, it found that its disk lacks data that no peer has.
@@ -157,6 +158,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
 
     name: str
     replica_names: tuple[str, ...] | None = None
+    etcd_version: tuple[int, ...] = ()
     phase: Phase = Phase.WAITING
     is_trusted: bool = False
     is_forced: bool = False

@@ -67,9 +67,24 @@ def have_diverged(first: ReplicaReport, second: ReplicaReport) -> bool:
 
 def list_foreign_names(reports: Sequence[ReplicaReport], replica_count: int) -> list[str]:
     """Return the replicas whose history has diverged from that of a majority."""
-    return [
-        report.name
-        for report in reports
-        if sum(have_diverged(report, other) for other in reports if other is not report)
-        >= get_majority(replica_count)
-    ]
+    majority = get_majority(replica_count)
+    return [report.name for report in reports if len(_list_opponents(report, reports)) >= majority]
+
+
+def _list_opponents(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> set[str]:
+    """Return the replicas that have another history than `report`, or have promised to continue one.
+
+    Until a forced generation has been joined, only its seed has it. The others have only promised it.
+    """
+    diverged = [other for other in reports if other is not report and have_diverged(report, other)]
+    return {other.name for other in diverged} | {
+        follower.name
+        for seed in diverged
+        if _overrides(seed, report) and not _overrides(report, seed)
+        for follower in reports
+        if follower.promised_generation == seed.promised_generation and not have_diverged(follower, seed)
+    }
+
+
+def _overrides(report: ReplicaReport, other: ReplicaReport) -> bool:
+    return bool(report.summary and other.summary and has_new_override(report.summary.ancestry, other.summary))

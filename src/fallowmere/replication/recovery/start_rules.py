@@ -120,7 +120,10 @@ def decide_start(
     if wait := _check_disks(reports, names):
         return wait
     # The seed serves first and hosts the first Raft leader, so among equals it is the one that should lead.
-    ranked = sorted(reports, key=lambda report: (count_more_central(report, reports), report.name))
+    # An older etcd cannot join it, which comes first.
+    ranked = sorted(
+        reports, key=lambda item: (item.etcd_version, count_more_central(item, reports), item.name)
+    )
     candidates = [report for report in ranked if report.name not in skipped_names]
     newest = max(candidates, key=lambda report: report.position)
     if wait := _check_seed_history(newest, reports, foreign_names):

@@ -220,7 +220,29 @@ class Supervisor:
                 # A random choice, because the member of one serving replica may be cut off from this one.
                 name = random.choice(decision.serving_names)
                 tasks.create_task(self._raise_when_superseded(decision.generation, name))
-                await self._join_generation(name, decision.generation)
+                try:
+                    await self._join_generation(name, decision.generation)
+                except EtcdError as error:
+                    if self.phase is Phase.JOINING:
+                        await self._check_etcd_version(name, decision.generation, error)
+                    raise
+
+    async def _check_etcd_version(self, serving_name: str, generation: int, error: EtcdError) -> None:
+        """Raise a clearer `error` if the cluster has a newer etcd. Without a leader, copy its data first.
+
+        This disk is then as new as the seed's, so the next generation starts here, and all can join it.
+        """
+        report = self._peers.reports.get(serving_name)
+        if report is None or report.etcd_version <= self._etcd.version:
+            return
+        if not report.sees_leader and self._storage.state.watermark.generation < generation:
+            cluster = self._etcd.get_client(serving_name)
+            await Follower(cluster, generation, self._history, self._blobs, self._set_wait_reason).catch_up()
+        theirs, own = (".".join(map(str, version)) for version in (report.etcd_version, self._etcd.version))
+        raise EtcdError(
+            f"{serving_name} runs etcd {theirs}, whose cluster may refuse this replica's {own}; install the "
+            f"same version on all coordinators. The failure was: {error}"
+        ) from error
 
     async def _raise_when_start_hangs(self) -> None:
         while self.phase in (Phase.SEEDING, Phase.JOINING):

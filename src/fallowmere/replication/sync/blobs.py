@@ -255,6 +255,8 @@ class Blobs:
         return (
             digest in self._pending_indexes
             or (head is not None and digest in head.blobs)
+            # The log no longer retains the blobs of each stream's head in the mirror, which a backup needs.
+            or (head is not None and self._history.tail.index > head.index + 1)
             or digest in self._storage.log.retained_blobs
         )
 
