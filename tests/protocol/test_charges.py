@@ -186,17 +186,20 @@ def test_query_for_the_leaders_round_adds_no_bank_to_the_status():
     assert list(script.get_status().banks) == list("abc")
 
 
-def test_uploads_leave_room_for_the_handshakes_that_a_crashed_aggregator_has_not_reported():
-    script = start_round(layout=EAGER_LAYOUT, budget_bytes=40_000_000, window_seconds=3600.0)
-    # One connection in every 3 seconds of the window.
-    handshake_bytes = 1200 * 2200
+# The most connections that a bank's token bucket allows in the window.
+@pytest.mark.parametrize(("budget_bytes", "connection_count"), [(40_000_000, 1200), (10_000_000, 320)])
+def test_uploads_leave_room_for_the_handshakes_that_a_crashed_aggregator_has_not_reported(
+    budget_bytes, connection_count
+):
+    script = start_round(layout=EAGER_LAYOUT, budget_bytes=budget_bytes, window_seconds=3600.0)
+    handshake_bytes = connection_count * 2200
     script.cores["right"].meter_bytes("a", handshake_bytes, script.now)
     script.cores["right"] = AggregatorCore(script.budget, "right again")
     while script.get_assigned_banks():
         script.run_round()
         script.advance(2)
     sent_bytes = handshake_bytes + script.upload_log.count("a") * EAGER_LAYOUT.payload_size
-    assert 38_000_000 < sent_bytes <= 40_000_000
+    assert 0.95 * budget_bytes < sent_bytes <= budget_bytes
 
 
 def test_upload_of_nearly_the_whole_budget_is_granted():

@@ -10,8 +10,10 @@ REQUEST_OVERHEAD_BYTES = 6_000
 CONNECTION_BYTES = 3_000
 # The size of the token bucket of `get_connection_reserve`.
 CONNECTION_BURST_BYTES = 100_000
-# The longest that a bank without a stored meter waits for that bucket before its first connection.
-MAX_START_WAIT_SECONDS = 4.0
+# A bank without a stored meter waits for that bucket before its first connection. The wait may take this
+# share of the window, but always the first of these times and never more than the second.
+_MAX_START_WAIT_SHARE = 1 / 120
+SHORT_START_WAIT_SECONDS, MAX_START_WAIT_SECONDS = 4.0, 30.0
 # Expiry times are rounded up to this fraction of the window, which bounds the number of charges kept.
 _RESOLUTION = 1 / 1000
 
@@ -24,10 +26,12 @@ def get_request_bound(body_size: int) -> int:
 def get_connection_reserve(budget_bytes: int, window_seconds: float) -> int:
     """Return the bytes that the ledger leaves free for a bank's connections, which no server may record.
 
-    It is 0 for a budget that is too small to pay for one connection in every `MAX_START_WAIT_SECONDS`.
+    It is 0 for a budget so small that a bank's first connection would wait too long for it.
     """
     reserve_bytes = budget_bytes // 14
-    min_bytes = CONNECTION_BURST_BYTES + CONNECTION_BYTES * window_seconds / MAX_START_WAIT_SECONDS
+    wait_seconds = max(_MAX_START_WAIT_SHARE * window_seconds, SHORT_START_WAIT_SECONDS)
+    connection_count = window_seconds / min(wait_seconds, MAX_START_WAIT_SECONDS)
+    min_bytes = CONNECTION_BURST_BYTES + CONNECTION_BYTES * connection_count
     return reserve_bytes if reserve_bytes >= min_bytes else 0
 
 
