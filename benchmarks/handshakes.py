@@ -22,6 +22,7 @@ import aiohttp
 import click
 import msgspec
 
+from fallowmere.concurrency import wait_for_event
 from fallowmere.config import load_run
 from fallowmere.files import raise_descriptor_limit
 from fallowmere.protocol.bank_messages import Charges, Join, RefuseRun, Response
@@ -34,13 +35,14 @@ from tests.support.bundles import get_member_credentials
 from tests.support.proxied_deployment import BANKS, ProxiedDeployment
 from tests.support.tables import SCHEMA, write_bank
 
-CONNECT_TIMEOUT_SECONDS = 10.0
+CONNECT_TIMEOUT_SECONDS = 20.0
+MAX_JOIN_SECONDS = 60.0
 _decoder = msgspec.msgpack.Decoder(Response)
 
 
 async def join_banks(output_directory, names, url, run, pipe):
-    """Connect `names` once `pipe` says so, send it the number of failed attempts, and stay connected."""
-    failure_count, joined_names, sessions = 0, [], []
+    """Connect `names` once `pipe` says so, send it the numbers of joins and failures, and stay connected."""
+    failure_count, joined_names, sessions, all_joined = 0, set(), [], asyncio.Event()
 
     async def hold_connection(name, session):
         nonlocal failure_count
@@ -52,9 +54,9 @@ async def join_banks(output_directory, names, url, run, pipe):
                 await send_frame(socket, RefuseRun(run, "awaiting_approval", "benchmark"))
                 while True:
                     if isinstance(await receive_frame(socket, _decoder), Charges):
-                        joined_names.append(name)
+                        joined_names.add(name)
                         if len(joined_names) == len(names):
-                            pipe.send(failure_count)
+                            all_joined.set()
             failure_count += 1
             await asyncio.sleep(random.random())
 
@@ -63,7 +65,10 @@ async def join_banks(output_directory, names, url, run, pipe):
         sessions.append(create_session(credentials, Role.AGGREGATOR, timeout=aiohttp.ClientTimeout()))
     pipe.send(None)
     pipe.recv()
-    await asyncio.gather(*map(hold_connection, names, sessions))
+    connections = asyncio.gather(*map(hold_connection, names, sessions))
+    await wait_for_event(all_joined, MAX_JOIN_SECONDS)
+    pipe.send((len(joined_names), failure_count))
+    await connections
 
 
 def run_banks(core, *arguments):
@@ -119,7 +124,7 @@ async def measure_storm(deployment, stack, bank_count):
     requests = asyncio.create_task(time_server_requests(credentials, url + HELLO_PATH, request_durations))
     started_at = time.monotonic()
     pipe.send(None)
-    failure_count = await asyncio.to_thread(pipe.recv)
+    joined_count, failure_count = await asyncio.to_thread(pipe.recv)
     ended_at = time.monotonic()
     requests.cancel()
     await asyncio.sleep(2)
@@ -131,6 +136,7 @@ async def measure_storm(deployment, stack, bank_count):
     head_times = list_values("head_received", "monotonic")
     added_bytes = read_resident_bytes(deployment.processes["leaf"]) - initial_bytes
     return {
+        "joined_banks": joined_count,
         "join_seconds": ended_at - started_at,
         "failed_attempts": failure_count,
         "rounds_per_second": len(head_times) / (ended_at - started_at),
