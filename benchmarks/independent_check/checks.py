@@ -2,7 +2,6 @@
 
 import re
 import signal
-import tomllib
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import cache
@@ -16,50 +15,54 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ec import ECDSA
 from cryptography.hazmat.primitives.hashes import SHA256
 
-from benchmarks.independent_check.deployment import BUDGET, COORDINATORS, ROUNDS
+from benchmarks.independent_check.deployment import ROUNDS
 from benchmarks.independent_check.privacy import find_secrets
-from benchmarks.independent_check.record import Record
+from benchmarks.independent_check.record import Record, RunRecord
 from benchmarks.independent_check.recorder import Event
 
-MAJORITY = len(COORDINATORS) // 2 + 1
 # The relay reads a bank's bytes later than they were sent, which can move a burst into the next window.
 TIMESTAMP_TOLERANCE_SECONDS = 0.5
 PROTOCOL_DOCUMENT = Path(__file__).parents[2] / "docs" / "protocol.md"
 
 # The answers for which an aggregator has to read the payload.
 _ADMITTED_ANSWERS = ("accepted", "malformed", "non_finite", "norm_exceeded")
-_SIGNATURE_CONTEXT = b"fallowmere round statement 1\0"
+_SIGNATURE_CONTEXTS = {"notice": b"fallowmere round statement 2\0", "catalog": b"fallowmere catalog 1\0"}
 
 
 def check_stored_before_served(record: Record) -> Iterator[str]:
     """Durability: when a round first reaches a bank, it is logged, and a majority has its whole chain."""
     for disks in record.select_events("disks"):
-        if disks["copy_count"] + disks["damaged_count"] < MAJORITY:
-            yield f"round {disks['round']} was served with {disks['copy_count']} copies of its state"
+        if disks["copy_count"] + disks["damaged_count"] <= len(record.logs) // 2:
+            yield f"round {disks['round']} of {disks['run']} was served with {disks['copy_count']} copies"
         if not disks["is_logged"] and not disks["damaged_count"]:
-            yield f"round {disks['round']} was served before any commit log had it"
+            yield f"round {disks['round']} of {disks['run']} was served before any commit log had it"
 
 
 def check_one_history(record: Record) -> Iterator[str]:
-    """Durability: all replicas end with one hash chain, of which a revoked one has a prefix."""
+    """Durability: all replicas end with one hash chain, and a revoked one with a prefix. Runs chain too."""
     lines = max(record.logs.values(), key=len)
     for name, log in record.logs.items():
-        if log != (lines[: len(log)] if name in record.revoked_rounds else lines):
+        if log != (lines[: len(log)] if name in record.revoked_indices else lines):
             yield f"the log of {name} differs from the longest log"
+    digests = [None, *(blake3(line.encode()).hexdigest() for line in lines)]
+    heads: dict[str, tuple] = {}
     for index, commit in enumerate(record.chain):
-        parent = blake3(lines[index - 1].encode()).hexdigest() if index else None
-        if (commit["round"], commit["parent"]) != (index, parent):
-            yield f"record {index} does not extend the chain"
+        if (commit.get("index", commit["round"]), commit.get("log_parent")) != (index, digests[index]):
+            yield f"record {index} does not extend the log"
+        expected = heads.get(commit["spec_id"], (0, None, commit["run_id"]))
+        if (commit["round"], commit["parent"], commit["run_id"]) != expected:
+            yield f"record {index} does not extend the run {commit['spec_id']}"
+        heads[commit["spec_id"]] = commit["round"] + 1, digests[index + 1], commit["run_id"]
 
 
-def check_merged_payloads(record: Record) -> Iterator[str]:
+def check_merged_payloads(record: RunRecord) -> Iterator[str]:
     """At most once: each merged payload was sent whole, unrefused, by that bank for that round and base."""
     for commit, bank, uploads in _list_merged_uploads(record):
         if not _find_holders(uploads, record.chain[commit["round"] - 1]):
             yield f"round {commit['round']} merged a payload that {bank} did not deliver for it"
 
 
-def check_staleness(record: Record) -> Iterator[str]:
+def check_staleness(record: RunRecord) -> Iterator[str]:
     """At most once: no payload is merged past the staleness limit, counted from its first assignment."""
     assignments = _index_assignments(record)
     for commit, bank, uploads in _list_merged_uploads(record):
@@ -75,7 +78,7 @@ def check_staleness(record: Record) -> Iterator[str]:
             yield f"round {assignment['round'] + 1} was committed in an attempt that had been aborted"
 
 
-def check_outcomes(record: Record) -> Iterator[str]:
+def check_outcomes(record: RunRecord) -> Iterator[str]:
     """At most once: a proof names exactly the applied payloads of its round, and none if it was skipped."""
     tags = defaultdict(list)
     for commit, bank, digest in record.list_merges():
@@ -84,12 +87,12 @@ def check_outcomes(record: Record) -> Iterator[str]:
     for notice in record.select_events("notice"):
         if notice["tags"] != sorted(tags[notice["round"]]):
             yield f"{notice['bank']} was told other outcomes of round {notice['round']} than its record has"
-    algorithm = tomllib.loads((record.directory / "run.toml").read_text())["training"]["algorithm"]
-    if algorithm != "default" and all(commit.get("is_applied", True) for commit in record.chain):
+    is_plain = record.chain[0].get("index", 0) == 0 and record.settings["training"]["algorithm"] != "default"
+    if is_plain and all(commit.get("is_applied", True) for commit in record.chain):
         yield "no round was skipped"
 
 
-def check_one_payload_per_round(record: Record) -> Iterator[str]:
+def check_one_payload_per_round(record: RunRecord) -> Iterator[str]:
     """At most once: a real client sends other bytes only if the first are stale, or lost on both sides."""
     uploads = defaultdict(list)
     for upload in record.select_events("upload"):
@@ -107,7 +110,7 @@ def check_one_payload_per_round(record: Record) -> Iterator[str]:
             yield f"{first['bank']} offered a second payload for round {first['round']}"
 
 
-def check_private_states(record: Record) -> Iterator[str]:
+def check_private_states(record: RunRecord) -> Iterator[str]:
     """At most once: a real client trains from the private state of its latest applied payload.
 
     After the loss of its disk, it continues from that of any applied payload, or from none.
@@ -131,27 +134,30 @@ def check_private_states(record: Record) -> Iterator[str]:
                         expected_states = {event["next_private_state"]}
 
 
-def check_committed_reads(record: Record) -> Iterator[str]:
+def check_committed_reads(record: RunRecord) -> Iterator[str]:
     """Committed reads: every statement and blob that was served belongs to its round in the history."""
     for notice in record.select_events("notice"):
         commit = record.chain[min(notice["round"], len(record.chain) - 1)]
         digests = {commit["view"], commit["model"], *(part[0] for part in commit.get("view_parts", ()))}
         is_committed = all(notice[key] == commit[key] for key in ("round", "state", "view", "model"))
-        if not is_committed or not digests.issuperset(notice["blobs"]):
+        is_of_run = (notice["signed_run"], notice["stream"]) == (record.run, commit["run_id"])
+        if not is_committed or not is_of_run or not digests.issuperset(notice["blobs"]):
             yield f"{notice['bank']} was served a round {notice['round']} that is not in the history"
 
 
-def check_monotonic_rounds(record: Record) -> Iterator[str]:
+def check_monotonic_rounds(record: RunRecord) -> Iterator[str]:
     """Committed reads: no bank is served a round before one that it has used, even if it lost its disk."""
     used_rounds, connection_rounds = Counter(), {}
     for event in record.events:
         bank = event.get("bank")
-        if event["kind"] == "join":
+        if event["kind"] == "enroll":
             if bank in record.real_banks:
                 used_rounds[bank] = max(used_rounds[bank], event["highest_round"])
             connection_rounds[event["connection"]] = max(used_rounds[bank], event["highest_round"])
         elif event["kind"] == "notice" and event["name"] != "Outcome":
-            if event["round"] < (highest_round := connection_rounds[event["connection"]]):
+            if (highest_round := connection_rounds.get(event["connection"])) is None:
+                yield f"{bank} was served round {event['round']} without an enrollment"
+            elif event["round"] < highest_round:
                 yield f"{bank} was served round {event['round']} after round {highest_round}"
             connection_rounds[event["connection"]] = event["round"]
         elif event["kind"] == "upload" and bank in record.real_banks:
@@ -161,23 +167,26 @@ def check_monotonic_rounds(record: Record) -> Iterator[str]:
 
 
 def check_catch_ups(record: Record) -> Iterator[str]:
-    """Budget and committed reads: each process of a real client catches up before it uploads."""
-    caught_up_banks = set()
+    """Budget and committed reads: no process of a real client claims charges or a catch-up that it lacks."""
+    received = defaultdict(set)
     for event in record.events:
-        if event["kind"] == "catch_up":
-            caught_up_banks.add(event["bank"])
+        if event["kind"] in ("catch_up", "charges"):
+            received[event["bank"]].add(event.get("run"))
         elif event["kind"] == "exit":
-            caught_up_banks.discard(event["node"])
-        elif event.get("is_caught_up") and event["bank"] in set(record.real_banks) - caught_up_banks:
-            yield f"{event['bank']} skipped its catch-up at {event['aggregator']}"
+            received[event["node"]].clear()
+        elif event.get("bank") in record.real_banks:
+            has_claim = event.get("is_caught_up") or event.get("has_charges")
+            if has_claim and event.get("run") not in received[event["bank"]]:
+                yield f"{event['bank']} skipped its catch-up at {event['aggregator']}"
 
 
 def check_signatures(record: Record) -> Iterator[str]:
-    """Signatures: a coordinator has signed each proof, and no real client trains on a forged one."""
+    """Signatures: a coordinator has signed each proof and catalog. No client trains on a forgery."""
     authority = x509.load_pem_x509_certificate((record.get_bundle("operator") / "ca.pem").read_bytes())
-    for notice in record.select_events("notice"):
-        if _is_signed(notice["proof"], authority) == notice["is_forged"]:
-            yield f"the signature of a proof of round {notice['round']} contradicts is_forged"
+    for kind, context in _SIGNATURE_CONTEXTS.items():
+        for event in record.select_events(kind):
+            if _is_signed(event["proof"], context, authority) == event.get("is_forged", False):
+                yield f"the signature of a {kind} for {event['bank']} contradicts is_forged"
     forgeries = record.select_events("notice", is_forged=True)
     for notice in forgeries:
         if record.select_events("upload", connection=notice["connection"], grant=notice["grant"]):
@@ -186,43 +195,46 @@ def check_signatures(record: Record) -> Iterator[str]:
         yield "no proof was forged"
 
 
-def check_quorum(record: Record) -> Iterator[str]:
+def check_quorum(record: RunRecord) -> Iterator[str]:
     """Quorum: each round has enough banks, none twice, and no abstention."""
     abstentions = {upload["body_digest"] for upload in record.select_events("upload", is_abstention=True)}
     for commit in record.chain[1:]:
         banks = {bank for bank, digest, _ in commit["contributions"] if digest not in abstentions}
-        if not ROUNDS["quorum"] <= len(banks) == len(commit["contributions"]):
+        # A masked round whose sum cannot be obtained is skipped without any contribution.
+        is_empty = not commit["contributions"] and not commit.get("is_applied", True)
+        if not is_empty and not ROUNDS["quorum"] <= len(banks) == len(commit["contributions"]):
             yield f"round {commit['round']} merged {commit['contributions']}"
 
 
 def check_sent_bytes(record: Record) -> Iterator[str]:
     """Budget: no window holds more than the limit of a real bank's TCP payload, with that of its exports."""
     for bank, peak in get_sent_peaks(record).items():
-        if bank in record.real_banks and peak > BUDGET["limit_bytes"]:
+        if bank in record.real_banks and peak > record.settings["budget"]["limit_bytes"]:
             yield f"{bank} sent {peak} bytes in one window"
 
 
 def check_admitted_bytes(record: Record) -> Iterator[str]:
     """Budget: all aggregators together admit at most the limit from any bank, with or without a meter."""
     for bank, peak in get_admitted_peaks(record).items():
-        if peak > BUDGET["limit_bytes"]:
+        if peak > record.settings["budget"]["limit_bytes"]:
             yield f"{peak} payload bytes of {bank} were admitted in one window"
 
 
 def check_single_use_grants(record: Record) -> Iterator[str]:
-    """Budget: each admitted upload has its own grant, which that aggregator assigned for that round."""
+    """Budget: each admitted upload has its own grant, from that aggregator and for its run and round."""
     assignments, used_grants = _index_assignments(record), set()
     for upload in _list_admitted_uploads(record):
         assignment, grant = assignments.get(_get_grant_key(upload)), (upload["bank"], upload["grant"])
-        if not assignment or assignment["round"] + 1 != upload["round"] or grant in used_grants:
+        is_assigned = assignment and (assignment["run"], assignment["round"] + 1) == _get_round_key(upload)
+        if not is_assigned or grant in used_grants:
             yield f"the upload {upload} was admitted without an unused grant"
         used_grants.add(grant)
 
 
-def check_revoked_contributions(record: Record) -> Iterator[str]:
+def check_revoked_contributions(record: RunRecord) -> Iterator[str]:
     """Revocation: no later round merges a payload of a revoked bank, or one at a revoked aggregator."""
     for commit, bank, uploads in _list_merged_uploads(record):
-        revoked = {name for name, last_round in record.revoked_rounds.items() if commit["round"] > last_round}
+        revoked = {name for name, index in record.revoked_indices.items() if commit["index"] > index}
         if revoked and (
             bank in revoked or _find_holders(uploads, record.chain[commit["round"] - 1]) <= revoked
         ):
@@ -231,13 +243,13 @@ def check_revoked_contributions(record: Record) -> Iterator[str]:
 
 def check_revoked_reads(record: Record) -> Iterator[str]:
     """Revocation: a revoked replica gets no later round, and a restart readmits no bank or aggregator."""
-    for name in record.revoked_rounds.keys() & record.logs.keys():
-        for commit in record.chain[record.revoked_rounds[name] + 1 :]:
+    for name in record.revoked_indices.keys() & record.logs.keys():
+        for commit in record.chain[record.revoked_indices[name] + 1 :]:
             if (record.get_bundle(name) / "state" / "blobs" / commit["state"]).exists():
                 yield f"{name} received round {commit['round']} after its revocation"
     (restart,) = record.select_events("restart_after_revocation")
     for notice in record.select_events("notice"):
-        if notice["time"] > restart["time"] and record.revoked_rounds.keys() & _get_grant_key(notice)[:2]:
+        if notice["time"] > restart["time"] and record.revoked_indices.keys() & _get_grant_key(notice)[:2]:
             yield f"{notice['aggregator']} served {notice['bank']} after a revocation and a restart"
 
 
@@ -260,7 +272,10 @@ def check_refusals(record: Record) -> Iterator[str]:
         reason = refusal["reason"]
         if refusal["status"] not in statuses.get(reason, ()) or refusal.get("expected", reason) != reason:
             yield f"the refusal {refusal} is not the documented one"
-    for reason in sorted(statuses.keys() - {refusal["reason"] for refusal in refusals}):
+    is_masked = record.settings["training"]["algorithm"] == "default"
+    impossible_reasons = {"non_finite", "norm_exceeded"} if is_masked else {"rejected"}
+    impossible_reasons |= {"not_leader"} if len(record.logs) == 1 else set()
+    for reason in sorted(statuses.keys() - impossible_reasons - {refusal["reason"] for refusal in refusals}):
         yield f"the refusal {reason} was not provoked"
 
 
@@ -274,12 +289,14 @@ def check_progress(record: Record) -> Iterator[str]:
             finished_banks.add(event["node"])
         elif event["exit_code"] != -signal.SIGKILL:
             yield str(event)
-    merged_banks = {bank for commit, bank, _ in record.list_merges() if commit["round"] > healed["round"]}
+    run = next(iter(record.runs.values()))
+    merged_banks = {bank for commit, bank, _ in run.list_merges() if commit["round"] > healed["round"]}
+    finished_banks.update(healed["following_banks"])
     for bank in record.real_banks:
         path = record.get_bundle(bank) / "state" / "model.bin"
         if bank not in merged_banks:
             yield f"{bank} was not merged after round {healed['round']}"
-        if bank not in finished_banks or blake3(path.read_bytes()).hexdigest() != record.chain[-1]["model"]:
+        if bank not in finished_banks or blake3(path.read_bytes()).hexdigest() != run.chain[-1]["model"]:
             yield f"{bank} did not finish with the final model"
     if (export := record.select_events("bank_export")[-1])["exit_code"]:
         yield f"a bank's export failed without a fault: {export['error']}"
@@ -287,16 +304,16 @@ def check_progress(record: Record) -> Iterator[str]:
 
 def get_sent_peaks(record: Record) -> dict[str, int]:
     """Return the most TCP payload that each bank sent in one window."""
-    return _get_peaks(record.select_events("bytes"))
+    return _get_peaks(record, record.select_events("bytes"))
 
 
 def get_admitted_peaks(record: Record) -> dict[str, int]:
     """Return the most payload bytes that were admitted from each bank in one window."""
-    return _get_peaks(_list_admitted_uploads(record))
+    return _get_peaks(record, _list_admitted_uploads(record))
 
 
-def _get_peaks(events: list[Event]) -> dict[str, int]:
-    window_seconds = BUDGET["window_seconds"] - TIMESTAMP_TOLERANCE_SECONDS
+def _get_peaks(record: Record, events: list[Event]) -> dict[str, int]:
+    window_seconds = record.settings["budget"]["window_seconds"] - TIMESTAMP_TOLERANCE_SECONDS
     totals, peaks, start_index = Counter(), Counter(), 0
     for event in events:
         while (oldest := events[start_index])["time"] <= event["time"] - window_seconds:
@@ -313,6 +330,10 @@ def _list_admitted_uploads(record: Record) -> list[Event]:
 
 def _get_grant_key(event: Event) -> tuple:
     return event["bank"], event["aggregator"], event.get("grant")
+
+
+def _get_round_key(event: Event) -> tuple[str, int]:
+    return event["run"], event["round"]
 
 
 def _index_assignments(record: Record) -> dict[tuple, Event]:
@@ -337,12 +358,12 @@ def _find_holders(uploads: list[Event], parent: dict) -> set[str]:
 
 
 @cache
-def _is_signed(proof: str, authority: x509.Certificate) -> bool:
+def _is_signed(proof: str, context: bytes, authority: x509.Certificate) -> bool:
     statement, encoded_certificate, signature = msgspec.msgpack.decode(bytes.fromhex(proof))
     certificate = x509.load_der_x509_certificate(encoded_certificate)
     try:
         certificate.verify_directly_issued_by(authority)
-        certificate.public_key().verify(signature, _SIGNATURE_CONTEXT + statement, ECDSA(SHA256()))
+        certificate.public_key().verify(signature, context + statement, ECDSA(SHA256()))
     except InvalidSignature:
         return False
     return "OU=coordinator" in certificate.subject.rfc4514_string()

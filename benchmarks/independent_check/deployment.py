@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 import aiohttp
@@ -19,31 +20,34 @@ from benchmarks.independent_check.privacy import plant_amount
 from benchmarks.independent_check.recorder import Recorder
 from benchmarks.independent_check.relay import RELAY_HOST, SERVER_HOST, Relay, create_context
 
-COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
 AGGREGATORS = ["root", "leaf-1", "leaf-2"]
 REAL_BANK_COUNT = 6
 SCRIPTED_BANK_COUNT = 3
 ROUNDS = {"count": 1_000_000, "cohort_size": 6, "quorum": 4, "timeout_seconds": 3.0, "staleness_limit": 1}
 # Far above the ledger's fixed reserve, which would hide an excess (journal/independent-check.md).
 BUDGET = {"limit_bytes": 600_000, "window_seconds": 40.0}
+# Four runs share this one, and it still binds.
+SERVICE_BUDGET = BUDGET | {"limit_bytes": 8 * BUDGET["limit_bytes"]}
 _COMMAND = [sys.executable, "-m", "fallowmere"]
 _ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 _DIGEST_LENGTH = 64
+_decode_line = cache(json.loads)
 
 
 class Deployment:
-    """The processes of one run in `directory`.
+    """The processes in `directory`. If `is_service`, all real banks but one are `following_banks`.
 
     Attributes:
         damaged_replicas: Those whose disk was wiped, rolled back or corrupted since all were last serving.
         forces_skipped_round: Tells the scripted banks to make the open round unusable.
         forces_plain_uploads: Tells the scripted banks to answer each assignment with one new, valid payload.
-        flooding_bank: The scripted bank that answers each assignment by using up its budget.
         probe_bank: A bank that only provokes refusals.
     """
 
-    def __init__(self, directory: Path, seed: int) -> None:
+    def __init__(self, directory: Path, seed: int, replica_count: int, is_service: bool) -> None:
         self.directory = directory
+        self.coordinators = [f"coordinator-{index + 1}" for index in range(replica_count)]
+        self.budget = SERVICE_BUDGET if is_service else BUDGET
         bank_count = REAL_BANK_COUNT + SCRIPTED_BANK_COUNT + 1
         options = [f"--banks={bank_count}", f"--seed={seed}", "--min-rows=1000", "--trusted-rows=500"]
         subprocess.run([*_COMMAND, "generate", directory / "data", *options], check=True)
@@ -52,7 +56,8 @@ class Deployment:
             path.parent.name for path in (directory / "data").glob("*/train.parquet")
         )
         self.real_banks, self.scripted_banks = banks[:REAL_BANK_COUNT], banks[REAL_BANK_COUNT:]
-        self.nodes = [*COORDINATORS, *AGGREGATORS, *self.real_banks]
+        self.following_banks = self.real_banks[:-1] if is_service else []
+        self.nodes = [*self.coordinators, *AGGREGATORS, *self.real_banks]
         self.bundles_directory = directory / "consortium" / "bundles"
         self.recorder = Recorder(directory, self._inspect_replicas, self._inspect_bank)
         self.relay = Relay(self.bundles_directory, self.recorder, banks)
@@ -61,16 +66,15 @@ class Deployment:
         self.damaged_replicas: set[str] = set()
         self.forces_skipped_round = False
         self.forces_plain_uploads = False
-        self.flooding_bank: str | None = None
-        self.unrevoked_replicas = list(COORDINATORS)
+        self.unrevoked_replicas = list(self.coordinators)
 
     async def provision(self, training: dict[str, str]) -> None:
         """Write `run.toml` with the relay's addresses, and create the bundles."""
         servers = {}
-        for name in COORDINATORS + AGGREGATORS:
+        for name in self.coordinators + AGGREGATORS:
             self.ports[name] = await self.relay.open_port(name)
             servers[name] = {"name": name, "host": RELAY_HOST, "port": self.ports[name]}
-        for name in COORDINATORS:
+        for name in self.coordinators:
             for key in ("etcd_client_port", "etcd_peer_port"):
                 servers[name][key] = await self.relay.open_port(name, is_etcd=True)
         for name in AGGREGATORS[1:]:
@@ -78,10 +82,10 @@ class Deployment:
         self._run = {
             "schema": "data/schema.json",
             "banks": [*self.real_banks, *self.scripted_banks, self.probe_bank],
-            "coordinators": [servers[name] for name in COORDINATORS],
+            "coordinators": [servers[name] for name in self.coordinators],
             "aggregators": [servers[name] for name in AGGREGATORS],
             "training": training | {"local_steps": 2},
-            "budget": BUDGET,
+            "budget": self.budget,
         }
         await self.write_bundles(ROUNDS["count"])
 
@@ -99,7 +103,7 @@ class Deployment:
     def delete_witness(self, name: str) -> None:
         """Delete what the stopped node `name` keeps in shared memory, as a reboot does."""
         digest = blake3(bytes(self.get_state_directory(name))).hexdigest()
-        Path(f"/dev/shm/fallowmere-witness-{digest[:32]}").unlink(missing_ok=name not in COORDINATORS)
+        Path(f"/dev/shm/fallowmere-witness-{digest[:32]}").unlink(missing_ok=name not in self.coordinators)
 
     def get_state_directory(self, name: str) -> Path:
         """Return the disk of the node `name`."""
@@ -111,8 +115,14 @@ class Deployment:
             return
         if name in self.real_banks:
             arguments = ["client", "--data", self.directory / "data" / name]
+            if name in self.following_banks:
+                arguments += ["--follow", "--models", self.directory / "models" / name]
         else:
-            arguments = ["coordinator" if name in COORDINATORS else "aggregator", "--listen", SERVER_HOST]
+            arguments = [
+                "coordinator" if name in self.coordinators else "aggregator",
+                "--listen",
+                SERVER_HOST,
+            ]
         with (self.directory / f"{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(
                 [*_COMMAND, *arguments, self.bundles_directory / name],
@@ -152,18 +162,27 @@ class Deployment:
         """Return the complete lines of the commit log of the replica `name`."""
         return _read_file(self.get_state_directory(name) / "commits.jsonl").decode().split("\n")[:-1]
 
-    def has_sealed(self, round_number: int) -> bool:
+    def count_records(self) -> int:
+        """Return the length of the longest commit log."""
+        return max(len(self.read_log(name)) for name in self.coordinators)
+
+    def has_sealed(self, run: str, round_number: int) -> bool:
         """Return whether a leader has just logged the seal of `round_number`. This too is not evidence."""
-        for name in COORDINATORS:
+        pattern = rb'"round_sealed"(?=.*"%s").*"round": ?%d\b' % (run.encode(), round_number)
+        for name in self.coordinators:
             with suppress(OSError), (self.get_state_directory(name) / "events.jsonl").open("rb") as file:
-                file.seek(-2000, os.SEEK_END)
-                if re.search(rb'"round_sealed".*"round": ?%d\b' % round_number, file.read()):
+                file.seek(-4000, os.SEEK_END)
+                if re.search(pattern, file.read()):
                     return True
         return False
 
-    def _inspect_replicas(self, round_number: int, state: str) -> dict:
-        logs = [self.read_log(name)[: round_number + 1] for name in COORDINATORS]
-        commits = [json.loads(line) for line in max(logs, key=len)]
+    def _inspect_replicas(self, run: str, round_number: int, state: str) -> dict:
+        logs = [
+            [line for line in self.read_log(name) if f'"spec_id":"{run}"' in line][: round_number + 1]
+            for name in self.coordinators
+            if name not in self.damaged_replicas
+        ]
+        commits = [_decode_line(line) for line in max(logs, key=len)]
         states = [commit["state"] for commit in commits]
         snapshot_rounds = [commit["round"] for commit in commits if commit.get("is_snapshot", True)]
         chain = states[max(snapshot_rounds, default=0) : round_number]
@@ -184,9 +203,10 @@ class Deployment:
         has_files = all((disk / "blobs" / digest).exists() for digest in earlier_states)
         return has_files and any(blake3(copy).hexdigest() == state for copy in copies)
 
-    def _inspect_bank(self, name: str) -> dict:
-        """Return the digests of the payload and of both private states that the bank `name` has stored."""
+    def _inspect_bank(self, name: str, run: str) -> dict:
+        """Return the digests of the payload and both private states that the bank `name` has for `run`."""
         disk = self.get_state_directory(name)
+        disk = disk if run == self.recorder.provisioned_run else disk / "runs" / run
         content = _read_file(disk / "progress.bin.staged") or _read_file(disk / "progress.bin")
         progress = msgspec.msgpack.decode(content[_DIGEST_LENGTH:]) if content else {}
         if not (pending := progress.get("pending")):

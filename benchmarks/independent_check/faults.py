@@ -13,7 +13,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, supp
 import psutil
 from cryptography import x509
 
-from benchmarks.independent_check.deployment import AGGREGATORS, COORDINATORS, ROUNDS, Deployment
+from benchmarks.independent_check.deployment import AGGREGATORS, ROUNDS, Deployment
 
 RECOVERY_TIMEOUT_SECONDS = 120.0
 # Longer than the 1.5 s after which followers replace a silent leader.
@@ -27,6 +27,7 @@ class FaultInjector:
 
     def __init__(self, deployment: Deployment, seed: int) -> None:
         self._deployment = deployment
+        self._replicas = deployment.coordinators
         self._rng = random.Random(seed)
         # No node starts while another fault kills nodes or changes a disk.
         self._restart_lock = asyncio.Lock()
@@ -38,20 +39,14 @@ class FaultInjector:
         aggregator_faults = [*common_faults, self.cut_one_link]
         bank_faults = [*common_faults, self.roll_back, self.forge_signature, self.export_model]
         bank_faults += [self.wipe_after_upload, self.wipe_behind_stale_aggregator]
-        replica_faults = [
-            *aggregator_faults,
-            self.kill_etcd,
-            self.pause_etcd,
-            self.reboot,
-            self.roll_back,
-            self.corrupt,
-            self.cut_aggregators,
-            self.kill_and_restart_another,
-            self.kill_and_roll_back_another,
-            self.kill_all,
-            self.reboot_all_and_roll_back,
-            self.pause_all_banks,
-        ]
+        replica_faults = [self.kill_etcd, self.pause_etcd, self.reboot, self.kill_all, self.pause_all_banks]
+        if len(self._replicas) == 1:
+            replica_faults += [fault for fault in common_faults if fault != self.wipe]
+        else:
+            replica_faults[:0] = aggregator_faults
+            replica_faults += [self.roll_back, self.corrupt, self.cut_aggregators, self.lose_minority]
+            replica_faults += [self.kill_and_restart_another, self.kill_and_roll_back_another]
+            replica_faults += [self.reboot_all_and_roll_back]
         is_over = asyncio.Event()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._disturb_nodes(AGGREGATORS, aggregator_faults, is_over))
@@ -59,20 +54,14 @@ class FaultInjector:
             await self._disturb_replicas(replica_faults, seconds)
             is_over.set()
         # Last, when the chain is long: no replica may serve before it has repaired its old deltas.
-        for name in COORDINATORS:
+        for name in self._replicas if len(self._replicas) > 1 else ():
             await self.wait_for_recovery(round_count=0)
             await self._run_fault(self.corrupt_blobs, name)
 
-    async def force_budget_refusal(self) -> None:
+    async def force_budget_refusal(self, exhaust_budget: Callable) -> None:
         """Let a scripted bank use up its budget in a round that lacks its quorum, so that the base stays."""
-        deployment = self._deployment
-        deployment.flooding_bank = deployment.scripted_banks[0]
-        with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
-            await self.wait_until(
-                lambda: any(event.get("reason") == "budget_exceeded" for event in deployment.recorder.events),
-                "the refusal budget_exceeded",
-            )
-        deployment.flooding_bank = None
+        with self._hold_links([(bank, name) for bank in self._deployment.real_banks for name in AGGREGATORS]):
+            await asyncio.wait_for(exhaust_budget(), RECOVERY_TIMEOUT_SECONDS)
 
     async def force_skipped_round(self) -> None:
         """Leave two rounds to one real client and to scripted banks that report tiny norms.
@@ -103,10 +92,13 @@ class FaultInjector:
                 certificate
             ).serial_number.to_bytes(8)
             await self._revoke_names([bank])
-        record_count = max(len(deployment.read_log(name)) for name in COORDINATORS)
+        record_count = deployment.count_records()
+        marker = f'"spec_id":"{deployment.recorder.provisioned_run}"'
         await self.wait_until(
-            lambda: any(deployment.read_log(name)[record_count:] for name in COORDINATORS),
-            f"round {record_count}",
+            lambda: any(
+                marker in line for name in self._replicas for line in deployment.read_log(name)[record_count:]
+            ),
+            f"a round after record {record_count}",
         )
         deployment.relay.hidden_serial, deployment.forces_plain_uploads = b"", False
 
@@ -115,12 +107,12 @@ class FaultInjector:
         deployment, aggregator = self._deployment, AGGREGATORS[-1]
         await self.wait_for_recovery(round_count=1)
         upload = await self._wait_for_receipt(deployment.scripted_banks)
-        with self._hold_links(_list_links(upload["aggregator"], COORDINATORS)):
+        with self._hold_links(_list_links(upload["aggregator"], self._replicas)):
             await self._revoke_names([upload["bank"], aggregator])
         await self.wait_for_recovery(round_count=3)
         await self.kill_all(aggregator)
         deployment.recorder.add_event("restart_after_revocation")
-        if leader := await self.wait_for_recovery(round_count=3):
+        if (leader := await self.wait_for_recovery(round_count=3)) and len(self._replicas) > 1:
             await self._revoke_names([leader])
             # Rounds from before the revocation may still be on their way to the banks.
             await self._wait_for_rounds(1)
@@ -179,7 +171,7 @@ class FaultInjector:
     async def wipe_behind_stale_aggregator(self, name: str) -> None:
         """Wipe a bank, which then reaches only an aggregator that has missed rounds."""
         stale_aggregator, *others = self._rng.sample(AGGREGATORS, len(AGGREGATORS))
-        with self._hold_links(_list_links(stale_aggregator, COORDINATORS)):
+        with self._hold_links(_list_links(stale_aggregator, self._replicas)):
             await self._wait_for_rounds(2)
             with self._hold_links(_list_links(name, others)):
                 await self.wipe(name)
@@ -196,18 +188,26 @@ class FaultInjector:
         result = await deployment.run_command("export", *arguments)
         deployment.recorder.add_event("bank_export", exit_code=result.returncode, error=result.stderr)
 
+    async def lose_minority(self, name: str) -> None:
+        """Keep a largest minority with `name` down until rounds commit without it."""
+        others = self._rng.sample(self._list_other_replicas(name), len(self._replicas) // 2 - 1)
+        async with AsyncExitStack() as stack:
+            for replica in (name, *others):
+                await stack.enter_async_context(self._keep_down(replica))
+            await self._wait_for_rounds(3)
+
     async def kill_and_restart_another(self, name: str) -> None:
         """Keep `name` down until rounds commit after the restart of a second replica, which has a witness."""
         async with self._keep_down(name):
-            await self.kill(self._rng.choice(_list_other_replicas(name)))
+            await self.kill(self._rng.choice(self._list_other_replicas(name)))
             await self._wait_for_rounds(2)
 
     async def kill_and_roll_back_another(self, name: str) -> None:
         """Leave `name` the only holder of some rounds, and kill it. The other two must wait for it."""
-        rolled_back, lagging = self._rng.sample(_list_other_replicas(name), 2)
+        rolled_back, lagging = self._rng.sample(self._list_other_replicas(name), 2)
         restore_backup = await self._copy_disk(rolled_back)
         async with AsyncExitStack() as stack:
-            with self._hold_links(_list_links(lagging, _list_peers(lagging))):
+            with self._hold_links(_list_links(lagging, self._list_peers(lagging))):
                 await self._wait_for_rounds(3)
                 await stack.enter_async_context(self._keep_down(name))
                 await self._restart_nodes([rolled_back, lagging], rolled_back, restore_backup)
@@ -279,19 +279,19 @@ class FaultInjector:
 
     async def isolate(self, name: str) -> None:
         """Hold all traffic between `name` and the servers. An isolated aggregator keeps its banks."""
-        await self._cut_links(_list_links(name, _list_peers(name)))
+        await self._cut_links(_list_links(name, self._list_peers(name)))
 
     async def cut_outbound(self, name: str) -> None:
         """Hold what `name` sends to the servers."""
-        await self._cut_links([(name, peer) for peer in _list_peers(name)])
+        await self._cut_links([(name, peer) for peer in self._list_peers(name)])
 
     async def cut_inbound(self, name: str) -> None:
         """Hold what the servers send to `name`."""
-        await self._cut_links([(peer, name) for peer in _list_peers(name)])
+        await self._cut_links([(peer, name) for peer in self._list_peers(name)])
 
     async def cut_one_link(self, name: str) -> None:
         """Hold the traffic between `name` and one other server of its role."""
-        role = COORDINATORS if name in COORDINATORS else AGGREGATORS
+        role = self._replicas if name in self._replicas else AGGREGATORS
         peer = self._rng.choice([peer for peer in role if peer != name])
         await self._cut_links(_list_links(name, [peer]))
 
@@ -303,9 +303,9 @@ class FaultInjector:
     async def _revoke_names(self, names: list[str]) -> None:
         deployment = self._deployment
         (await deployment.run_command("provision", "revoke", "consortium", *names)).check_returncode()
-        last_round = max(len(deployment.read_log(name)) for name in COORDINATORS) - 1
+        last_index = deployment.count_records() - 1
         for name in names:
-            deployment.recorder.add_event("revocation", node=name, round=last_round)
+            deployment.recorder.add_event("revocation", node=name, index=last_index)
 
     async def _wait_for_rounds(self, round_count: int) -> None:
         recorder = self._deployment.recorder
@@ -331,7 +331,7 @@ class FaultInjector:
                 return
             await asyncio.sleep(self._rng.random())
             # The first pass hits the leader, and later passes hit any replica.
-            await self._run_fault(fault, leader if index < len(faults) else self._rng.choice(COORDINATORS))
+            await self._run_fault(fault, leader if index < len(faults) else self._rng.choice(self._replicas))
 
     async def _disturb_nodes(self, names: list[str], faults: list, is_over: asyncio.Event) -> None:
         for fault in itertools.cycle(self._rng.sample(faults, len(faults))):
@@ -341,7 +341,7 @@ class FaultInjector:
             await self._run_fault(fault, self._rng.choice(names))
 
     async def _run_fault(self, fault, name: str) -> None:
-        role = "coordinator" if name in COORDINATORS else "aggregator" if name in AGGREGATORS else "bank"
+        role = "coordinator" if name in self._replicas else "aggregator" if name in AGGREGATORS else "bank"
         self._deployment.recorder.add_event("fault", name=f"{role} {fault.__name__}", node=name)
         await fault(name)
 
@@ -353,7 +353,7 @@ class FaultInjector:
             for name in names if is_reboot else ():
                 self._deployment.delete_witness(name)
             if damage_disk:
-                self._deployment.damaged_replicas |= {damaged_name} & set(COORDINATORS)
+                self._deployment.damaged_replicas |= {damaged_name} & set(self._replicas)
                 await asyncio.to_thread(damage_disk, self._deployment.get_state_directory(damaged_name))
                 # A bank's copy of its meter would otherwise hide an error of the ledger.
                 shutil.rmtree(self._deployment.bundles_directory / damaged_name / "usage", ignore_errors=True)
@@ -404,6 +404,12 @@ class FaultInjector:
         with self._hold_links(links):
             await asyncio.sleep(self._rng.uniform(*OUTAGE_SECONDS))
 
+    def _list_other_replicas(self, name: str) -> list[str]:
+        return [replica for replica in self._replicas if replica != name]
+
+    def _list_peers(self, name: str) -> list[str]:
+        return [server for server in self._replicas + AGGREGATORS if server != name]
+
     @contextmanager
     def _hold_links(self, links: list[tuple[str, str]]):
         self._deployment.relay.cut_links += Counter(links)
@@ -413,11 +419,3 @@ class FaultInjector:
 
 def _list_links(name: str, peers: list[str]) -> list[tuple[str, str]]:
     return [link for peer in peers for link in ((name, peer), (peer, name))]
-
-
-def _list_other_replicas(name: str) -> list[str]:
-    return [replica for replica in COORDINATORS if replica != name]
-
-
-def _list_peers(name: str) -> list[str]:
-    return [server for server in COORDINATORS + AGGREGATORS if server != name]

@@ -6,7 +6,7 @@ from datetime import timedelta
 
 import aiohttp
 
-from benchmarks.independent_check.deployment import AGGREGATORS, COORDINATORS, Deployment
+from benchmarks.independent_check.deployment import AGGREGATORS, Deployment
 from benchmarks.independent_check.relay import SERVER_HOST, create_context
 from fallowmere.provisioning.lifecycle import renew_certificates
 
@@ -23,13 +23,14 @@ async def probe_starting_aggregator(deployment: Deployment) -> None:
 
 async def probe_running_servers(deployment: Deployment, leader: str) -> None:
     """Send one request for each refusal that needs no grant."""
-    bank, follower = deployment.probe_bank, next(name for name in COORDINATORS if name != leader)
-    await _send_request(deployment, "protocol_mismatch", bank, "session", version="1")
-    await _send_request(deployment, "model_mismatch", bank, f"session?job={'0' * 64}")
-    await _send_request(deployment, "wrong_role", bank, "commits/0", leader)
+    bank, commits = deployment.probe_bank, f"commits/{deployment.recorder.provisioned_run}"
+    await _send_request(deployment, "protocol_mismatch", bank, "session", version="2")
+    await _send_request(deployment, "wrong_role", bank, f"{commits}/0", leader)
     await _send_request(deployment, "wrong_role", bank, "revocations", leader, {"serials": [1]})
-    await _send_request(deployment, "not_found", "operator", "commits/999999", leader)
-    await _send_request(deployment, "not_leader", "operator", "revocations", follower, {"serials": []})
+    await _send_request(deployment, "not_found", "operator", f"{commits}/999999", leader)
+    await _send_request(deployment, "wrong_role", bank, "operator", leader, {"type": "ListRuns"})
+    for follower in set(deployment.coordinators) - {leader}:
+        await _send_request(deployment, "not_leader", "operator", "revocations", follower, {"serials": []})
     # The command line issues no certificate for less than a day.
     renew_certificates(deployment.bundles_directory.parent, [bank], timedelta(hours=-1))
     create_context.cache_clear()
@@ -43,7 +44,7 @@ async def _send_request(
     path: str,
     server: str = AGGREGATORS[0],
     body: dict | None = None,
-    version: str = "2",
+    version: str = "3",
 ) -> None:
     url = f"https://{SERVER_HOST}:{deployment.ports[server]}/v1/{path}"
     context = create_context(deployment.bundles_directory / sender)

@@ -1,11 +1,12 @@
-"""What a run leaves for the checks."""
+"""What a deployment leaves for the checks."""
 
 import json
+import tomllib
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from benchmarks.independent_check.deployment import AGGREGATORS, COORDINATORS
+from benchmarks.independent_check.deployment import AGGREGATORS
 from benchmarks.independent_check.recorder import Event
 
 
@@ -19,21 +20,40 @@ class Record:
     logs: dict[str, list[str]]
 
     @cached_property
+    def settings(self) -> dict:
+        """The operator's `run.toml`."""
+        return tomllib.loads((self.directory / "run.toml").read_text())
+
+    @cached_property
     def chain(self) -> list[dict]:
         """The records of the longest commit log."""
         return [json.loads(line) for line in max(self.logs.values(), key=len)]
 
     @cached_property
-    def revoked_rounds(self) -> dict[str, int]:
-        """For each revoked member, the latest committed round when `revoke` had returned."""
-        return {event["node"]: event["round"] for event in self.select_events("revocation")}
+    def runs(self) -> dict[str, "RunRecord"]:
+        """The part of each run in the log, by its id. The provisioned run is the first."""
+        return {
+            run: RunRecord(
+                self.directory,
+                self.real_banks,
+                [event for event in self.events if event.get("run", run) == run],
+                self.logs,
+                run,
+            )
+            for run in dict.fromkeys(commit["spec_id"] for commit in self.chain)
+        }
+
+    @cached_property
+    def revoked_indices(self) -> dict[str, int]:
+        """For each revoked member, the index of the latest record when `revoke` had returned."""
+        return {event["node"]: event["index"] for event in self.select_events("revocation")}
 
     @cached_property
     def server_paths(self) -> list[Path]:
-        """A file with all plaintext that banks sent, and each file of each server. A blob is listed once."""
-        paths = [path for name in COORDINATORS + AGGREGATORS for path in self.get_bundle(name).rglob("*")]
+        """All plaintext that a server sent or received, and each server's files. A blob is listed once."""
+        paths = [path for name in [*self.logs, *AGGREGATORS] for path in self.get_bundle(name).rglob("*")]
         files = {path.name if path.parent.name == "blobs" else path: path for path in paths if path.is_file()}
-        return [self.directory / "bank-plaintext.bin", *files.values()]
+        return [*sorted((self.directory / "traffic").iterdir()), *files.values()]
 
     def get_bundle(self, name: str) -> Path:
         """Return the bundle of the member `name`."""
@@ -54,3 +74,21 @@ class Record:
         return [
             (commit, bank, digest) for commit in self.chain for bank, digest, _ in commit["contributions"]
         ]
+
+
+@dataclass
+class RunRecord(Record):
+    """The events about `run` or about no run."""
+
+    run: str
+
+    @cached_property
+    def chain(self) -> list[dict]:
+        """The records of `run`, by round."""
+        lines = max(self.logs.values(), key=len)
+        return [json.loads(line) for line in lines if f'"spec_id":"{self.run}"' in line]
+
+    @cached_property
+    def spec(self) -> dict:
+        """The committed spec."""
+        return json.loads(self.chain[0]["spec"])

@@ -127,12 +127,15 @@ class Relay:
                 if tap:
                     tap.add_request_bytes(plaintext, front.unreported_bytes)
                     front.unreported_bytes = 0
+                else:
+                    self._recorder.store_traffic(client, server, plaintext)
                 requests.put_nowait(plaintext)
                 if not plaintext:
                     return
 
         async def read_responses() -> None:
             while plaintext := await back.read_plaintext():
+                self._recorder.store_traffic(server, client, plaintext)
                 if self.hidden_serial and not tap and not is_replica:
                     plaintext = plaintext.replace(self.hidden_serial, b"\1" * 8)
                 responses.put_nowait(tap.filter_response_bytes(plaintext) if tap else plaintext)

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 
@@ -12,13 +12,19 @@ import aiohttp
 import msgspec
 from blake3 import blake3
 
-from benchmarks.independent_check.deployment import AGGREGATORS, BUDGET, ROUNDS, Deployment
+from benchmarks.independent_check.deployment import AGGREGATORS, ROUNDS, Deployment
+from benchmarks.independent_check.hostile_uploads import ATTACKS, mask_hostile_upload
 from benchmarks.independent_check.recorder import decode_statement
 from benchmarks.independent_check.relay import RELAY_HOST, create_context
-from fallowmere.config import RunConfig
+from fallowmere.config import load_node
+from fallowmere.masking.envelopes import Masker
+from fallowmere.masking.keys import create_context as create_round_context
+from fallowmere.masking.keys import encode_envelope
+from fallowmere.masking.streams import KeyStream
 from fallowmere.privacy.keys import read_category_key
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import ViewCache
+from fallowmere.transport.masking_keys import load_bank_key
 
 _ERRORS = (aiohttp.ClientError, TimeoutError, ConnectionError)
 # The payload's header in docs/codec.md.
@@ -29,6 +35,7 @@ _BEHAVIORS = [
     *["conflict", "wrong_offer", "replay", "race", "after_seal", "huge"] * 2,
     *["delay", "cut", "decline", "abstention", "nan", "junk"],
 ]
+_MASKED_ATTACKS = itertools.cycle(ATTACKS)
 # A flood costs its bank a whole window.
 _FLOOD_INTERVAL = 60
 
@@ -46,17 +53,21 @@ def iterate_behaviors(seed: int) -> Iterator[str]:
 class ScriptedBank:
     """Joins two aggregators at once, and answers each assignment with the next of `behaviors`."""
 
-    def __init__(self, name: str, deployment: Deployment, run: RunConfig, behaviors: Iterator[str]) -> None:
+    def __init__(self, name: str, deployment: Deployment, behaviors: Iterator[str]) -> None:
         self._name = name
         self._deployment = deployment
         self._behaviors = behaviors
         self._rng = random.Random(name)
-        path = f"v1/session?job={run.get_policy().job}"
-        self._unused_urls = [f"https://{RELAY_HOST}:{deployment.ports[name]}/{path}" for name in AGGREGATORS]
+        node = load_node(deployment.bundles_directory / name)
+        run, self._run = node.run, node.run.get_spec().id
+        self._unused_urls = [
+            f"https://{RELAY_HOST}:{deployment.ports[name]}/v1/session" for name in AGGREGATORS
+        ]
         self._rng.shuffle(self._unused_urls)
         directories = deployment.directory / "data" / name, deployment.get_state_directory(name)
         key = read_category_key(deployment.bundles_directory / name / "category.key")
         self._trainer = ClientTrainer(run.training, run.schema, name, *directories, category_key=key)
+        self._key = load_bank_key(node.credentials)
         self._trainer_lock = asyncio.Lock()
         self._highest_round = 0
         self._has_offered_stale_payload = False
@@ -67,10 +78,40 @@ class ScriptedBank:
         context = create_context(self._deployment.bundles_directory / self._name)
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context),
-            headers={"Fallowmere-Version": "2"},
+            headers={"Fallowmere-Version": "3"},
             timeout=aiohttp.ClientTimeout(total=10),
         ) as self._session:
             await asyncio.gather(self._join_aggregators(), self._join_aggregators())
+
+    async def exhaust_budget(self) -> None:
+        """Offer payloads without a grant on a third connection, until one is refused for the budget.
+
+        Half of the payload follows each refusal. So the budget gets too small for an offer before it is
+        exceeded, at which the aggregator would close the connection without an answer.
+        """
+        payload = bytes(1)
+        async with self._session.ws_connect(self._unused_urls[0]) as socket:
+            await self._join(socket)
+            reason = None
+            while reason != "budget_exceeded":
+                offer = {"bank": self._name, "run": self._run, **self._get_open_round(), "grant": 0}
+                offer |= {"digest": blake3(payload).hexdigest(), "size": len(payload)}
+                await _send_message(socket, "Offer", *offer.values(), 0, b"")
+                while (message := msgspec.msgpack.decode(await socket.receive_bytes()))[0] != "Refused":
+                    if message[0] == "Assignment":
+                        # An open assignment would cover the size of each offer.
+                        await _send_message(socket, "Decline", self._run)
+                _, reason, detail, _ = message
+                await _send_message(socket, "Chunk", payload[: len(payload) // 2], True)
+                if reason in ("truncated", "oversized"):
+                    payload = bytes(int(detail.rpartition("instead of ")[2]))
+
+    def _get_open_round(self) -> dict:
+        events = reversed(self._deployment.recorder.events)
+        head = next(
+            event for event in events if event.get("name") == "Assignment" and event["run"] == self._run
+        )
+        return {"round": head["round"] + 1, "base": head["state"]}
 
     async def _join_aggregators(self) -> None:
         while True:
@@ -84,7 +125,8 @@ class ScriptedBank:
 
     async def _join(self, socket: _Socket) -> None:
         """Join, and skip the catch-up by claiming to have had one."""
-        await _send_message(socket, "Join", self._highest_round, -1, None, True)
+        await _send_message(socket, "Join", True)
+        await _send_message(socket, "Enroll", self._run, self._highest_round, -1, None, None, True)
 
     async def _follow_notices(self, socket: _Socket) -> None:
         views, blobs, blob = ViewCache(), {}, b""
@@ -94,24 +136,64 @@ class ScriptedBank:
                     blob += content
                     if is_last:
                         blobs[blake3(blob).hexdigest()], blob = blob, b""
-                case ["Prefetch" | "Assignment", proof, *values]:
+                case ["Prefetch" | "Assignment", _, proof, *values]:
                     base = decode_statement(proof)
                     self._highest_round = max(self._highest_round, base["round"])
                     if blobs:
                         views.update(blobs[base["view"]], blobs)
                         blobs = {}
                     if not values:
-                        await _send_message(socket, "PrefetchAck")
+                        await _send_message(socket, "PrefetchAck", self._run)
                         continue
-                    offer = {"bank": self._name, "round": base["round"] + 1, "base": base["state"]}
-                    offer |= {"grant": values[0], "digest": None, "size": None, "attempt": values[1]}
-                    await self._answer_assignment(socket, offer, views.get_view())
+                    offer = {"bank": self._name, "run": self._run, "round": base["round"] + 1}
+                    offer |= {"base": base["state"], "grant": values[0], "digest": None, "size": None}
+                    offer |= {"attempt": values[1], "envelope": b""}
+                    await self._answer_assignment(socket, offer, views.get_view(), base)
 
-    async def _answer_assignment(self, socket: _Socket, offer: dict, view) -> None:
+    def _compute_payloads(self, offer: dict, view, base: dict) -> Callable[[str], tuple[bytes, bytes]]:
+        """Train, and return a function that gives a new payload and its envelope, after an attack if any."""
+        if not view.header.layout.is_masked:
+            payload, _ = self._trainer.train_on_view(view, None, offer["attempt"])
+            return partial(self._corrupt_plain_payload, payload, view.header.layout.segments[0])
+        values, _ = self._trainer.train_masked(view, None)
+        context = create_round_context(base["stream"], offer["round"], view.header.layout, base["masking"])
+        return partial(self._mask_values, context, values)
+
+    def _corrupt_plain_payload(self, payload: bytes, segment, attack: str) -> tuple[bytes, bytes]:
+        match attack:
+            case "abstention":
+                header = _replace_bytes(payload[:_HEADER_SIZE], _ABSTENTION_OFFSET, b"\1")
+                return header[:_SEED_OFFSET].ljust(len(payload), b"\0"), b""
+            case "nan" | "huge":
+                value = struct.pack("<f", float("nan") if attack == "nan" else 1e12)[2:]
+                values = value * ((segment.encoded_size - segment.index_size) // 2)
+                return _replace_bytes(payload, _HEADER_SIZE + segment.index_size, values), b""
+            case "junk":
+                return _replace_bytes(payload, 0, b"JUNK"), b""
+            case "variant":
+                return _replace_bytes(payload, _SEED_OFFSET, self._rng.randbytes(8)), b""
+        return payload, b""
+
+    def _mask_values(self, context, values, attack: str) -> tuple[bytes, bytes]:
+        masker, recorder = Masker(self._name, self._key.private_key, 1), self._deployment.recorder
+        if attack in ("", "variant"):
+            envelope, payload = masker.mask_encoded(context, values)
+        else:
+            if attack == "junk":
+                envelope, payload = masker.mask_encoded(context, values)
+                envelope = msgspec.structs.replace(envelope, signature=bytes(len(envelope.signature)))
+            else:
+                attack, stream = next(_MASKED_ATTACKS), KeyStream(self._rng.randbytes(32), "attack")
+                envelope, payload = mask_hostile_upload(masker, context, values, attack, stream)
+            recorder.add_event(
+                "hostile_upload", run=self._run, attack=attack, digest=blake3(payload).hexdigest()
+            )
+        return payload, encode_envelope(envelope, self._key.announcement)
+
+    async def _answer_assignment(self, socket: _Socket, offer: dict, view, base: dict) -> None:
         async with self._trainer_lock:
-            payload, _ = await asyncio.to_thread(self._trainer.train_on_view, view, None, offer["attempt"])
-        if self._deployment.flooding_bank == self._name:
-            return await _exhaust_budget(socket, offer, payload)
+            create_payload = await asyncio.to_thread(self._compute_payloads, offer, view, base)
+        payload, offer["envelope"] = create_payload("")
         if self._deployment.forces_skipped_round:
             if offer["attempt"] > ROUNDS["staleness_limit"] and not self._has_offered_stale_payload:
                 # The refusal uses up the grant, so the bank does this only once.
@@ -125,13 +207,13 @@ class ScriptedBank:
         old_offer, old_payload = self._previous_upload or (offer, payload)
         self._previous_upload = offer, payload
         if old_offer["round"] == offer["round"] and old_offer["attempt"] < offer["attempt"]:
-            return await upload(old_payload, attempt=old_offer["attempt"])
+            return await upload(old_payload, attempt=old_offer["attempt"], envelope=old_offer["envelope"])
         # Another valid payload for the same round.
-        variant = _replace_bytes(payload, _SEED_OFFSET, self._rng.randbytes(8))
+        variant, variant_envelope = create_payload("variant")
         match behavior := next(self._behaviors):
             case "conflict":
                 await upload(payload)
-                await upload(variant)
+                await upload(variant, envelope=variant_envelope)
             case "wrong_offer":
                 await upload(payload[:1], bank=self._deployment.real_banks[0])
                 await upload(payload[:1])
@@ -142,11 +224,12 @@ class ScriptedBank:
             case "race":
                 async with self._session.ws_connect(self._unused_urls[0]) as other_socket:
                     await self._join(other_socket)
-                    await asyncio.gather(_upload_payload(other_socket, offer, variant), upload(payload))
+                    other_upload = _upload_payload(other_socket, offer, variant, envelope=variant_envelope)
+                    await asyncio.gather(other_upload, upload(payload))
                 return None
             case "after_seal":
                 for _ in range(300):
-                    if self._deployment.has_sealed(offer["round"]):
+                    if self._deployment.has_sealed(self._run, offer["round"]):
                         break
                     await asyncio.sleep(0.01)
                 await asyncio.sleep(0.01)
@@ -155,50 +238,25 @@ class ScriptedBank:
             case "cut":
                 await upload(payload[:1000], size=len(payload), digest=blake3(payload).hexdigest())
             case "decline":
-                return await _send_message(socket, "Decline")
-            case "abstention":
-                header = _replace_bytes(payload[:_HEADER_SIZE], _ABSTENTION_OFFSET, b"\1")
-                return await upload(header[:_SEED_OFFSET].ljust(len(payload), b"\0"))
-            case "nan" | "huge":
-                segment = view.header.layout.segments[0]
-                value = struct.pack("<f", float("nan") if behavior == "nan" else 1e12)[2:]
-                values = value * ((segment.encoded_size - segment.index_size) // 2)
-                return await upload(_replace_bytes(payload, _HEADER_SIZE + segment.index_size, values))
-            case "junk":
-                return await upload(_replace_bytes(payload, 0, b"JUNK"))
+                return await _send_message(socket, "Decline", offer["run"])
+            case "abstention" | "nan" | "huge" | "junk":
+                corrupt_payload, envelope = create_payload(behavior)
+                return await upload(corrupt_payload, envelope=envelope)
             case "flood":
-                for _ in range(BUDGET["limit_bytes"] // len(payload)):
+                for _ in range(self._deployment.budget["limit_bytes"] // len(payload)):
                     # Rounds commit meanwhile, and the base is checked before the budget.
-                    head = next(event for event in self._deployment.recorder.events[::-1] if "proof" in event)
-                    await upload(payload, grant=0, round=head["round"] + 1, base=head["state"])
+                    await upload(payload, grant=0, **self._get_open_round())
                     # An aggregator that reads a whole budget at once closes the connection without an answer.
                     await asyncio.sleep(0.03)
         return await upload(payload)
 
 
-async def _exhaust_budget(socket: _Socket, offer: dict, payload: bytes) -> None:
-    """Offer `payload` without a grant, until the refusal has another reason than that.
-
-    Half of the payload follows each refusal. So the budget gets too small for an offer before it is exceeded,
-    at which the aggregator would close the connection without an answer.
-    """
-    offer = offer | {"grant": 0, "digest": blake3(payload).hexdigest(), "size": len(payload)}
-    await _send_message(socket, "Offer", *offer.values())
-    while (frame := await socket.receive(timeout=10)).type is aiohttp.WSMsgType.BINARY:
-        match msgspec.msgpack.decode(frame.data):
-            case ["Refused", "invalid_grant", *_]:
-                await _send_message(socket, "Chunk", payload[: len(payload) // 2], True)
-                await _send_message(socket, "Offer", *offer.values())
-            case ["Refused", *_]:
-                break
-    # The notices that were skipped may have had parts of a view.
-    await socket.close()
-
-
 async def _force_skipped_round(socket: _Socket, offer: dict, payload: bytes, segment_count: int) -> None:
-    """Decline until attempt 0 is stale, and then make any real update an outlier."""
+    """Decline until attempt 0 is stale, and then make any real update an outlier, unless it is masked."""
     if offer["attempt"] <= ROUNDS["staleness_limit"]:
-        return await _send_message(socket, "Decline")
+        return await _send_message(socket, "Decline", offer["run"])
+    if offer["envelope"]:
+        return await _upload_payload(socket, offer, payload)
     buckets = bytes([_TINY_NORM_BUCKET, 0]) * segment_count
     zeros = payload[:_HEADER_SIZE].ljust(len(payload) - len(buckets), b"\0")
     return await _upload_payload(socket, offer, zeros + buckets)

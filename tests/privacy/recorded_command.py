@@ -1,7 +1,8 @@
 """Runs the `fallowmere` command, and records the plaintext of all its TLS connections.
 
 The records go to `BUNDLE_DIR/traffic`, one file for each direction of each connection. A client also
-stores every private state that it computes, in `BUNDLE_DIR/private`.
+stores every private state that it computes, in `BUNDLE_DIR/private`, and every update before it is
+rounded and masked, in `BUNDLE_DIR/updates`.
 """
 
 import itertools
@@ -46,23 +47,29 @@ def record_traffic(directory):
     ClientWebSocketResponse.send_bytes = send_and_record
 
 
-def record_private_states(directory):
-    from fallowmere.training.client import ClientTrainer
+def record_updates(bundle_directory):
+    from fallowmere.training import client
 
-    directory.mkdir()
-    train_on_view = ClientTrainer.train_on_view
+    for name in ("private", "updates"):
+        (bundle_directory / name).mkdir()
+    train_masked, encode_upload = client.ClientTrainer.train_masked, client.encode_upload
 
     def compute_and_record(self, *arguments):
-        payload, private_state = train_on_view(self, *arguments)
-        (directory / str(next(_file_numbers))).write_bytes(private_state)
-        return payload, private_state
+        values, private_state = train_masked(self, *arguments)
+        (bundle_directory / "private" / str(next(_file_numbers))).write_bytes(private_state)
+        return values, private_state
 
-    ClientTrainer.train_on_view = compute_and_record
+    def record_and_encode(layout, upload, stream):
+        content = b"".join(getattr(entry, "values", entry).tobytes() for entry in upload.values())
+        (bundle_directory / "updates" / str(next(_file_numbers))).write_bytes(content)
+        return encode_upload(layout, upload, stream)
+
+    client.ClientTrainer.train_masked, client.encode_upload = compute_and_record, record_and_encode
 
 
 if __name__ == "__main__":
     role, bundle_directory = sys.argv[1], Path(sys.argv[2])
     record_traffic(bundle_directory / "traffic")
     if role == "client":
-        record_private_states(bundle_directory / "private")
+        record_updates(bundle_directory)
     main()

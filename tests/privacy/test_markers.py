@@ -1,9 +1,11 @@
 """Plants markers in the banks' data, and searches all decrypted traffic and all server disks for them.
 
-Uploads are not compressed here, because quantization would hide a value that was sent by mistake.
+Rounding and masks would hide a value that was sent by mistake, so the updates are also searched before both.
+The same places are searched for the plain form of each upload, its masks and its seeds.
 """
 
 import base64
+import re
 import struct
 from urllib.parse import quote
 
@@ -12,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from benchmarks.independent_check import unmasking
 from fallowmere.bilevel.default.packing import unpack_state
 from fallowmere.bilevel.default.state import PrivateState
 from fallowmere.client.meter import read_meter
@@ -19,6 +22,7 @@ from fallowmere.config import load_node
 from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.layout import list_banks
 from fallowmere.data.schema import load_schema
+from fallowmere.masking.keys import create_context
 from fallowmere.protocol.settings import BudgetSettings, RetentionSettings, RoundSettings
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.settings import TrainingSettings
@@ -33,6 +37,12 @@ CATEGORY_MARKER = "MARKERq7Zx94category"
 # Two rows in six are marked, so that every batch holds some.
 MARKED_ROW_PERIOD = 6
 HEAD_WINDOW_SIZE = 4
+# An `Offer` up to the length of its envelope: bank, run, round, base, grant, digest, size and attempt.
+OFFER_PATTERN = re.compile(
+    rb"\xa5Offer.{1,40}?\xb0[0-9a-f]{16}(?P<round>.)\xd9@[0-9a-f]{64}.{1,3}?\xd9@(?P<digest>[0-9a-f]{64})"
+    rb"(?:\xcd..|\xce....).\xc5(?P<envelope_size>..)",
+    re.DOTALL,
+)
 
 
 def plant_markers(path, schema):
@@ -81,14 +91,35 @@ def find_markers(markers, paths):
     }
     found = set()
     for path in paths:
-        # etcd preallocates its log with zeros.
-        content = path.read_bytes().rstrip(b"\0") + bytes(8)
+        # etcd preallocates its log with zeros, and the replicas probe their links with them.
+        content = re.sub(rb"\0{64,}", bytes(32), path.read_bytes())
         found |= {kind for kind, forms in patterns.items() if any(form in content for form in forms)}
     return found
 
 
 def list_traffic_files(deployment):
     return list(deployment.directory.glob("hosts/*/traffic/*"))
+
+
+def list_upload_secrets(deployment, bank):
+    """Open each upload of `bank` with the keys of all replicas, and return markers of its secrets."""
+    records, secrets = deployment.list_commits(), {}
+    bundles = [deployment.get_bundle(replica.name) for replica in deployment.coordinators]
+    for path in deployment.get_bundle(bank).glob("traffic/websocket-*"):
+        content = path.read_bytes()
+        for match in OFFER_PATTERN.finditer(content):
+            parent = records[match["round"][0] - 1]
+            context = create_context(parent.run_id, parent.round + 1, parent.layout, parent.masking)
+            envelope = content[match.end() :][: int.from_bytes(match["envelope_size"])]
+            payload = (
+                deployment.get_state_directory(bank) / "payloads" / match["digest"].decode()
+            ).read_bytes()
+            secrets |= unmasking.list_secrets(
+                context, payload, unmasking.read_seeds(context, envelope, bundles)
+            )
+    seed_count = sum(description == "a seed" for description in secrets.values())
+    assert seed_count == ROUND_COUNT * context.seed_count
+    return secrets
 
 
 def list_server_files(deployment):
@@ -124,10 +155,10 @@ async def leak_markers(node, markers):
                 assert response.status == 404
 
 
-async def test_no_row_category_or_private_head_leaves_a_bank(tmp_path):
+async def test_no_row_category_private_head_or_plain_upload_leaves_a_bank(tmp_path):
     data_directory = tmp_path / "data"
     generate_data(
-        data_directory, GeneratorSettings(bank_count=2, min_rows=500, trusted_rows=600, test_frauds=1), 1
+        data_directory, GeneratorSettings(bank_count=3, min_rows=500, trusted_rows=600, test_frauds=1), 1
     )
     schema, banks = load_schema(data_directory / "schema.json"), tuple(list_banks(data_directory))
     tables = [path for bank in banks for path in (data_directory / bank).glob("*.parquet")]
@@ -136,7 +167,7 @@ async def test_no_row_category_or_private_head_leaves_a_bank(tmp_path):
     markers = {"row": list_row_markers(), "category": [CATEGORY_MARKER.encode()]}
     assert all(find_markers(markers, [path]) == {"row", "category"} for path in tables)
 
-    with Deployment(tmp_path, coordinator_count=1, module="tests.privacy.recorded_command") as deployment:
+    with Deployment(tmp_path, coordinator_count=3, module="tests.privacy.recorded_command") as deployment:
         await deployment.provision(
             banks=banks,
             schema=schema,
@@ -164,8 +195,18 @@ async def test_no_row_category_or_private_head_leaves_a_bank(tmp_path):
 
         assert find_markers(markers, list_traffic_files(deployment)) == set()
         assert find_markers(markers, list_server_files(deployment)) == set()
+        updates = list(deployment.directory.glob("hosts/*/updates/*"))
+        assert len(updates) >= len(banks) * ROUND_COUNT
+        assert find_markers(markers, updates) == set()
+        secrets = {key: text for bank in banks for key, text in list_upload_secrets(deployment, bank).items()}
+        assert set(secrets.values()) == {"a seed", "a plain upload", "the mask of one upload"}
+        server_paths = list_traffic_files(deployment) + list_server_files(deployment)
+        assert list(unmasking.find_markers(secrets, server_paths)) == []
+        markers["upload"] = [next(key for key, text in secrets.items() if text == "a plain upload")]
 
         # Positive control: the same searches find what a bank does send.
         await leak_markers(node, markers)
-        assert find_markers(markers, list_traffic_files(deployment)) == {"row", "category", "head"}
-        assert find_markers(markers, list_server_files(deployment)) == {"row", "category", "head"}
+        assert find_markers(markers, list_traffic_files(deployment)) == set(markers)
+        assert find_markers(markers, list_server_files(deployment)) == set(markers)
+        (path := tmp_path / "leak").write_bytes(b"x" + markers["upload"][0])
+        assert list(unmasking.find_markers(secrets, [path])) == [f"{path} contains a plain upload"]

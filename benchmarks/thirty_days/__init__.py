@@ -1,0 +1,1 @@
+"""Daily retraining on drifting data, under faults, joins and departures."""
