@@ -17,14 +17,18 @@ async def assert_scores(deployment, export_directory, expected_path):
     np.testing.assert_allclose(pq.read_table(path)["score"], pq.read_table(expected_path)["score"], rtol=1e-3)
 
 
+def delete_stored_payloads(deployment):
+    """The bits of a stored training round depend on the processor that wrote the fixture."""
+    for entry in (entry for record in deployment.list_commits()[2:] for entry in record.contributions):
+        (deployment.get_state_directory(entry.bank) / "payloads" / entry.digest).unlink()
+
+
 async def check_upgrade(directory, commit, stage):
     """Finish the run with its old bundles, extend it with a new bank, and audit it."""
     with StoredDeployment(directory, commit, stage) as deployment:
         stored = await deployment.restore_stage()
         stored_records = deployment.list_commits()
-        # The bits of a stored training round depend on the processor that wrote the fixture.
-        for entry in (entry for record in stored_records[2:] for entry in record.contributions):
-            (deployment.get_state_directory(entry.bank) / "payloads" / entry.digest).unlink()
+        delete_stored_payloads(deployment)
         await deployment.finish_run(*deployment.banks)
         exit_code, output = await deployment.export_model("bank-a")
         assert f"Exported round {deployment.round_count} " in output, output
