@@ -33,9 +33,10 @@ _ABSTENTION_OFFSET, _SEED_OFFSET, _HEADER_SIZE = 6, 8, 16
 _TINY_NORM_BUCKET = 80
 _BEHAVIORS = [
     *["conflict", "wrong_offer", "replay", "race", "after_seal", "huge"] * 2,
+    "variant",
     *["delay", "cut", "decline", "abstention", "nan", "junk"],
 ]
-_MASKED_ATTACKS = itertools.cycle(ATTACKS)
+_MASKED_ATTACKS = itertools.cycle([*ATTACKS, "large min_bank_count"])
 # A flood costs its bank a whole window.
 _FLOOD_INTERVAL = 60
 
@@ -175,19 +176,23 @@ class ScriptedBank:
         return payload, b""
 
     def _mask_values(self, context, values, attack: str) -> tuple[bytes, bytes]:
-        masker, recorder = Masker(self._name, self._key.private_key, 1), self._deployment.recorder
-        if attack in ("", "variant"):
-            envelope, payload = masker.mask_encoded(context, values)
+        if attack not in ("", "variant", "junk"):
+            attack = next(_MASKED_ATTACKS)
+        masker = Masker(self._name, self._key.private_key, 1000 if attack == "large min_bank_count" else 1)
+        if attack == "variant":
+            # One replica gets no seeds, so the others must open this envelope.
+            indices = frozenset({self._rng.randrange(context.replica_count)})
+            context = msgspec.structs.replace(context, excluded_indices=indices)
+        if attack in ATTACKS:
+            stream = KeyStream(self._rng.randbytes(32), "attack")
+            envelope, payload = mask_hostile_upload(masker, context, values, attack, stream)
         else:
-            if attack == "junk":
-                envelope, payload = masker.mask_encoded(context, values)
-                envelope = msgspec.structs.replace(envelope, signature=bytes(len(envelope.signature)))
-            else:
-                attack, stream = next(_MASKED_ATTACKS), KeyStream(self._rng.randbytes(32), "attack")
-                envelope, payload = mask_hostile_upload(masker, context, values, attack, stream)
-            recorder.add_event(
-                "hostile_upload", run=self._run, attack=attack, digest=blake3(payload).hexdigest()
-            )
+            envelope, payload = masker.mask_encoded(context, values)
+        if attack == "junk":
+            envelope = msgspec.structs.replace(envelope, signature=bytes(len(envelope.signature)))
+        if attack not in ("", "variant"):
+            fields = {"run": self._run, "attack": attack, "digest": blake3(payload).hexdigest()}
+            self._deployment.recorder.add_event("hostile_upload", **fields)
         return payload, encode_envelope(envelope, self._key.announcement)
 
     async def _answer_assignment(self, socket: _Socket, offer: dict, view, base: dict) -> None:
@@ -239,7 +244,7 @@ class ScriptedBank:
                 await upload(payload[:1000], size=len(payload), digest=blake3(payload).hexdigest())
             case "decline":
                 return await _send_message(socket, "Decline", offer["run"])
-            case "abstention" | "nan" | "huge" | "junk":
+            case "abstention" | "nan" | "huge" | "junk" | "variant":
                 corrupt_payload, envelope = create_payload(behavior)
                 return await upload(corrupt_payload, envelope=envelope)
             case "flood":
