@@ -1,4 +1,4 @@
-# A lost disk forgot a bank's handshakes (open for small budgets)
+# A lost disk forgot a bank's handshakes (open below 6.5 MB an hour)
 
 **Found by.** The developer of the budget (a model), in unit tests.
 
@@ -23,7 +23,20 @@ sooner than 3.9 s after it starts to index. A new process can open a further con
 **Second fix.** Both meters have a [copy outside the state directory](budget-restarts-with-each-run.md), with the token bucket. An emptied or
 lost state directory thus adds no allowance at any budget, also for `preflight` and for handshakes that a crashed aggregator had not reported.
 
-**Still open,** if the copy is lost as well. A budget under 1.4 MB plus 10.5 kB for each second of the window has no such reserve: at 200 kB an hour, every
+**Third fix.** The reserve needed a connection every 4 s, which left out every budget below 39.2 MB an hour. The wait may now take a 120th of the window, up to
+30 s. Budgets from 6.5 MB an hour thus have the reserve, and keep the promise when the copy is lost too. At 10 MB that costs 7% of the uploads, and 18 s before a new bank's
+first connection, during which it indexes. The six new cases of the test failed before.
+
+Considered again for the rest, and not built:
+
+| option | why not |
+| --- | --- |
+| A token in a new bundle that marks the first start | A bank that has lost its disk installs that bundle again. Only the test would pass. |
+| A third copy in `/dev/shm`, and credit for the machine's uptime | A new container has an empty `/dev/shm` and its host's uptime. A machine that has just booted would wait for minutes. |
+| Connections only at fixed times of the clock, which needs no record | It halves the mean wait, to 5 minutes at 200 kB. |
+| The token bucket after the catch-up at every budget | At 200 kB, three failed handshakes would keep a bank out for 40 minutes although it has budget. |
+
+**Still open,** if the copy is lost as well. A smaller budget has no such reserve: at 200 kB an hour, every
 first start would wait for over ten minutes. A single upload that needs the reserve is still granted, so that a stored run goes on.
 The meter of `preflight` and exports is lost with the disk too. Those bytes, and the one connection after each rollback,
 have only the ledger's reserve for control requests.

@@ -64,8 +64,8 @@ def test_connections_before_the_catch_up_fit_the_start_reserve(tmp_path, clock, 
     assert 0.6 < len(times) * HANDSHAKE_BYTES / get_reserve(limit_bytes) <= 1
 
 
-def test_bank_keeps_trying_before_its_catch_up_and_is_not_limited_after_it(tmp_path, clock):
-    # This budget has no connection reserve.
+def test_bank_keeps_trying_before_its_catch_up_and_is_not_limited_after_it(tmp_path, clock, monkeypatch):
+    monkeypatch.setattr(meter_module, "get_connection_reserve", lambda *_: 0)
     with open_client_meter(tmp_path, create_policy(39_000_000)) as meter:
         list_connection_times(meter, clock, 100)
         assert len(list_connection_times(meter, clock, 900)) >= 10
@@ -93,7 +93,12 @@ def test_uptime_of_another_machine_expires_no_charge(tmp_path, clock, monkeypatc
 @pytest.mark.parametrize("process_count", [3, 100, 600])
 @pytest.mark.parametrize(
     "limit_bytes",
-    [40_000_000, pytest.param(200_000, marks=pytest.mark.xfail(strict=True, reason="no connection reserve"))],
+    [
+        40_000_000,
+        39_000_000,
+        6_500_000,
+        pytest.param(200_000, marks=pytest.mark.xfail(strict=True, reason="no connection reserve")),
+    ],
 )
 def test_connections_fit_the_reserve_however_often_the_disk_is_lost(
     tmp_path, clock, limit_bytes, process_count

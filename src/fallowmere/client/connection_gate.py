@@ -12,7 +12,7 @@ from fallowmere.concurrency import Signal, wait_for_event
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.protocol.window import CONNECTION_BYTES, MAX_START_WAIT_SECONDS, REQUEST_OVERHEAD_BYTES
+from fallowmere.protocol.window import CONNECTION_BYTES, REQUEST_OVERHEAD_BYTES, SHORT_START_WAIT_SECONDS
 from fallowmere.transport.identity import CredentialLoader, Credentials
 from fallowmere.transport.tls import load_context
 
@@ -85,7 +85,7 @@ class ConnectionGate:
         self._meter.count_bytes(byte_count, is_connection_setup=aggregator in self._pending_bytes)
 
     async def _wait_for_allowance(self) -> None:
-        if (delay := self._get_delay(pending_bytes=0)) > MAX_START_WAIT_SECONDS:
+        if (delay := self._get_delay(pending_bytes=0)) > SHORT_START_WAIT_SECONDS:
             log_event("budget_wait", byte_count=CONNECTION_BYTES, seconds=delay)
         while delay := self._get_delay(sum(self._pending_bytes.values())):
             await wait_for_event(self._changes.next_change, min(delay, CERTIFICATE_POLL_SECONDS))

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Any, NoReturn
 
 from fallowmere.client.approvals import ApprovalWatcher
@@ -33,6 +34,7 @@ from fallowmere.runs.status import RunStatus
 from fallowmere.training.warmup import load_codec_kernels
 from fallowmere.transport.backoff import Backoff
 
+EXPORT_LOCK_FILE_NAME = "export.lock"
 APPROVAL_POLL_SECONDS = 0.5
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 2.0, 120.0
 # The catalog follows a run's last notice within this time, unless the run goes on.
@@ -45,8 +47,12 @@ _Job = Callable[[], Coroutine[Any, Any, object]]
 _logger = logging.getLogger(__name__)
 
 
-async def follow_runs(node: NodeConfig) -> None:
-    """Run until the task is cancelled, or the bank's certificate is revoked."""
+async def follow_runs(node: NodeConfig, export_lock_path: Path | None = None) -> None:
+    """Run until the task is cancelled, or the bank's certificate is revoked.
+
+    The banks of one machine that share `export_lock_path` fit their heads in turn.
+    """
+    export_lock_path = export_lock_path or node.state_directory / EXPORT_LOCK_FILE_NAME
     models_directory = node.get_models_directory()
     check_outside_tables(models_directory / VERSION_FILE_NAME, node.require_data_directory())
     approvals = ApprovalWatcher(node)
@@ -54,21 +60,26 @@ async def follow_runs(node: NodeConfig) -> None:
         state_file = FollowerStateFile(node)
         tune_client_memory()
         async with open_session(node, meter, state_file.state.catalog) as session:
-            await Follower(node, session, approvals, state_file).reconcile_tasks()
+            await Follower(node, session, approvals, state_file, export_lock_path).reconcile_tasks()
 
 
 class Follower:
     """Derives a set of jobs from the catalog and the approvals, and keeps one task for each."""
 
     def __init__(
-        self, node: NodeConfig, session: Session, approvals: ApprovalWatcher, state_file: FollowerStateFile
+        self,
+        node: NodeConfig,
+        session: Session,
+        approvals: ApprovalWatcher,
+        state_file: FollowerStateFile,
+        export_lock_path: Path,
     ) -> None:
         self._node = node
         self._session = session
         self._approvals = approvals
         self._state_file = state_file
         self._indexers = IndexerPool()
-        self._export_lock = asyncio.Lock()
+        self._export_lock_path = export_lock_path
         self._runs: dict[tuple[str, str], BankRun | None] = {}
         self._tasks: dict[Hashable, asyncio.Task[object]] = {}
         self._obsolete_tasks: list[asyncio.Task[object]] = []
@@ -235,7 +246,7 @@ class Follower:
     async def _follow_version(self, run: BankRun, version: CatalogVersion) -> NoReturn:
         name, backoff = run.spec.name, Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
         store = ModelStore(self._node.get_models_directory(), name)
-        installer = VersionInstaller(run, version, self._session, store, self._export_lock)
+        installer = VersionInstaller(run, version, self._session, store, self._export_lock_path)
         while True:
             try:
                 if not await installer.restore_version():

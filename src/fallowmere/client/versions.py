@@ -1,10 +1,12 @@
 """Makes a model's `current` export that of the version which the catalog names."""
 
 import asyncio
+import fcntl
 import os
 import sys
 import threading
-from contextlib import closing, suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -30,6 +32,7 @@ from fallowmere.training.origin import ModelOrigin
 EXPORT_MODULE = "fallowmere.serving.version_export"
 EXPORT_NICENESS = 10
 TABLE_POLL_SECONDS = 2.0
+_LOCK_POLL_SECONDS = 0.1
 _MAX_ERROR_LENGTH = 4000
 
 
@@ -48,14 +51,14 @@ class VersionInstaller:
     """Installs `version`, a model of `run` that the bank has approved.
 
     Attributes:
-        export_lock: Limits the memory of the exports of all models to that of one.
+        export_lock_path: The exports that share this file take turns, which bounds their memory.
     """
 
     run: BankRun
     version: CatalogVersion
     session: Session
     store: ModelStore
-    export_lock: asyncio.Lock
+    export_lock_path: Path
 
     async def restore_version(self) -> bool:
         """Switch to an earlier export of the version, and return False if there is no intact one."""
@@ -89,7 +92,7 @@ class VersionInstaller:
         if (progress := run.read_progress()) and (conflict := run.find_conflict(progress, version.stream)):
             raise InputError(conflict)
         model_blob = await self._load_model_blob()
-        async with self.export_lock:
+        async with _lock_file(self.export_lock_path):
             request = ExportRequest(
                 bundle_directory=str(run.node.bundle_directory),
                 state_directory=str(run.node.state_directory),
@@ -165,6 +168,18 @@ class VersionInstaller:
                 number=record.number,
                 label=record.label,
             )
+
+
+@asynccontextmanager
+async def _lock_file(path: Path) -> AsyncIterator[None]:
+    """Hold the lock of `path`. A thread that waited for it could not be cancelled."""
+    with path.open("a") as file:
+        while True:
+            with suppress(BlockingIOError):
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            await asyncio.sleep(_LOCK_POLL_SECONDS)
+        yield
 
 
 def _list_signatures(data_directory: Path) -> list[str]:
