@@ -29,7 +29,7 @@ from fallowmere.protocol.session_actions import (
     SendPrefetch,
 )
 from fallowmere.protocol.work_share import WorkShareEstimator
-from tests.protocol.script import RUN, Script
+from tests.protocol.script import RUN, Script, start_round
 
 PARTS = (ViewPart("old part", 0), ViewPart("new part", 2))
 
@@ -138,6 +138,19 @@ def test_outcome_in_the_catch_up_is_not_sent_again(script):
     actions = list_actions(script, open_session(script, "a", Enroll(RUN, pending=PendingUpload(1, "digest"))))
     assert (type(actions[0]), actions[0].pending_round) == (SendCatchUp, 1)
     assert SendOutcome(RUN, 1) not in actions
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_decline_binds_the_process_and_not_its_successor(is_restarted):
+    script = start_round("ab")
+    session = open_session(script)
+    session.advance(script.now)
+    session.receive_answer(Decline(RUN), script.now)
+    session.close()
+    actions = list_actions(
+        script, open_session(script, "a", Enroll(RUN, is_caught_up=not is_restarted)), seconds=3
+    )
+    assert any(isinstance(action, SendAssignment) for action in actions) == is_restarted
 
 
 def test_bank_that_is_ahead_of_the_leader_is_told_so_once(script):

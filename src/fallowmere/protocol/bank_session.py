@@ -53,6 +53,10 @@ class BankSession:
         """Offer the bank for a run once it has caught up. Raise `RefusalError` if it has too many runs."""
         self._replace_run(enroll.run)
         self._enrollments[enroll.run] = Enrollment(self._core, self._bank, enroll)
+        collector = self._core.collectors.get(enroll.run)
+        if collector and not enroll.is_caught_up and self._bank not in collector.directive.rejections:
+            # An earlier process may have declined because it was about to exit.
+            collector.candidates.readmit_bank(self._bank)
 
     def refuse_run(self, refusal: messages.RefuseRun) -> None:
         """Tell the leader why the bank takes no part in a run, or raise as `enroll` does."""

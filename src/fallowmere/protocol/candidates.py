@@ -50,6 +50,11 @@ class CandidateTable:
         self._declined_banks.add(bank)
         self._dirty_banks.add(bank)
 
+    def readmit_bank(self, bank: str) -> None:
+        """Undo `withhold_bank`."""
+        self._declined_banks.discard(bank)
+        self._dirty_banks.add(bank)
+
     def open_attempt(self, head_round: int, attempt: int) -> None:
         """Note that `attempt` of the round after `head_round` is open."""
         if (head_round, attempt) != (self._head_round, self._attempt):
