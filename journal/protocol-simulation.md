@@ -78,3 +78,17 @@ and pause. A schedule costs about 0.3 s of CPU time instead of 35 ms. It found t
 
 Two mistakes were the model's. All processes shared one clock, which hid the planted bug that reads the local clock as ledger time. And a machine that had lost
 power never reset its old connections, so a dead session of a bank kept getting its grants.
+
+## Several runs and masks
+
+The simulation now also runs the real run service and key holders, with real masks over 16 values. A release is observed where a holder adds masks, not in the rule that allows it.
+All runs have the same initial state, so only the run's id keeps a payload for round 1 out of another run.
+
+| finding | fix |
+| --- | --- |
+| A lost directive lost the catalog. | [bugs/catalog-sent-once.md](bugs/catalog-sent-once.md) |
+| An upload that was admitted before a pause crashed its aggregator after the resume (1 of 400 schedules). | Only grants of the run's present collector count. |
+| A first masked round was skipped, because a replica that was still joining had announced no key. | The leader takes the keys of joining replicas. |
+
+Two planted bugs needed help. A grant that admits another run's upload went unseen in 300 schedules, because the greedy bank had always used its grant before it tried that; it now tries it first.
+A leader that ignores the stored seal showed first in schedule 44 under mixed faults, and shows in 3 of 20 of the profile `masked_failover`.

@@ -175,7 +175,7 @@ PLANTED_BUGS = {
             "store.decode_seal(self._entries, head.run_id)",
             "None",
         ),
-        profile="masked",
+        profile="masked_failover",
     ),
     "unverified_upload_is_sealed": PlantedBug(
         "verification",

@@ -224,6 +224,13 @@ def draw_revocation_scenario(rng):
     return replace(scenario, fault_kinds=("revoke_member",), step_fault_rate=0.1, merge_seconds=0.1)
 
 
+def draw_masked_failover_scenario(rng):
+    """Leaders often fail between a seal and its commit, while further uploads arrive."""
+    scenario = draw_failover_scenario(rng)
+    policy = structs.replace(scenario.policy, round_count=4, quorum=2)
+    return replace(scenario, policy=policy, layout=MASKED_LAYOUT, step_fault_rate=0.2, merge_seconds=0.1)
+
+
 def _draw_calm_scenario(rng):
     bank_count = rng.randint(3, 8)
     quorum = rng.randint(2, bank_count)

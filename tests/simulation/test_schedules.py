@@ -41,7 +41,10 @@ def test_one_sum_is_unmasked_for_each_masked_round():
     assert all(
         coverage[path] for path in ("upload_rejected", "fault:restore_replica", "run:pause", "pulled_sum")
     )
-    # A later leader has completed a stored seal.
+
+
+def test_new_leader_completes_a_stored_seal_without_a_second_upload():
+    coverage = run_schedules("masked_failover", 20)
     assert coverage["seal_stored"] > coverage["round_summed"]
 
 

@@ -30,6 +30,7 @@ from tests.simulation.scenario import (
     draw_aggregator_loss_scenario,
     draw_concurrent_scenario,
     draw_failover_scenario,
+    draw_masked_failover_scenario,
     draw_masked_scenario,
     draw_mixed_scenario,
     draw_revocation_scenario,
@@ -42,6 +43,7 @@ PROFILES = {
     "concurrent": (draw_concurrent_scenario, {}),
     "masked": (draw_masked_scenario, {}),
     "failover": (draw_failover_scenario, {"single_upload": checks.check_single_upload}),
+    "masked_failover": (draw_masked_failover_scenario, {"single_upload": checks.check_single_upload}),
     "aggregator_loss": (draw_aggregator_loss_scenario, {"no_abort": checks.check_no_abort}),
     "revocation": (draw_revocation_scenario, {}),
 }
