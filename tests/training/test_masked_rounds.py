@@ -81,6 +81,12 @@ def test_overflow_skips_one_round(create_masked):
         assert (OVERFLOW_METRIC in metrics, bool(metrics["skipped"])) == (is_overflow, is_overflow)
 
 
+def test_whole_cohort_fits_after_a_round_with_few_banks(create_masked):
+    simulator = create_masked()
+    for count in (8, 8, 8, 2, 2, 2, 2, 8):
+        assert not simulator.run_round(simulator.bank_ids[:count])["skipped"]
+
+
 def test_repeated_census_does_not_sum_the_histograms_again(create_masked):
     simulator = create_masked()
     first, second = simulator.bank_ids[:2]

@@ -156,8 +156,10 @@ def _split_table(
 def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimate: float | None) -> Part:
     """Return `draft` as a rotated part. Without an `estimate`, its words hold any sum of honest banks."""
     count = settings.contributor_count
+    # The range must hold a whole cohort after a round that had only a quorum.
+    range_count = max(count, settings.cohort_size or 0)
     limit_deviation = draft.norm_limit / math.sqrt(BLOCK_SIZE * count_blocks(draft.size))
-    deviations = _WORST_CASE_DEVIATIONS * count
+    deviations = _WORST_CASE_DEVIATIONS * range_count
     if estimate is None:
         # The precision must suffice for the smallest likely sum: that of independent banks with usual norms.
         estimate = _USUAL_LIMIT_SHARE / math.sqrt(count)
@@ -165,7 +167,7 @@ def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimat
         # Turns of rotating rows differ tenfold in norm, so their words hold independent banks at the limit.
         is_rotating = draft.turn is not None
         expected_norm = max(estimate, 1 / math.sqrt(count)) if is_rotating else estimate
-        deviations = min(deviations, _EXPECTED_DEVIATIONS * expected_norm * count)
+        deviations = min(deviations, _EXPECTED_DEVIATIONS * expected_norm * range_count)
     word_range = max(deviations, MIN_RANGE_DEVIATIONS) * limit_deviation
     max_bits = settings.max_precision_bits if segment.table_width is None else settings.table_precision_bits
     # The relative variance of the plain codec is about 3 / 4**bits.
