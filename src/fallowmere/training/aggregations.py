@@ -21,7 +21,7 @@ MAX_MASKED_MATRIX_COUNT = 24
 
 
 def choose_aggregations(
-    settings: TrainingSettings, schema: Schema, *, has_trees: bool = False
+    settings: TrainingSettings, schema: Schema, *, has_trees: bool = True
 ) -> dict[str, Aggregation]:
     """Return the aggregation of each stage, by its tag. This imports a custom model.
 

@@ -81,19 +81,28 @@ def split_column(
     Categories are ordered by their shrunken Newton steps (Fisher, 1958), from either end. Nulls are tried on
     both sides of a numeric threshold.
     """
-    best_gain, is_right = 0.0, np.ones(len(histogram), np.bool_)
+    cell_count, side_penalty = len(histogram), penalty + category_penalty * is_categorical
+    best_gain, is_right = 0.0, np.ones(cell_count, np.bool_)
+    order, keys = np.empty(cell_count, np.intp), np.empty(cell_count)
     for variant in range(2):
-        order = np.arange(variant, len(histogram))
-        if is_categorical:
-            steps = histogram[:, 0] / (np.maximum(histogram[:, 1], 0) + penalty / 2)
-            order = np.argsort(steps if variant else -steps, kind="mergesort")
-            order = order[histogram[order, 1] > 2 * min_hessian]
-        side_penalty = penalty + category_penalty * is_categorical
-        gain, length = find_best_prefix(histogram, order, side_penalty, penalty, min_hessian)
+        # An insertion sort: there are at most 63 cells, and `argsort` would take 3 s to compile.
+        count = 0
+        for cell in range(cell_count):
+            gradient, hessian = histogram[cell, 0], histogram[cell, 1]
+            if hessian > 2 * min_hessian if is_categorical else cell >= variant:
+                key = (2 * variant - 1) * gradient / (hessian + penalty / 2) if is_categorical else cell
+                position = count
+                while position and keys[position - 1] > key:
+                    order[position], keys[position] = order[position - 1], keys[position - 1]
+                    position -= 1
+                order[position], keys[position] = cell, key
+                count += 1
+        gain, length = find_best_prefix(histogram, order[:count], side_penalty, penalty, min_hessian)
         if gain > best_gain:
             best_gain = gain
             is_right[:] = True
-            is_right[order[:length]] = False
+            for index in range(length):
+                is_right[order[index]] = False
     return best_gain, is_right
 
 

@@ -1,0 +1,116 @@
+"""The rounds of the shared trees: their plan, their replay, and faults."""
+
+from dataclasses import replace
+
+import pytest
+
+from fallowmere.masking.masked_sum import add_encoded_uploads
+from fallowmere.stages import tree_schedule
+from fallowmere.stages.candidates import NEW_FOREST
+from fallowmere.stages.states import TreeState
+from fallowmere.stages.tree_schedule import TreeBudget
+from fallowmere.training.server import ServerTrainer
+from fallowmere.training.settings import TrainingSettings, compute_job_digest
+from fallowmere.training.simulator import Simulator
+from fallowmere.training.state import ServerState
+from fallowmere.training.state_deltas import decode_delta
+from fallowmere.trees.forest import unpack_forest
+
+SETTINGS = TrainingSettings(local_steps=2, options={"max_rounds": 4})
+ROUND_COUNT = 15
+BUDGET = TreeBudget(window_bytes=40_000_000, hours=1, spent_bytes=19_000_000, cohort_size=60, column_count=40)
+
+
+@pytest.fixture(scope="module")
+def start(data_directory):
+    """A simulator whose next round is the first of the trees, and the results that lead there."""
+    simulator = Simulator(
+        SETTINGS, data_directory, data_directory.parent / "cache", is_masked=True, has_trees=True
+    )
+    results = [simulator.result]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(tree_schedule, "ROUNDS_PER_BUDGET_HOUR", ROUND_COUNT)
+        patch.setattr(tree_schedule, "MIN_ROUND_COUNT", 1)
+        patch.setattr(tree_schedule, "MIN_FRAUD_COUNT", 0)
+        while not isinstance(simulator.state.stage, TreeState):
+            assert not simulator.run_round(simulator.bank_ids[-3:]).get("converged")
+            results.append(simulator.result)
+    return simulator, results
+
+
+def load_state(results):
+    state = ServerState()
+    for result in results:
+        state.apply_result(result)
+    return state
+
+
+@pytest.fixture
+def simulator(start):
+    simulator, results = start
+    simulator.state, simulator.result = load_state(results), results[-1]
+    for client in simulator.clients.values():
+        client._tree_cache = None
+    return simulator
+
+
+def count_trees(simulator):
+    return len(unpack_forest(simulator.state.get_arrays()[NEW_FOREST].tobytes()).trees)
+
+
+def test_rounds_are_masked_and_replayed_with_changing_cohorts(start, simulator):
+    auditor, state = ServerTrainer(SETTINGS, simulator.schema), load_state(start[1])
+    for remaining_count in range(ROUND_COUNT + 2, 0, -1):
+        cohort, view = simulator.draw_cohort(3), simulator.get_view()
+        total = add_encoded_uploads(
+            view.header.layout, (simulator.train_bank(bank, view)[0] for bank in cohort)
+        )
+        metrics = simulator.commit_sum(total)
+        assert (metrics["skipped"], metrics["converged"], metrics["evaluation_rounds_left"]) == (
+            0,
+            0,
+            remaining_count,
+        )
+        result = auditor.merge_round(state, total, len(cohort), decode_delta(simulator.result.state).header)
+        assert result.state == simulator.result.state
+        state.apply_result(result)
+    assert count_trees(simulator) == 2 * (ROUND_COUNT - 9)
+    assert not any(array.size for name, array in state.get_arrays().items() if name.startswith("trees/"))
+    assert simulator.run_round(simulator.bank_ids[:3])["converged"]
+
+
+@pytest.mark.parametrize(("applied_count", "expected_tree_count"), [(0, 0), (13, 4)])
+def test_lasting_skips_end_the_stage_with_the_complete_trees(simulator, applied_count, expected_tree_count):
+    for _ in range(applied_count):
+        simulator.run_round(simulator.bank_ids[-3:])
+    for _ in range(ROUND_COUNT // 5 + 1):
+        assert isinstance(simulator.state.stage, TreeState)
+        simulator.result = simulator.server.skip_round(simulator.state)
+        simulator.state.apply_result(simulator.result)
+    has_forest = NEW_FOREST in simulator.state.get_arrays()
+    assert (count_trees(simulator) if has_forest else 0) == expected_tree_count
+    assert simulator.run_round(simulator.bank_ids[-3:])["converged"]
+
+
+@pytest.mark.parametrize(
+    ("changes", "bank_count", "expected"),
+    [
+        ({}, 10, 100),
+        ({"hours": 2}, 10, 200),
+        ({"hours": 24}, 10, 400),
+        ({"spent_bytes": 28_000_000}, 10, 51),
+        ({"spent_bytes": 28_000_000}, 600, 100),
+        ({"hours": 0.7}, 60, 43),
+    ],
+)
+def test_rounds_fit_the_free_bytes(changes, bank_count, expected):
+    assert replace(BUDGET, **changes).count_rounds(bank_count) == expected
+
+
+def test_budget_hours_is_positive_and_part_of_the_job(simulator):
+    digests = [
+        compute_job_digest(TrainingSettings(budget_hours=hours), simulator.schema) for hours in (1, 1.0, 2)
+    ]
+    assert digests[0] == digests[1] != digests[2]
+    with pytest.raises(ValueError, match="budget_hours must be positive"):
+        TrainingSettings(budget_hours=0)
