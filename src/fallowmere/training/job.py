@@ -3,7 +3,7 @@
 import pkgutil
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import cache
 from typing import cast, get_args
@@ -21,6 +21,7 @@ from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import FraudModel, ModelSize, create_fraud_model, restore_fraud_model
 from fallowmere.models.model import Model
+from fallowmere.training.blas_threads import limit_blas_threads
 from fallowmere.training.noop import NoopAlgorithm
 from fallowmere.training.settings import TrainingSettings
 
@@ -45,14 +46,12 @@ class Learner:
         """Return the learner for parameters that were stored with `dimensions`."""
         return self if self.restore is None or dimensions == self.dimensions else self.restore(dimensions)
 
-    @contextmanager
-    def limit_threads(self) -> Iterator[None]:
+    def limit_threads(self) -> AbstractContextManager[None]:
         """Limit BLAS to one thread in this process while the block runs.
 
         Its results depend on the thread count, and its threads spin when the cores are shared.
         """
-        with self._thread_pools.limit(limits=1, user_api="blas"):
-            yield
+        return limit_blas_threads(self._thread_pools)
 
 
 def create_model(settings: TrainingSettings, schema: Schema) -> Model:
