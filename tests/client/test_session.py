@@ -191,3 +191,15 @@ async def test_computation_that_never_returns_frees_the_bank_for_other_runs(tmp_
             await asyncio.wait_for(worker.run_rounds(), TIMEOUT_SECONDS)
         assert channel.requests[2:] == [Decline(run)]
         assert channel.error is None
+
+
+async def test_spec_is_requested_again_and_does_not_wait_for_a_model(bank):
+    session = bank.start_session(channel := ScriptedChannel())
+    digest = compute_digest(b"spec")
+    bank.start_task(session.fetch_blob(compute_digest(b"model")))
+    download = bank.start_task(session.fetch_blob(digest))
+    await wait_until(lambda: BlobRequest(digest) in channel.requests)
+    channel.push(BlobAnswer(digest, "not_found"))
+    await wait_until(lambda: channel.requests.count(BlobRequest(digest)) == 2)
+    channel.push(b"spec", BlobAnswer(digest))
+    assert await asyncio.wait_for(download, TIMEOUT_SECONDS) == b"spec"

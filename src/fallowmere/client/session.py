@@ -1,9 +1,9 @@
 """A bank's session with the deployment: one connection at a time, which all its runs share."""
 
-import asyncio
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
 from typing import NoReturn, TypeVar
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Blobs, Channel, get_signed_blob
@@ -16,13 +16,22 @@ from fallowmere.hashing import Buffer
 from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.runs.catalog import Catalog, decode_catalog
+from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.signatures import SignatureVerifier
 
 # An aggregator that sends no byte of a blob or a proof for this long is left.
 REQUEST_TIMEOUT_SECONDS = 120.0
+MAX_BLOB_ATTEMPT_COUNT = 6
 
 _Answer = TypeVar("_Answer", messages.BlobAnswer, messages.OutcomeAnswer)
 _AnswerKey = str | tuple[str, int]
+
+
+@dataclass(eq=False)
+class _Request:
+    message: messages.Request
+    key: _AnswerKey
+    answer: tuple[messages.Notice, Blobs] | None = None
 
 
 class Enrollment:
@@ -89,8 +98,7 @@ class Session:
         self._channel: Channel | None = None
         self._has_charges = False
         self._enrollments: dict[str, Enrollment] = {}
-        self._answers: dict[_AnswerKey, tuple[messages.Notice, Blobs] | None] = {}
-        self._request_lock = asyncio.Lock()
+        self._requests: set[_Request] = set()
 
     async def serve(self) -> NoReturn:
         """Follow the notices, and outlast every failure of the network."""
@@ -142,10 +150,17 @@ class Session:
 
     async def fetch_blob(self, digest: str) -> Buffer:
         """Return the blob with a `digest` from the catalog, or raise `FallowmereError`."""
-        answer, blobs = await self._request_answer(messages.BlobRequest(digest), digest, messages.BlobAnswer)
-        if answer.error is not None:
-            raise FallowmereError(f"the aggregator has not sent the blob {digest}: {answer.error!r}")
-        return get_signed_blob(blobs, digest)
+        # The catalog can be ahead of the replica from which the aggregator gets the blob.
+        backoff = Backoff()
+        for attempt in range(MAX_BLOB_ATTEMPT_COUNT):
+            if attempt:
+                await backoff.wait()
+            answer, blobs = await self._request_answer(
+                messages.BlobRequest(digest), digest, messages.BlobAnswer
+            )
+            if answer.error is None:
+                return get_signed_blob(blobs, digest)
+        raise FallowmereError(f"the aggregator has not sent the blob {digest}: {answer.error!r}")
 
     async def fetch_proof(self, run: str, round_number: int) -> bytes | None:
         """Return the proof of a round of `run`, or None if the leader has no such committed round."""
@@ -161,28 +176,27 @@ class Session:
         await self.changes.wait_until(lambda: channel.error)
 
     async def _request_answer(
-        self, request: messages.Request, key: _AnswerKey, answer_type: type[_Answer]
+        self, message: messages.Request, key: _AnswerKey, answer_type: type[_Answer]
     ) -> tuple[_Answer, Blobs]:
-        """Repeat `request` on each channel until it is answered. Requests take turns."""
-        async with self._request_lock:
-            self._answers[key] = None
-            try:
-                while (answer := self._answers[key]) is None:
-                    await self._try_request(await self.wait_for_channel(), request, key)
-            finally:
-                del self._answers[key]
-        notice, blobs = answer
+        """Repeat `message` on each channel until it is answered."""
+        self._requests.add(request := _Request(message, key))
+        try:
+            while request.answer is None:
+                await self._try_request(await self.wait_for_channel(), request)
+        finally:
+            self._requests.remove(request)
+        notice, blobs = request.answer
         assert isinstance(notice, answer_type)
         return notice, blobs
 
-    async def _try_request(self, channel: Channel, request: messages.Request, key: _AnswerKey) -> None:
+    async def _try_request(self, channel: Channel, request: _Request) -> None:
         try:
-            await channel.send_request(request)
+            await channel.send_request(request.message)
             while not await self.changes.wait_until(
-                lambda: channel.error or self._answers[key], REQUEST_TIMEOUT_SECONDS
+                lambda: channel.error or request.answer, REQUEST_TIMEOUT_SECONDS
             ):
                 if not channel.has_partial_notice:
-                    raise TimeoutError(f"no answer to {type(request).__name__}")
+                    raise TimeoutError(f"no answer to {type(request.message).__name__}")
         except CHANNEL_ERRORS as error:
             channel.fail(error)
 
@@ -198,8 +212,9 @@ class Session:
                 self.usage_bytes = sum(byte_count for _, byte_count in notice.charges)
             case messages.BlobAnswer() | messages.OutcomeAnswer():
                 key = notice.digest if isinstance(notice, messages.BlobAnswer) else (notice.run, notice.round)
-                if key in self._answers:
-                    self._answers[key] = notice, blobs
+                for request in self._requests:
+                    if request.key == key:
+                        request.answer = notice, blobs
             case _ if not self._has_charges:
                 raise ProtocolViolationError(f"{type(notice).__name__} was sent before Charges")
             case _ if (enrollment := self._enrollments.get(notice.run)) and enrollment.channel is channel:
