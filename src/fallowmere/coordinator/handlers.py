@@ -76,12 +76,17 @@ async def serve_link(runner: EpochRunner, aggregator: str, serial: int, socket: 
             runner.close_link(link)
 
 
-async def handle_blob_request(replica: Replica, request: web.Request) -> web.StreamResponse:
+async def handle_blob_request(
+    election: Election, replica: Replica, request: web.Request
+) -> web.StreamResponse:
     """Serve a blob of a committed round, or the text of a stored spec."""
     get_peer(request, Role.AGGREGATOR, Role.OPERATOR)
     digest = request.match_info["digest"]
     if replica.is_committed_blob(digest):
         return await send_blob(request, await replica.get_blob(digest))
+    # The leader's own copy of the keys may not have its latest write yet.
+    if election.service and digest in (specs := election.service.store.state.specs):
+        return await send_blob(request, specs[digest].encode())
     if replica.head is None or (text := await find_spec_text(replica, digest)) is None:
         raise RefusalError(Reason.NOT_FOUND, f"no retained, committed round has blob {digest}")
     return await send_blob(request, text)

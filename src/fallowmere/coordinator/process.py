@@ -76,7 +76,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         key_holder.add_routes(app)
         telemetry.add_routes(app)
         app.router.add_get(LINK_PATH, partial(handle_link, election))
-        app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, replica))
+        app.router.add_get(BLOB_ROUTE, partial(handle_blob_request, election, replica))
         app.router.add_get(COMMIT_ROUTE, partial(handle_commit_request, election.index))
         app.router.add_get(PROOF_ROUTE, partial(handle_proof_request, election.index))
         app.router.add_post(OPERATOR_PATH, partial(handle_operator_request, election, replica))

@@ -20,7 +20,8 @@ from fallowmere.replication.leadership import Commit, Leadership
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.lifecycle import import_run, record_commit
-from fallowmere.runs.spec import RunSpec, encode_spec, resolve_run_policy
+from fallowmere.runs.parents import adapt_parent
+from fallowmere.runs.spec import RunSpec, decode_spec, encode_spec, resolve_run_policy
 from fallowmere.runs.stages import resolve_stages
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.submissions import check_spec, inherit_key
@@ -94,6 +95,7 @@ class RunFactory:
         await asyncio.to_thread(_create_trainer, spec, self.get_policy(spec))
         if parent_model is not None:
             blob = await self._replica.get_blob(parent_model)
+            blob = await asyncio.to_thread(adapt_parent, blob, spec.schema)
             await asyncio.to_thread(check_parent_blob, blob, spec.training, spec.schema)
         return spec
 
@@ -120,7 +122,7 @@ class RunFactory:
         """
         state = epoch.store.state
         if entry.stream is None:
-            committer, head = await self._begin_run(state.get_spec(entry), epoch)
+            committer, head = await self._begin_run(entry, epoch)
         else:
             identity = RunIdentity(entry.stream, entry.id, state.specs[entry.spec_digest])
             committer = await self.create_committer(state.get_spec(entry), identity, epoch)
@@ -129,12 +131,17 @@ class RunFactory:
             await committer.load_state(head)
         return committer, head
 
-    async def _begin_run(self, spec: RunSpec, epoch: EpochResources) -> tuple[Committer, CommitRecord]:
+    async def _begin_run(self, entry: RunEntry, epoch: EpochResources) -> tuple[Committer, CommitRecord]:
+        state = epoch.store.state
         # The key is that of the present bundle, which may be newer than a schedule.
-        spec = inherit_key(spec, self.stored_run.spec)
+        spec = inherit_key(state.get_spec(entry), self.stored_run.spec)
         baseline = await self._replica.get_blob(spec.baseline_model) if spec.baseline_model else None
-        if (parent := await self._read_parent(spec, epoch.store.state)) is not None:
+        if (parent := await self._read_parent(spec, state)) is not None:
             spec = replace(spec, parent_digest=await asyncio.to_thread(_compute_export_digest, spec, parent))
+            # If the banks have a key of their own, every parent's differs from the expected one.
+            has_new_key = spec.key_fingerprint != (await self._read_parent_spec(entry, state)).key_fingerprint
+            new_key_fingerprint = spec.key_fingerprint if has_new_key else None
+            parent = await asyncio.to_thread(adapt_parent, parent, spec.schema, new_key_fingerprint)
         committer = await self.create_committer(
             spec, RunIdentity(draw_stream(), spec.id, encode_spec(spec)), epoch
         )
@@ -145,6 +152,16 @@ class RunFactory:
             self._provisioned_trainer.key_fingerprint = self.stored_run.committed_key_fingerprint
             return self._provisioned_trainer
         return await asyncio.to_thread(_create_trainer, spec, self.get_policy(spec))
+
+    async def _read_parent_spec(self, entry: RunEntry, state: ServiceState) -> RunSpec:
+        if entry.parent_run is not None:
+            return state.get_spec(state.get_run(entry.parent_run))
+        assert entry.parent_version is not None
+        version = state.get_series(entry.name).get_version(entry.parent_version)
+        text = (
+            state.specs.get(version.spec_digest) or (await self._replica.get_record(version.stream, 0)).spec
+        )
+        return decode_spec(text)
 
     async def _read_parent(self, spec: RunSpec, state: ServiceState) -> Buffer | None:
         if spec.parent_run is None or spec.parent_round is None:

@@ -65,6 +65,7 @@ VERSION_ONE_SPELLINGS = "version_one_spellings"
 FITTED_HELD_OUT_ROWS = "fitted_held_out_rows"
 SPLIT_BY_FEATURES = "split_by_features"
 POSITIVE_SHARES = "positive_shares"
+ADDED_COLUMN_COUNT = "added_column_count"
 FEATURE_SPLIT_VERSION, SPLIT_VERSION = 2, 3
 _UPGRADED_VERSION = 1
 
@@ -78,6 +79,7 @@ _OPTIONAL_ARRAYS = (
     FITTED_HELD_OUT_ROWS,
     SPLIT_BY_FEATURES,
     POSITIVE_SHARES,
+    ADDED_COLUMN_COUNT,
 )
 _BUCKET_ARRAYS = ("segment_buckets", "source_buckets")
 _REQUIRED_ARRAYS = ("center", "width", "mean", "deviation", "segment_ranks", "source_ranks")
@@ -93,7 +95,7 @@ _MIN_NULL_CODE_DEVIATIONS = 4
 _MAX_PLAUSIBLE_CODE = 10**7
 # A common code is isolated if it is this many times as large as every other value of its sign.
 _MIN_CODE_RATIO = 4
-_NULL_CODE_COUNT, _UNUSED_CODE = 2, np.finfo(np.float32).min
+_NULL_CODE_COUNT, UNUSED_CODE = 2, np.finfo(np.float32).min
 # Below this length of the mean point on a circle, the values wrap around it.
 _MIN_RESULTANT = 0.3
 _NORMAL_QUANTILE = np.vectorize(NormalDist().inv_cdf, otypes=[np.float64])
@@ -138,6 +140,7 @@ class Scaling:
         fitted_held_out_rows: [1] if the model descends from a baseline of format version 1, with its split.
         split_by_features: [1] if the model descends from one whose schema had no `id`, and its own has one.
         positive_shares: The share of each column's nonzero values that are positive, or 0.5 if it has none.
+        added_column_count: Until the encoding stage ends, [the number of last columns that a parent lacks].
     """
 
     center: NDArray[np.float32]
@@ -158,6 +161,7 @@ class Scaling:
     fitted_held_out_rows: NDArray[np.float32] | None = None
     split_by_features: NDArray[np.float32] | None = None
     positive_shares: NDArray[np.float32] | None = None
+    added_column_count: NDArray[np.float32] | None = None
 
     @property
     def spelling(self) -> Spelling:
@@ -257,7 +261,7 @@ class Scaling:
     @property
     def has_null_codes(self) -> bool:
         """Whether any number is read as null."""
-        return self.null_codes is not None and bool((self.null_codes != _UNUSED_CODE).any())
+        return self.null_codes is not None and bool((self.null_codes != UNUSED_CODE).any())
 
     def scale_numbers(self, numbers: NDArray[np.float32]) -> NDArray[np.float32]:
         """Return `Rows.numeric` for the raw `numbers`, which is [row_count, column_count]."""
@@ -404,7 +408,7 @@ def confirm_common_codes(numbers: NDArray[np.float32], common_codes: Sequence[fl
     """
     has_codes = np.zeros((len(NULL_CODES), numbers.shape[1]), np.int64)
     codes = np.array(common_codes, np.float32).reshape(_NULL_CODE_COUNT, -1)
-    for code_index, index in np.argwhere(codes != _UNUSED_CODE):
+    for code_index, index in np.argwhere(codes != UNUSED_CODE):
         code, column = codes[code_index, index], numbers[:, index]
         if code < 0 or code in column:
             # Both codes are repeated, because the outer one would hide the inner one.
@@ -447,7 +451,7 @@ def _choose_null_codes(scaling: Scaling, votes: Vector) -> NDArray[np.float32]:
     votes = votes * (np.abs(scaled) > _MIN_NULL_CODE_DEVIATIONS)
     best = np.argsort(-votes, axis=0, kind="stable")[:_NULL_CODE_COUNT]
     has_votes = np.take_along_axis(votes, best, axis=0) > 0.5
-    return np.where(has_votes, NULL_CODES[best], _UNUSED_CODE).ravel()
+    return np.where(has_votes, NULL_CODES[best], UNUSED_CODE).ravel()
 
 
 def _limit_minorities(bins: Vector) -> Vector:

@@ -1,8 +1,9 @@
-"""Warm starts from an export whose categories are not encrypted.
+"""Warm starts from an export whose categories are not encrypted, or are so under a replaced key.
 
 The coordinator knows which value each row of such a table belongs to, and would recognize the rows under
 any permutation. So it keeps them frozen, as base tables, and trains tables that start at zero. Only a bank
 can add the two. The algorithm's prior cannot reach single base rows, so it shrinks all by BASE_TABLE_SCALE.
+After a change of key the same hides the new tokens and rows from whoever holds the earlier key.
 """
 
 from collections.abc import Mapping
@@ -16,6 +17,7 @@ from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import BASE_TABLE_SCALE, EFFECTS, EMBEDDING, Arrays
 from fallowmere.data.scaling import VERSION_ONE_SPELLINGS, Scaling
 from fallowmere.data.vocabulary import BASE_PREFIX, HASHES, Vocabulary, Words, has_encrypted_vocabulary
+from fallowmere.hashing import compute_digest
 from fallowmere.privacy.census import decrypt_scaling, decrypt_vocabulary
 from fallowmere.privacy.keys import CategoryKey
 
@@ -26,6 +28,11 @@ _HASHES, _INDICES, _SHAPE = "hashes", "indices", "shape"
 # Optional: pairs of a token and the token of its trained spelling, and an empty array that marks
 # `Spelling.VERSION_ONE` as that of the rows.
 _ALIASES, _VERSION_ONE = "aliases", "version_one"
+# Only under a replaced key, where _HASHES has tokens: their salt, that key's fingerprint, the width of
+# EMBEDDING, and with this prefix the base that these tables had themselves.
+_SALT, _FINGERPRINT, _WIDTH, _INNER_PREFIX = "salt", "fingerprint", "width", "inner_"
+# A base under a replaced key is dropped once it has shrunk so far, and that key is then no longer needed.
+_NEGLIGIBLE_VALUE = 1e-4
 
 
 def detach_tables(
@@ -34,32 +41,104 @@ def detach_tables(
     """Move the tables of a built-in model's export into its `scaling` arrays, unless they are encrypted."""
     if has_encrypted_vocabulary(scaling):
         return parameters, scaling
-    tables = {name: parameters[name].reshape(row_count, -1) for name in _TABLES if name in parameters}
-    indices = np.flatnonzero(np.hstack([*tables.values()]).any(axis=1))
-    base: dict[str, NDArray[Any]] = {
-        name: table[indices].ravel().view(np.uint32) for name, table in tables.items()
-    }
-    base |= {_INDICES: indices.astype(np.uint32), _SHAPE: np.array([column_count, row_count], np.uint32)}
+    base = _pack_tables(parameters, column_count, row_count)
     if HASHES in scaling:
         base[_HASHES] = scaling[HASHES].view(np.uint32)
     if VERSION_ONE_SPELLINGS in scaling:
         base[_VERSION_ONE] = np.zeros(0, np.uint32)
-    zeros = {name: np.zeros(table.size, np.float32) for name, table in tables.items()}
     scaling = {name: array for name, array in scaling.items() if name != VERSION_ONE_SPELLINGS}
-    return parameters | zeros, scaling | {BASE_PREFIX + name: array for name, array in base.items()}
+    return _clear_tables(parameters), scaling | {BASE_PREFIX + name: array for name, array in base.items()}
+
+
+def detach_encrypted_tables(
+    parameters: Arrays, scaling: Scaling, column_count: int
+) -> tuple[Arrays, Scaling]:
+    """Return a model with an empty vocabulary, which adopts a new key. A custom model loses its table."""
+    old = fold_base_scale(scaling, parameters).vocabulary
+    assert old is not None and old.salt is not None and old.key_fingerprint is not None
+    base: dict[str, Words] = {}
+    if EFFECTS in parameters:
+        base = _pack_tables(parameters, column_count, parameters[EFFECTS].size)
+        base[_WIDTH] = np.array([parameters[EMBEDDING].size // parameters[EFFECTS].size], np.uint32)
+        base |= {_HASHES: old.values, _SALT: np.frombuffer(old.salt, "<u4")}
+        base |= {_FINGERPRINT: np.array([old.key_fingerprint], np.uint32)}
+        base |= {_INNER_PREFIX + name: array for name, array in old.base.items()}
+    salt = bytes.fromhex(compute_digest(old.salt, old.values.tobytes()))
+    vocabulary = replace(old, values=old.values[:0], salt=salt, key_fingerprint=None, base=base)
+    unscaled = {name: array for name, array in parameters.items() if name != BASE_TABLE_SCALE}
+    return _clear_tables(unscaled), replace(scaling, vocabulary=vocabulary)
+
+
+def fold_base_scale(scaling: Scaling, parameters: Arrays) -> Scaling:
+    """Return `scaling` with base tables that no longer need the BASE_TABLE_SCALE of `parameters`."""
+    vocabulary, scale = scaling.vocabulary, np.float32(get_scalar(parameters, BASE_TABLE_SCALE, 1.0))
+    if vocabulary is None or not vocabulary.base or scale == 1:
+        return scaling
+    tables = {
+        name: scale * array.view(np.float32)
+        for name, array in vocabulary.base.items()
+        if name.endswith(_TABLES)
+    }
+    if _SALT in vocabulary.base and all((abs(table) < _NEGLIGIBLE_VALUE).all() for table in tables.values()):
+        return replace(scaling, vocabulary=replace(vocabulary, base={}))
+    base = {**vocabulary.base, **{name: table.view(np.uint32) for name, table in tables.items()}}
+    return replace(scaling, vocabulary=replace(vocabulary, base=base))
+
+
+def shift_base_ids(vocabulary: Vocabulary, added_count: int) -> Vocabulary:
+    """Return `vocabulary` for a schema with `added_count` further categorical columns."""
+    base = dict(vocabulary.base)
+    for prefix in (name.removesuffix(_SHAPE) for name in vocabulary.base if name.endswith(_SHAPE)):
+        column_count, row_count = base[prefix + _SHAPE].tolist()
+        base[prefix + _SHAPE] = np.array([column_count + added_count, row_count], np.uint32)
+        if prefix + _HASHES in base:
+            indices = base[prefix + _INDICES]
+            shifted = np.where(indices < column_count, indices, (indices + added_count) % row_count)
+            base[prefix + _INDICES] = shifted.astype(np.uint32)
+    return replace(vocabulary, base=base)
+
+
+def decrypt_base(vocabulary: Vocabulary, key: CategoryKey | None) -> Vocabulary:
+    """Return `vocabulary` with a base of plain hashes. One under a replaced key needs a backup of that."""
+    if _SALT not in (base := vocabulary.base):
+        return vocabulary
+    inner = {name.removeprefix(_INNER_PREFIX): base[name] for name in base if name.startswith(_INNER_PREFIX)}
+    earlier = Vocabulary(base[_HASHES], base[_SALT].tobytes(), int(base[_FINGERPRINT][0]), inner)
+    plain = {name: base[name] for name in base.keys() & {*_TABLES, _INDICES, _SHAPE, _ALIASES}}
+    hashes = decrypt_vocabulary(earlier, key).values
+    if inner:
+        column_count, row_count = base[_SHAPE].tolist()
+        tables = {}
+        for name in base.keys() & set(_TABLES):
+            rows = base[name].view(np.float32).reshape(-1, base[_WIDTH][0] if name == EMBEDDING else 1)
+            tables[name] = np.zeros((row_count, rows.shape[1]), np.float32)
+            tables[name][base[_INDICES]] = rows
+        plain |= _pack_tables(_add_base_tables(tables, earlier, hashes, key), column_count, row_count)
+    return replace(vocabulary, base=plain | {_HASHES: hashes})
 
 
 def decrypt_model(parameters: Arrays, scaling: Scaling, key: CategoryKey | None) -> tuple[Arrays, Scaling]:
     """Return the arrays of a view or of a model, and their scaling, as a bank uses them."""
     plain_scaling = decrypt_scaling(scaling, key)
-    if scaling.vocabulary is None or not (base := scaling.vocabulary.base):
+    if scaling.vocabulary is None or not scaling.vocabulary.base:
         return parameters, plain_scaling
     assert plain_scaling.vocabulary is not None
+    return _add_base_tables(
+        parameters, scaling.vocabulary, plain_scaling.vocabulary.values, key
+    ), plain_scaling
+
+
+def _add_base_tables(
+    parameters: Arrays, vocabulary: Vocabulary, category_hashes: Words, key: CategoryKey | None
+) -> Arrays:
+    """`category_hashes` are the values of the encrypted `vocabulary`."""
+    vocabulary = decrypt_base(vocabulary, key)
+    base = vocabulary.base
     column_count, row_count = base[_SHAPE].tolist()
     # Where several ids share a row, the first, which is the most widely held value, decides its base.
-    base_ids = _find_base_ids(base, plain_scaling.vocabulary.values)
+    base_ids = _find_base_ids(base, category_hashes)
     if _ALIASES in base:
-        _apply_base_aliases(base_ids, scaling.vocabulary, key)
+        _apply_base_aliases(base_ids, vocabulary, key)
     column_ids = np.arange(column_count) if _HASHES in base else np.full(column_count, -1)
     base_ids = np.concatenate([column_ids, base_ids])[:row_count]
     positions = np.full(row_count, -1, np.int32)
@@ -71,7 +150,7 @@ def decrypt_model(parameters: Arrays, scaling: Scaling, key: CategoryKey | None)
         table = parameters[name].reshape(row_count, -1).copy()
         table[indices] += scale * base[name].view(np.float32).reshape(-1, table.shape[1])[positions[indices]]
         sums[name] = table.ravel()
-    return parameters | sums, plain_scaling
+    return parameters | sums
 
 
 def find_exported_hashes(
@@ -81,7 +160,7 @@ def find_exported_hashes(
     vocabulary = decrypt_scaling(scaling, key).vocabulary
     assert vocabulary is not None
     assert scaling.vocabulary is not None
-    base = scaling.vocabulary.base
+    base = decrypt_base(scaling.vocabulary, key).base
     if has_hashed_base(scaling.vocabulary):
         return np.ones(category_hashes.shape, np.bool_)
     return np.isin(category_hashes, vocabulary.values) | np.isin(category_hashes, base.get(_HASHES, []))
@@ -110,6 +189,22 @@ def add_base_aliases(vocabulary: Vocabulary, current: Words, trained: Words) -> 
         return vocabulary
     aliases = np.hstack([vocabulary.base.get(_ALIASES, current[:0]).reshape(2, -1), [current, trained]])
     return replace(vocabulary, base={**vocabulary.base, _ALIASES: aliases.ravel()})
+
+
+def _pack_tables(parameters: Arrays, column_count: int, row_count: int) -> dict[str, NDArray[Any]]:
+    tables = {name: parameters[name].reshape(row_count, -1) for name in _TABLES if name in parameters}
+    indices = np.flatnonzero(np.hstack([*tables.values()]).any(axis=1))
+    base: dict[str, NDArray[Any]] = {
+        name: table[indices].ravel().view(np.uint32) for name, table in tables.items()
+    }
+    return base | {
+        _INDICES: indices.astype(np.uint32),
+        _SHAPE: np.array([column_count, row_count], np.uint32),
+    }
+
+
+def _clear_tables(parameters: Arrays) -> Arrays:
+    return parameters | {name: np.zeros_like(parameters[name]) for name in _TABLES if name in parameters}
 
 
 def _apply_base_aliases(base_ids: NDArray[np.int64], vocabulary: Vocabulary, key: CategoryKey | None) -> None:

@@ -141,8 +141,8 @@ def decrypt_vocabulary(vocabulary: Vocabulary, key: CategoryKey | None) -> Vocab
     return _decrypt_tokens(vocabulary.values.tobytes(), key, salt, vocabulary.prefers_current_spelling)
 
 
-# The run's vocabulary, and the aliases of its base tables.
-@lru_cache(maxsize=2)
+# The run's vocabulary, the aliases of its base tables, and the vocabularies under earlier keys.
+@lru_cache(maxsize=6)
 def _decrypt_tokens(
     tokens: bytes, key: CategoryKey, salt: bytes, prefers_current_spelling: bool
 ) -> Vocabulary:

@@ -13,9 +13,11 @@ from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.layout import BFLOAT_BITS, Segment
+from fallowmere.data.added_columns import fit_added_columns
 from fallowmere.data.bank import compute_index_histograms
 from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.scaling import (
+    ADDED_COLUMN_COUNT,
     ENCODING_VERSION,
     POSITIVE_SHARES,
     Scaling,
@@ -27,7 +29,7 @@ from fallowmere.data.schema import Schema
 from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
 from fallowmere.masking.masked_sum import UploadSum
-from fallowmere.privacy.base_tables import list_parent_hashes
+from fallowmere.privacy.base_tables import decrypt_base, list_parent_hashes
 from fallowmere.privacy.census import (
     CENSUS_ROW_COUNT,
     FINGERPRINT_SEGMENT,
@@ -63,8 +65,9 @@ def start_encoding(
 
     A plain vocabulary is discarded, and the salt changes, because the coordinator has seen its values.
     """
+    needs_histograms = ENCODING_VERSION not in scaling or ADDED_COLUMN_COUNT in scaling
     stage = EncodingState(
-        ENCODING_VERSION not in scaling, choose_token_capacity(budget_bytes), is_key_optional, fits_signs=True
+        needs_histograms, choose_token_capacity(budget_bytes), is_key_optional, fits_signs=True
     )
     if has_encrypted_vocabulary(scaling):
         return stage, scaling
@@ -133,6 +136,8 @@ class EncodingServer:
             if self.stage.fits_signs is not True:
                 del arrays[POSITIVE_SHARES]
             return arrays
+        if ADDED_COLUMN_COUNT in scaling:
+            return fit_added_columns(Scaling.from_arrays(scaling), fit_scaling(join_sums(sums))).to_arrays()
         if self.stage.needs_histograms:
             return upgrade_scaling(Scaling.from_arrays(scaling), join_sums(sums)).to_arrays()
         return scaling
@@ -168,7 +173,7 @@ class EncodingBank:
             vocabulary, capacity = _get_vocabulary(scaling), self.stage.token_capacity
             upload |= create_census(category_hashes, vocabulary, key, capacity)
             upload[PARENT_SEGMENT] = create_parent_census(
-                list_parent_hashes(vocabulary, capacity), vocabulary, key
+                list_parent_hashes(decrypt_base(vocabulary, key), capacity), vocabulary, key
             )
         if self.stage.needs_histograms:
             spelling = (
@@ -182,7 +187,8 @@ class EncodingBank:
 
 def _has_earlier_spellings(stage: EncodingState, scaling: Arrays) -> bool:
     """Return whether the run is a warm start that descends from a model of 9d71605 or earlier."""
-    return _has_numeric_part(scaling) and (stage.needs_histograms or Scaling.from_arrays(scaling).is_upgraded)
+    is_upgrading = stage.needs_histograms and ADDED_COLUMN_COUNT not in scaling
+    return _has_numeric_part(scaling) and (is_upgrading or Scaling.from_arrays(scaling).is_upgraded)
 
 
 def _has_numeric_part(scaling: Arrays) -> bool:
