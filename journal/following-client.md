@@ -22,7 +22,7 @@ budget, decide by itself what it runs, and always have the current model, for a 
 | A cache directory for each schema | One directory that keeps the newest cache of three other schemas | An indexer deletes what it does not know to be in use, and two now run at once. |
 | The head is fitted in a child process of low priority | A thread | `use_complete_index` holds the indexer's lock for the whole fit, so rounds with that schema would stop. The child costs 2 to 4 s for a small model, and may index a changed table a second time. |
 | `current` is a link | Replacing the files | Two files cannot be replaced by one rename. |
-| 10 exports, and the heads of 400 runs | Every export | The `full` model has about 40 MB in both forms, or 15 GB a year. An export that is rebuilt from its head gives the same scores. |
+| 10 exports, and the heads of 400 runs | Every export | 5M parameters in both forms are about 40 MB, or by extrapolation 15 GB a year. An export that is rebuilt from its head gives the same scores. |
 | Only the current version is exported | Every listed one | A rejected challenger would cost a fit at every bank. Its private state is kept for a promotion. |
 
 ## Isolation
@@ -53,10 +53,10 @@ One bank with 1,500 rows, the `small` model, one coordinator and two aggregators
 
 | | result |
 | --- | --- |
-| From the submission to the bank's catch-up, with unchanged tables | 0.18 to 0.27 s |
+| From the submission to the bank's catch-up, with unchanged tables | 0.18 to 0.31 s |
 | The same with tables that were written just before, without a marker | 5.3 to 6.6 s, the wait for their writer |
-| From the promotion to the switch of `current` | 2.0 to 3.8 s |
-| Resident memory after runs 6, 30 and 52 | 189, 191 and 192 MB |
+| From the promotion to the switch of `current` | 2.0 to 4.3 s |
+| Resident memory after runs 6, 30 and 60 | 189, 191 and 192 MB |
 | State directory | 100 kB more for each run, until 400 runs and the rotation of the event log bound it |
 
 Four of the joins with unchanged tables took 1.3 to 2.1 s, and are not in the first row. The catalog had named a spec before the coordinator served it, and the client took that for a failure of the run and waited.

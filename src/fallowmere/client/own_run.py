@@ -50,4 +50,4 @@ def decrypt_bank_model(node: NodeConfig, model: SharedModel) -> SharedModel:
     vocabulary = model.scaling.vocabulary
     fingerprint = vocabulary.key_fingerprint if vocabulary else None
     backup_key = None if fingerprint is None else node.load_backup_keys().get(fingerprint)
-    return model.decrypt_vocabulary(backup_key or node.load_category_key())
+    return model.decrypt_vocabulary(node.load_category_key() or backup_key)
