@@ -149,6 +149,9 @@ def test_only_a_column_that_ends_abruptly_is_limited():
     uniform, rare_flags = rng.uniform(-1, 1, 20_000), rng.random(20_000) < 0.0005
     for values in (rng.standard_normal(20_000), rng.exponential(size=20_000), rare_flags):
         assert fit_limits(values, values[:500], slope=-1)[0] == NO_LIMIT
+    # A skewed count whose largest values belong to one busy card.
+    counts = np.log1p(np.append(rng.poisson(0.2, 20_000), np.tile(np.arange(30, 40), 5)))
+    assert fit_limits(counts, counts[:500], slope=-1)[0] == NO_LIMIT
     with_outliers = np.where(rare_flags, 8, uniform)
     assert fit_limits(with_outliers, np.append(uniform[:500], [8] * 10), slope=1)[0] == NO_LIMIT
     np.testing.assert_allclose(fit_limits(with_outliers, uniform[:500], slope=1), [1, 1], atol=0.01)

@@ -28,8 +28,13 @@ def test_fraud_sources_that_split_by_amount_are_both_believed(tmp_path):
     assert_groups_are_calibrated(write_assigned_consortium(tmp_path / "data", 0, compute_sources), 0, 0.977)
 
 
-@CONFUSED
-@pytest.mark.parametrize("has_swapped_sources", [False, True])
+@pytest.mark.parametrize(
+    "has_swapped_sources",
+    [
+        pytest.param(False, marks=CONFUSED(strict=True)),
+        pytest.param(True, marks=CONFUSED),  # The rounding decides whether this one passes.
+    ],
+)
 def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_swapped_sources):
     bank_indices = itertools.count()
 
@@ -75,7 +80,7 @@ def add_equal_random_errors(columns, uniform_values):
 @pytest.mark.parametrize(
     ("compute_columns", "trusted_row_count"),
     [
-        pytest.param(assign_overlapping_sources, 4000, id="partly_overlapping_sources", marks=CONFUSED),
+        pytest.param(assign_overlapping_sources, 4000, id="partly_overlapping_sources"),
         pytest.param(add_errors_in_one_channel, 4000, id="errors_in_one_channel"),
         pytest.param(assign_sources_by_amount, 100, id="almost_no_trusted_frauds"),
         pytest.param(add_equal_random_errors, 4000, id="equal_random_errors"),

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.problem import BANK_COUNT, EFFECTS, ENCODER
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.data.generator import GeneratorSettings, generate_data
@@ -102,10 +101,7 @@ def test_baseline_is_not_evaluated(directory):
 
 
 @pytest.mark.parametrize("round_count", [2, 6, None])
-def test_warm_start_that_damages_the_model_delivers_its_parent(
-    directory, first_run, monkeypatch, round_count
-):
-    monkeypatch.setattr(restart, "MIN_NEW_SHARE", 0)  # Otherwise the unchanged tables freeze the model.
+def test_warm_start_that_damages_the_model_delivers_its_parent(directory, first_run, round_count):
     simulator = create_simulator(directory, round_count, first_run, prior_scale=1e4)
     steps = finish_run(simulator)
     assert ("comparison" in steps) == (round_count != 2)

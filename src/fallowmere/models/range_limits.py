@@ -20,6 +20,8 @@ MIN_ROW_COUNT = 1000
 # A column ends abruptly if its 99% to 99.9% quantiles span at most this share of its 80% to 99% quantiles.
 # That share is 0.05 for a uniform distribution, and 0.51 for a normal one.
 MAX_TAIL_RATIO = 0.25
+# The upper third of its range must also hold this share of the rows. That of a skewed count does not.
+MIN_UPPER_SHARE = 0.04
 # Values further beyond the 99.9% quantile are outliers, such as mistyped dates. This is in the same unit.
 OUTLIER_DISTANCE = 0.5
 MAX_OUTLIER_FRAUD_SHARE = (
@@ -88,6 +90,9 @@ def _find_limit(values: Vector, fraud_values: Vector) -> float | None:
     unit = max(outer - inner, (outer - middle) / 3)
     # A number such as 20250301 can jump between the two highest quantiles.
     if min(end - outer, values.max() - end) > MAX_TAIL_RATIO * unit or end == values.min():
+        return None
+    start = np.quantile(values, 0.001)
+    if (values >= end - (end - start) / 3).mean() < MIN_UPPER_SHARE:
         return None
     all_values = np.concatenate([values, fraud_values])
     limit = float(all_values[all_values <= end + OUTLIER_DISTANCE * unit].max())

@@ -81,16 +81,25 @@ def read_parent(settings: TrainingSettings, blob: Buffer | None = None) -> Paren
     """Return the model `blob`, or else the export at `settings.warm_start`, or None for a cold start."""
     if blob is not None:
         model = read_model_blob(blob)
-        file = create_export_file(model, model.parameters)
+        name, file = "the parent model", create_export_file(model, model.parameters)
         if model.version_one_arrays is not None:
             file.metadata[FORMAT_VERSION_KEY] = "1"
-        return Parent("the parent model", file)
-    if (path := settings.warm_start) is None:
+    elif (path := settings.warm_start) is None:
         return None
-    try:
-        return Parent(f"warm_start {path}", read_tensor_file(Path(path)))
-    except InputError as error:
-        raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
+    else:
+        try:
+            name, file = f"warm_start {path}", read_tensor_file(Path(path))
+        except InputError as error:
+            raise InputError(f"cannot read warm_start {path} as an exported model: {error}") from error
+    if PARAMETERS_PREFIX + ROW_SKETCH in file.tensors and not _trains_alike(file, settings):
+        del file.tensors[PARAMETERS_PREFIX + ROW_SKETCH]
+    return Parent(name, file)
+
+
+def _trains_alike(file: TensorFile, settings: TrainingSettings) -> bool:
+    """Return whether `settings` would train the export's network again. If not, the same rows are new."""
+    exported = msgspec.json.decode(file.metadata[SETTINGS_KEY], type=TrainingSettings)
+    return (exported.head_mode, exported.options) == (settings.head_mode, settings.options)
 
 
 def create_export_file(model: SharedModel, blocks: Arrays) -> TensorFile:

@@ -13,12 +13,12 @@ from fallowmere.bilevel.default.evaluation import (
 )
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
-from fallowmere.bilevel.problem import CORRECTION, FOREST, HEAD, Arrays, Vector
+from fallowmere.bilevel.problem import CORRECTION, HEAD, Arrays, Vector
 from fallowmere.data.rows import Rows
-from fallowmere.models.fraud.encoded_rows import Outputs, list_chunks
-from fallowmere.models.fraud.fit import PrivateFit, create_inner_problem, fit_private
+from fallowmere.models.fraud.encoded_rows import Outputs
+from fallowmere.models.fraud.fit import PrivateFit, create_inner_problem
 from fallowmere.models.fraud.network import Network
-from fallowmere.models.fraud.problem import FINAL_ITERATIONS, FraudProblem
+from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.fraud.sampling import (
     MAX_SOURCE_COUNT,
     VALIDATION_LEGITIMATE_RATIO,
@@ -42,6 +42,7 @@ class HeldOutNoisyRows:
 
     All heads are fitted to one sample, which is drawn at the source weights of `context`. The held-out
     rows depend only on `rng`, so they are the same for models with other weights or another scaling.
+    Mixtures must have the same forest, and the network of the last model without one.
     """
 
     def __init__(self, problem: FraudProblem, context: RoundContext, rng: np.random.Generator) -> None:
@@ -51,8 +52,8 @@ class HeldOutNoisyRows:
             problem.bank.train, rates, count, VALIDATION_LEGITIMATE_RATIO * count, rng, is_held_out=True
         )
         self._sample = _draw_fit_rows(problem, context, rng)
-        self._rng = rng
-        self._trees: dict[bytes, BankTrees | None] = {}
+        self._network_fit: PrivateFit | None = None
+        self._trees: BankTrees | None = None
         self._held_out = replace(held_out, assignment=self._sample.assignment)
 
     def compute_losses(self, point: Arrays, context: RoundContext) -> RowLosses:
@@ -60,10 +61,15 @@ class HeldOutNoisyRows:
         held_out, is_fraud = self._held_out, self._held_out.outcomes > 0
         if not held_out.example_count:
             return NO_LOSSES
-        if (key := context.members[FOREST].tobytes() if context.members else b"") not in self._trees:
-            self._trees[key] = self._problem.open_trees(point, context, self._rng)
-        fit = _fit_head(self._problem, self._sample, point, context, self._trees[key])
-        outputs = _run_forward(self._problem, held_out.rows, point, context, fit, self._trees[key])
+        problem, sample, trees = self._problem, self._sample, None
+        if not context.members:
+            self._network_fit = fit = problem.fit_sample(sample, point, context)[1]
+        else:
+            self._network_fit = self._network_fit or problem.fit_sample(sample, point, context)[1]
+            self._trees = trees = self._trees or problem.open_trees(point, context, sample, self._network_fit)
+            point, context = problem.fix_private_head(point, context, self._network_fit)
+            fit = problem.fit_sample(sample, point, context, trees)[1]
+        outputs = _run_forward(problem, held_out.rows, point, context, fit, trees)
         inner = create_inner_problem(held_out, [slice(None)], outputs.logits, outputs.features, point)
         # The intercepts absorb the rates at which the two samples were drawn.
         shifts, own = np.tile(held_out.log_masses - self._sample.log_masses, 2), fit.own.parameters
@@ -80,7 +86,7 @@ def compute_correction_terms(
     fraud_count = int(rows.label.sum())
     if not 0 < fraud_count < len(rows):
         return CorrectionTerms(np.zeros(size, np.float32), np.zeros((size, size), np.float32), 0)
-    fit = _fit_head(problem, _draw_fit_rows(problem, context, rng), point, context)
+    fit = problem.fit_sample(_draw_fit_rows(problem, context, rng), point, context)[1]
     outputs = _run_forward(problem, rows, point, context, fit)
     inputs = outputs.get_correction_inputs(0)
     logits = fit.compute_fraud_logits(outputs, fit.own.parameters) + point[CORRECTION] @ inputs
@@ -102,17 +108,6 @@ def _draw_fit_rows(problem: FraudProblem, context: RoundContext, rng: np.random.
     rates = compute_source_rates(train, context.weighting, context.offset_means, FIT_ROW_COUNTS[0])
     sample = draw_noisy_rows(train, rates, *FIT_ROW_COUNTS, rng, is_held_out=False)
     return add_source_model(sample, problem.bank, context)
-
-
-def _fit_head(
-    problem: FraudProblem,
-    sample: NoisyRows,
-    point: Arrays,
-    context: RoundContext,
-    trees: "BankTrees | None" = None,
-) -> PrivateFit:
-    rows = problem.encode_rows(sample.rows, context, trees, is_training=True)
-    return fit_private(rows, sample, list_chunks(len(sample.rows)), point, context, FINAL_ITERATIONS)
 
 
 def _run_forward(

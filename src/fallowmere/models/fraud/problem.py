@@ -1,7 +1,7 @@
 """The built-in model on one bank's data."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -55,29 +55,33 @@ class FraudProblem(StratifiedProblem):
         return FraudObjective(self.network, self.bank, point, context, rng)
 
     def fit_final(
-        self, point: Arrays, context: RoundContext, rng: np.random.Generator, trees: "BankTrees | None" = None
+        self, point: Arrays, context: RoundContext, rng: np.random.Generator
     ) -> tuple[NoisyRows, EncodedRows, PrivateFit]:
-        """Fit the private parameters on many more rows than a round has. Without `trees`, to the network."""
+        """Fit the private parameters to the network, on many more rows than a round has."""
         counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
         rates = compute_source_rates(train, context.weighting, context.offset_means, counts[0])
         sample = add_source_model(draw_noisy_rows(train, rates, *counts, rng), self.bank, context)
+        return sample, *self.fit_sample(sample, point, context)
+
+    def fit_sample(
+        self, sample: NoisyRows, point: Arrays, context: RoundContext, trees: "BankTrees | None" = None
+    ) -> tuple[EncodedRows, PrivateFit]:
+        """Fit the private parameters on `sample`, to the network or to its mixture with `trees`."""
         rows = self.encode_rows(sample.rows, context, trees, is_training=True)
-        return (
-            sample,
-            rows,
-            fit_private(rows, sample, list_chunks(len(sample.rows)), point, context, FINAL_ITERATIONS),
+        return rows, fit_private(
+            rows, sample, list_chunks(len(sample.rows)), point, context, FINAL_ITERATIONS
         )
 
     def open_trees(
-        self, point: Arrays, context: RoundContext, rng: np.random.Generator
-    ) -> "BankTrees | None":
-        """Return the forest of a mixture with this bank's statistics, or None for a network alone."""
-        if FOREST not in context.members:
-            return None
+        self, point: Arrays, context: RoundContext, sample: NoisyRows, fit: PrivateFit
+    ) -> "BankTrees":
+        """Return the forest of a mixture with this bank's statistics, given the `fit` to its network."""
         from fallowmere.models.fraud.tree_member import BankTrees
+        from fallowmere.models.fraud.tree_rows import label_fitted_rows
 
         return BankTrees.from_block(
-            context.members[FOREST], lambda: self.label_rows(point, context, rng).history
+            context.members[FOREST],
+            lambda: label_fitted_rows(self.network, self.bank, point, context, sample, fit).history,
         )
 
     def label_rows(self, point: Arrays, context: RoundContext, rng: np.random.Generator) -> "LabelledRows":
@@ -86,6 +90,21 @@ class FraudProblem(StratifiedProblem):
 
         sample, _, fit = self.fit_final(point, context, rng)
         return label_fitted_rows(self.network, self.bank, point, context, sample, fit)
+
+    def fix_private_head(
+        self, point: Arrays, context: RoundContext, fit: PrivateFit
+    ) -> tuple[Arrays, RoundContext]:
+        """Return the inputs of a mixture's fit, in which the private head of the network's `fit` is constant.
+
+        The trees have fitted the bank's rows, so a head that is fitted beside them ranks worse. Its share
+        falls as their weight rises (journal/mixture.md).
+        """
+        weight, head = get_scalar(context.members, TREE_WEIGHT), point[HEAD].copy()
+        coefficients = fit.split_parameters(fit.own.parameters)[0][:-1]
+        head[: len(coefficients)] += (
+            (1 - weight**2) / (1 - weight) / self.network.head_scales[0] * coefficients
+        )
+        return point | {HEAD: head}, replace(context, head="global")
 
     def encode_rows(
         self, rows: Rows, context: RoundContext, trees: "BankTrees | None", is_training: bool
@@ -101,8 +120,12 @@ class FraudProblem(StratifiedProblem):
         From the third revision on, FLOOR_LOGIT is the highest floor that the noisy labels allow. In a
         mixture, the coefficients are added to the members' weighted logits.
         """
-        trees = self.open_trees(point, context, rng)
-        sample, _, fit = self.fit_final(point, context, rng, trees)
+        sample, _, fit = self.fit_final(point, context, rng)
+        blocks: Arrays = {}
+        if context.members:
+            trees = self.open_trees(point, context, sample, fit)
+            point, context = self.fix_private_head(point, context, fit)
+            blocks, fit = trees.create_blocks(), self.fit_sample(sample, point, context, trees)[1]
         coefficients = fit.split_parameters(fit.own.parameters)[0]
         correction, biases = np.split(point[CORRECTION], [len(fit.center.features)])
         difference = correction + np.pad(coefficients[:-1], (0, self.network.head_width - coefficients.size))
@@ -115,7 +138,7 @@ class FraudProblem(StratifiedProblem):
         head[0, :-1] += difference / scales[0]
         head[1:, -1] += biases / scales[1]
         return {
-            **({} if trees is None else trees.create_blocks()),
+            **blocks,
             HEAD: head.ravel(),
             POSITIVE_RATIO: create_scalar(math.exp(min(max(shift - self.compute_balance_shift(), -30), 30))),
             **(floor if context.revision > SECOND_REVISION else {}),

@@ -26,6 +26,8 @@ KEY_MULTIPLIER = 0x1E3779B97F4A7C15  # Combines the keys of several columns, mod
 # A source is absent from a key if `expected >= MIN_ABSENT_COUNT * (observed + 1)` for its fraud labels.
 MIN_ABSENT_COUNT = 5.0
 MIN_RESTRICTED_SHARE = 0.9
+# One source that some segment lacks may be a rule with only false labels. Several suffice with this share.
+MIN_SEGMENT_SOURCES_SHARE = 0.5
 
 Keys = NDArray[np.int64]
 
@@ -138,7 +140,8 @@ def _is_partition(table: _ContingencyTable, legitimate: Rows, trusted_frauds: Ro
     if table.column_indices == (0,):
         is_absent = table.find_absent_cells(table.count_rows(legitimate) / len(legitimate))
         is_restricted = (is_absent & (table.counts == 0)).any(axis=1)
-        if np.average(is_restricted, weights=table.counts.sum(axis=1)) >= MIN_RESTRICTED_SHARE:
+        min_share = MIN_SEGMENT_SOURCES_SHARE if is_restricted.sum() > 1 else MIN_RESTRICTED_SHARE
+        if np.average(is_restricted, weights=table.counts.sum(axis=1)) >= min_share:
             return True
     trusted_counts = table.count_rows(trusted_frauds)
 

@@ -10,6 +10,7 @@ block; the adapter adds it so that calibration can shift the logits of any head.
 """
 
 import copy
+import threading
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple, TypeAlias
@@ -42,6 +43,7 @@ from fallowmere.models.stratified import BatchLayout, StratifiedProblem
 
 RowLoss: TypeAlias = Callable[[Tensor, Tensor], Tensor]
 """Maps logits [n] and 0/1 float labels [n] to the loss of each row [n]."""
+_RNG_LOCK = threading.Lock()  # Several runs construct models at once, and PyTorch has one generator.
 
 
 class Transactions(NamedTuple):
@@ -179,7 +181,7 @@ class TorchModel:
         return AutogradSample(compute_train_loss, compute_trusted_loss)
 
     def _create_network(self, seed: int) -> nn.Sequential:
-        with torch.random.fork_rng(devices=[]):
+        with _RNG_LOCK, torch.random.fork_rng(devices=[]):
             torch.manual_seed(seed)
             return nn.Sequential(*(construct() for construct in self._constructors)).eval()
 
