@@ -41,7 +41,7 @@ from fallowmere.errors import InputError
 from fallowmere.hashing import Buffer
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import ModelSize
-from fallowmere.privacy.base_tables import detach_tables
+from fallowmere.privacy.base_tables import detach_tables, fold_base_scale
 from fallowmere.stages.baseline import BASELINE, pack_baseline
 from fallowmere.stages.candidates import (
     DELIVERED,
@@ -105,7 +105,7 @@ def _trains_alike(file: TensorFile, settings: TrainingSettings) -> bool:
 def create_export_file(model: SharedModel, blocks: Arrays) -> TensorFile:
     """Return the tensors of an export of `blocks`, and the metadata that the header of `model` gives."""
     tensors = {PARAMETERS_PREFIX + name: blocks[name] for name in EXPORTED_BLOCKS if name in blocks}
-    scaling = model.scaling.restore_null_codes(blocks)
+    scaling = fold_base_scale(model.scaling.restore_null_codes(blocks), blocks)
     tensors |= {SCALING_PREFIX + name: array for name, array in scaling.to_arrays().items()}
     fields = msgspec.to_builtins(model.header)
     metadata = {name: msgspec.json.encode(value).decode() for name, value in fields.items()}
