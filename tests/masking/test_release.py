@@ -25,7 +25,6 @@ from fallowmere.masking.seals import (
     ReleaseRequest,
     RoundSecret,
     Seal,
-    select_sealable,
 )
 from tests.masking.schedules import BANK_KEYS, LAYOUT, QUORUM, REPLICA_KEYS, World, mask_indicator
 from tests.masking.uploads import create_layout, create_upload
@@ -158,17 +157,6 @@ def test_leader_does_not_seal_too_few_banks():
     sealer.handle_event(Started("history", None))
     with pytest.raises(ValueError, match="requires 3"):
         sealer.handle_event(propose_seal("ab"))
-
-
-@pytest.mark.parametrize(
-    ("counts", "expected"), [((3, 3, 3), "abc"), ((3, 3, 3, 9), "abc"), ((1, 3, 4), "a"), ((2,), "")]
-)
-def test_bank_that_requires_more_banks_is_left_out(counts, expected):
-    envelopes = propose_seal("abcd").envelopes
-    envelopes = [
-        replace(envelope, min_bank_count=count) for envelope, count in zip(envelopes, counts, strict=False)
-    ]
-    assert "".join(envelope.bank for envelope in select_sealable(envelopes)) == expected
 
 
 @pytest.mark.parametrize("replica_count", [1, 3, 5])

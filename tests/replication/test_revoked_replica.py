@@ -58,9 +58,8 @@ async def test_revoked_replica_gets_no_state_and_loses_its_member(tmp_path, is_l
         for index in range(20):
             state = b"secret-%d" % index
             record = create_record(record, leadership.epoch, compute_digest(state))
-            assert (await leadership.commit_round(record, {record.state: state}, {}, ())).replicas == sorted(
-                replicas
-            )
+            record, holders = await leadership.commit_round(record, {record.state: state}, {}, ())
+            assert holders == sorted(replicas)
         while revoked_name in await list_member_names(load_replica_node(tmp_path, leader_name), leader_name):
             await leadership.write({"key": b""})
         with pytest.raises(EtcdError):

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from fallowmere.masking.envelopes import BankKeys, EnvelopeError
 from fallowmere.masking.seals import (
+    RESTORE_REASON,
     Release,
     ReleaseRefusal,
     ReleaseRequest,
@@ -84,7 +85,7 @@ class ReleaseRule:
     def _find_violation(self, request: ReleaseRequest, secret: RoundSecret, seal: Seal) -> str | None:
         replica_count = secret.context.replica_count
         if secret.history_id != self._history_id:
-            return "the round began before a restore or an override"
+            return RESTORE_REASON
         if seal.context_digest != secret.context.digest:
             return f"the seal is not for round {secret.context.round}"
         if (count := len(request.acknowledgers.intersection(range(replica_count)))) <= replica_count // 2:

@@ -15,6 +15,7 @@ from fallowmere.masking.envelopes import Envelope
 from fallowmere.masking.keys import AnnouncedKey
 from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.masking.seals import (
+    RESTORE_REASON,
     Release,
     ReleaseRefusal,
     ReleaseRequest,
@@ -126,7 +127,7 @@ class Sealer:
 
     def _start_round(self, event: Started) -> Action | None:
         if event.history_id != self._secret.history_id:
-            return self._skip_round("the round began before a restore or an override")
+            return self._skip_round(RESTORE_REASON)
         if event.stored_seal is not None:
             return self._write_seal(event.stored_seal)
         if self._quorum < self._secret.quorum:

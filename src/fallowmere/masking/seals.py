@@ -1,6 +1,6 @@
 """What is replicated for a masked round, and the messages between the leader and the key holders."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 
 import msgspec
@@ -10,13 +10,15 @@ from fallowmere.masking.keys import AnnouncedKey
 from fallowmere.masking.streams import hash_fields
 from fallowmere.protocol.records import Contribution
 
+RESTORE_REASON = "the round began before a restore, an override or a reboot of most coordinators"
+
 
 class RoundSecret(msgspec.Struct, frozen=True):
     """Written with the commit of the previous round, and never changed.
 
     Attributes:
-        history_id: Changes with each restore or override. Either may have lost a seal whose masks are
-            released, so a round that began under another id is skipped.
+        history_id: Changes with each possible restore and each override. Either may have lost a seal whose
+            masks are released, so a round that began under another id is skipped.
         quorum: No replica releases the masks of fewer banks.
     """
 
@@ -79,11 +81,3 @@ def find_cohort_violation(envelopes: Sequence[Envelope], quorum: int) -> str | N
     if bank_count < required_count:
         return f"the seal has {bank_count} banks, and the quorum or one of them requires {required_count}"
     return None
-
-
-def select_sealable(envelopes: Iterable[Envelope]) -> list[Envelope]:
-    """Return the largest subset that meets each member's `min_bank_count`, so that no bank blocks a round."""
-    selected = sorted(envelopes, key=lambda envelope: (envelope.min_bank_count, envelope.bank))
-    while selected and selected[-1].min_bank_count > len(selected):
-        selected.pop()
-    return selected
