@@ -89,8 +89,15 @@ async def _run_node(directory: RunDirectory, task: NodeTask) -> None:
         await run_coordinator(node)
     elif task.role is Role.AGGREGATOR:
         await run_aggregator(node)
+    elif task.follows_runs:
+        await follow_runs(node, _get_scoring_lock_path(directory, task))
     else:
-        await (follow_runs if task.follows_runs else run_client)(node)
+        await run_client(node)
+
+
+def _get_scoring_lock_path(directory: RunDirectory, task: NodeTask) -> Path:
+    directory.scoring_locks_directory.mkdir(exist_ok=True)
+    return directory.scoring_locks_directory / str(task.index % count_cores())
 
 
 async def _handle_failpoint(
@@ -98,8 +105,7 @@ async def _handle_failpoint(
 ) -> bool:
     if phase is ClientPhase.PREDICT and task.is_single_machine:
         # All banks finish together, and scoring takes memory. The exit of the process releases the lock.
-        directory.scoring_locks_directory.mkdir(exist_ok=True)
-        lock_path = directory.scoring_locks_directory / str(task.index % count_cores())
+        lock_path = _get_scoring_lock_path(directory, task)
         fcntl.flock(os.open(lock_path, os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
     if phase not in task.reported_phases:
         return False
