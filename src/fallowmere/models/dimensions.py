@@ -7,6 +7,13 @@ import msgspec
 _Size = Annotated[int, msgspec.Meta(ge=1)]
 
 
+class ColumnSelection(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The ascending indices of some of a schema's columns."""
+
+    numeric: tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
+    categorical: tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
+
+
 class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """What the schema leaves open.
 
@@ -17,6 +24,7 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         segment_rows: The rows of the head besides the shared one.
         direct_count: The numeric values that the head reads besides the last layer's output.
         compresses_tail: Whether large logits grow logarithmically, so that float32 scores do not tie at 1.
+        columns: The columns that the network reads, if screening has chosen them. Otherwise it reads all.
     """
 
     embedding_rows: _Size
@@ -26,3 +34,4 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     segment_rows: _Size
     direct_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     compresses_tail: bool = False
+    columns: ColumnSelection | msgspec.UnsetType = msgspec.UNSET

@@ -13,6 +13,7 @@ from fallowmere.data.added_columns import add_columns
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.hashing import Buffer
+from fallowmere.models.dimensions import ColumnSelection
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.network import Network
 from fallowmere.privacy.base_tables import detach_encrypted_tables, shift_base_ids
@@ -73,7 +74,14 @@ def _add_columns(model: SharedModel, schema: Schema) -> SharedModel:
     architecture = restore_model(header.settings, header.schema, header.dimensions)
     assert isinstance(architecture, FraudModel)
     old = architecture.network
-    new = Network(schema.numeric_width, len(schema.categorical), header.dimensions)
+    dimensions = header.dimensions
+    if columns := dimensions.columns:  # A screened network also reads the new columns.
+        columns = ColumnSelection(
+            (*columns.numeric, *range(len(header.schema.numeric), len(schema.numeric))),
+            (*columns.categorical, *range(old.categorical_count, len(schema.categorical))),
+        )
+        dimensions = msgspec.structs.replace(dimensions, columns=columns)
+    new = Network(schema.numeric_width, len(schema.categorical), dimensions)
     parameters[ENCODER] = _widen_first_layer(parameters[ENCODER], old, new)
     if numeric_count := len(schema.numeric) - len(header.schema.numeric):
         scaling = add_columns(scaling, numeric_count)
@@ -84,7 +92,9 @@ def _add_columns(model: SharedModel, schema: Schema) -> SharedModel:
             parameters[name] = np.insert(table, [old.categorical_count] * shift, 0, axis=0)[:-shift].ravel()
         if scaling.vocabulary is not None:
             scaling = dataclasses.replace(scaling, vocabulary=shift_base_ids(scaling.vocabulary, shift))
-    return SharedModel(msgspec.structs.replace(header, schema=schema), parameters, scaling)
+    return SharedModel(
+        msgspec.structs.replace(header, schema=schema, dimensions=dimensions), parameters, scaling
+    )
 
 
 def _widen_first_layer(encoder: Vector, old: Network, new: Network) -> Vector:
@@ -96,9 +106,10 @@ def _widen_first_layer(encoder: Vector, old: Network, new: Network) -> Vector:
     )
     for source, target in zip(old_layers, new_layers, strict=True):
         target[:] = source
-    old_count, new_count, width = old.numeric_width // 2, new.numeric_width // 2, new_first.shape[1]
+    old_count, new_count = old.embedded_inputs.start // 2, new.embedded_inputs.start // 2
+    width = new_first.shape[1]
     for old_rows, new_rows in (
-        (slice(old.numeric_width), slice(new.numeric_width)),
+        (slice(2 * old_count), slice(2 * new_count)),
         (slice(old.embedded_inputs.stop, -1), slice(new.embedded_inputs.stop, -1)),
     ):
         target = new_first[new_rows].reshape(-1, new_count, width)

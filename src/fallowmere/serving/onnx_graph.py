@@ -57,7 +57,10 @@ def build_onnx_model(
     for index, substitute in enumerate(parameters.get(CATEGORY_SUBSTITUTES, [])):
         if substitute != NO_SUBSTITUTE:
             ids[index] = graph.add_node("Expand", int(substitute), graph.add_node("Shape", ids[index]))
-    indices = [graph.add_node("Mod", column, network.dimensions.embedding_rows) for column in ids]
+    indices = [
+        graph.add_node("Mod", ids[index], network.dimensions.embedding_rows)
+        for index in network.categorical_inputs
+    ]
     scaled, weight = _add_scaling(graph, scaling, parameters), get_scalar(parameters, TREE_WEIGHT, 0.0)
     features = _add_encoder(graph, network, parameters, scaled, indices)
     terms = [_add_head(graph, network, parameters, scaling, features, hashes[schema.segment_index])]
@@ -173,6 +176,8 @@ def _add_encoder(
     graph: GraphBuilder, network: Network, parameters: Arrays, scaled: tuple[str, str], indices: list[str]
 ) -> str:
     values, null_indicators = scaled
+    if columns := network.dimensions.columns:
+        values, null_indicators = (graph.add_node("Gather", item, columns.numeric, axis=1) for item in scaled)
     table = graph.add_node("Identity", parameters[EMBEDDING].reshape(-1, network.dimensions.embedding_width))
     embedded = [graph.add_node("Gather", table, column) for column in indices]
     ramps = [

@@ -50,7 +50,7 @@ from fallowmere.stages.masked_histograms import (
     join_masked_histograms,
     split_masked_histograms,
 )
-from fallowmere.stages.states import EncodingState, TrainingState
+from fallowmere.stages.states import EncodingState, ScreeningState, TrainingState
 from fallowmere.stages.upload_layouts import create_segment
 from fallowmere.stages.warnings import warn_once
 
@@ -127,7 +127,8 @@ class EncodingServer:
             return StageResult(replace(stage, needs_histograms=False), scaling=scaling)
         if ALIAS_SEGMENT in tables:
             vocabulary = apply_aliases(vocabulary, tables)
-        return StageResult(TrainingState(), scaling=self._fit_scaling(scaling, sums) | vocabulary.to_arrays())
+        next_stage = ScreeningState() if self.stage.precedes_screening else TrainingState()
+        return StageResult(next_stage, scaling=self._fit_scaling(scaling, sums) | vocabulary.to_arrays())
 
     def _fit_scaling(self, scaling: Arrays, sums: Arrays) -> Arrays:
         join_sums = join_masked_histograms if MOMENTS in sums else join_histograms

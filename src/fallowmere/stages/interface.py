@@ -14,6 +14,7 @@ from fallowmere.data.bank import BankData
 from fallowmere.data.index import BankIndex
 from fallowmere.data.scaling import Scaling
 from fallowmere.masking.masked_sum import UploadSum
+from fallowmere.models.dimensions import Dimensions
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.stages.states import StageState
 from fallowmere.stages.upload_layouts import UploadLimits
@@ -50,6 +51,7 @@ class StageResult:
         scaling: Replaces the whole scaling, unless it is empty.
         limits: Replaces `RunState.limits`, even if the other values are rejected as not finite.
         is_applied: Whether the uploads were used, so that their banks adopt their new private states.
+        dimensions: Those of the built-in model, if `changes` gives it new ones.
     """
 
     next_stage: StageState
@@ -59,6 +61,7 @@ class StageResult:
     metrics: dict[str, float] = field(default_factory=dict)
     is_applied: bool = True
     replaces_arrays: bool = False
+    dimensions: Dimensions | None = None
 
 
 class ServerStage(Protocol):

@@ -6,7 +6,7 @@ import msgspec
 
 # Reported while an evaluation is next: its remaining rounds. docs/stages.md lists its other metrics.
 EVALUATION_ROUNDS_METRIC = "evaluation_rounds_left"
-TREE_STAGE = "trees"
+SCREENING_STAGE, TREE_STAGE = "screening", "trees"
 
 
 class ConversionState(msgspec.Struct, frozen=True, tag="conversion"):
@@ -23,6 +23,7 @@ class EncodingState(msgspec.Struct, frozen=True, tag="encoding"):
             The vocabulary then stays empty unless every contributor has one.
         tied_fingerprints: The keys of the previous census, if it is repeated because none had the most banks.
         fits_signs: Whether the scaling gets `positive_shares`. Earlier releases' rounds replay without them.
+        precedes_screening: Whether the run is a cold start whose columns are screened next.
     """
 
     needs_histograms: bool
@@ -30,6 +31,11 @@ class EncodingState(msgspec.Struct, frozen=True, tag="encoding"):
     is_key_optional: bool = False
     tied_fingerprints: tuple[int, ...] = ()
     fits_signs: bool | msgspec.UnsetType = msgspec.UNSET
+    precedes_screening: bool | msgspec.UnsetType = msgspec.UNSET
+
+
+class ScreeningState(msgspec.Struct, frozen=True, tag=SCREENING_STAGE):
+    """The next round selects the columns of a wide table that the network reads."""
 
 
 class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=True):
@@ -118,4 +124,6 @@ class TreeState(msgspec.Struct, frozen=True, tag=TREE_STAGE):
         return preparation_count + self.round_count - self.completed_round_count + len(self.evaluation.steps)
 
 
-StageState: TypeAlias = ConversionState | EncodingState | TrainingState | EvaluationState | TreeState
+StageState: TypeAlias = (
+    ConversionState | EncodingState | ScreeningState | TrainingState | EvaluationState | TreeState
+)

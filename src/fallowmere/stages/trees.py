@@ -22,6 +22,7 @@ from fallowmere.codec.layout import BFLOAT_BITS, UNCOMPRESSED_BITS, Segment
 from fallowmere.codec.payload import list_bucket_edges
 from fallowmere.data.schema import Schema
 from fallowmere.masking.masked_sum import UploadSum
+from fallowmere.models.dimensions import ColumnSelection
 from fallowmere.stages import tree_arrays
 from fallowmere.stages.bilevel import list_download_segments
 from fallowmere.stages.candidates import CHANGE, DELIVERED, EMPTY, NEW_FOREST, has_array
@@ -53,12 +54,13 @@ _MAX_LEARNING_RATE = 0.3
 
 @dataclass(frozen=True)
 class TreeServer:
-    """Implements `ServerStage`."""
+    """Implements `ServerStage`. The trees split only the `columns` of a screened network."""
 
     stage: TreeState
     algorithm: Fallowmere
     schema: Schema
     seed: int
+    columns: ColumnSelection | None
 
     def create_segments(self, state: RunState) -> tuple[Segment, ...]:
         """Return the segments of the next step."""
@@ -107,7 +109,12 @@ class TreeServer:
                 return StageResult(stage, {CATEGORY_RANKS: cast(Vector, ranks)})
             case "bins":
                 binning = tree_arrays.read_binning(sums, self.schema)
-                forest = initialize_forest(binning, self._options, max(float(sums[HESSIAN][0]), 0))
+                forest = initialize_forest(
+                    binning,
+                    self._options,
+                    max(float(sums[HESSIAN][0]), 0),
+                    self._list_ignored_columns(len(binning.ranks)),
+                )
                 stage = replace(stage, step="boosting", norm_limit=min(1.0, 4 / total.payload_count))
                 return StageResult(stage, {BIN_MASSES: sums[BIN_MASSES]} | self._pack_growth(forest))
             case "boosting":
@@ -118,6 +125,13 @@ class TreeServer:
         default, round_count = TreeOptions(), self.stage.round_count
         rate = min(default.learning_rate * default.round_count / round_count, _MAX_LEARNING_RATE)
         return TreeOptions(round_count=round_count, learning_rate=rate, seed=self.seed)
+
+    def _list_ignored_columns(self, column_count: int) -> list[int]:
+        if self.columns is None:
+            return []
+        start = column_count - len(self.schema.categorical)
+        selected = {*self.columns.numeric, *(start + index for index in self.columns.categorical)}
+        return sorted({*range(len(self.schema.numeric)), *range(start, column_count)} - selected)
 
     def _read_plan(self, arrays: Arrays) -> Plan:
         return tree_arrays.unpack_plan(arrays[QUERIES], tree_arrays.read_binning(arrays, self.schema))

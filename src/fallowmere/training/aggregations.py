@@ -6,7 +6,14 @@ from typing import Literal, TypeAlias, get_args
 from fallowmere.bilevel.problem import EMBEDDING, SCORED_BLOCKS
 from fallowmere.data.schema import Schema
 from fallowmere.models.fraud import ModelSize
-from fallowmere.stages.states import TREE_STAGE, EncodingState, EvaluationState, TrainingState
+from fallowmere.stages.screening import is_wide_schema
+from fallowmere.stages.states import (
+    SCREENING_STAGE,
+    TREE_STAGE,
+    EncodingState,
+    EvaluationState,
+    TrainingState,
+)
 from fallowmere.training.job import create_model
 from fallowmere.training.settings import TrainingSettings
 
@@ -31,6 +38,8 @@ def choose_aggregations(
     is_builtin = settings.model in get_args(ModelSize)
     is_masked = settings.algorithm == "default" and (is_builtin or _can_afford_masks(settings, schema))
     tags = [state.__struct_config__.tag for state in (EncodingState, TrainingState, EvaluationState)]
+    if is_masked and is_builtin and is_wide_schema(schema):
+        tags.append(SCREENING_STAGE)
     if has_trees and is_masked and is_builtin:
         tags.append(TREE_STAGE)
     return dict.fromkeys(map(str, tags), "masked" if is_masked else "plain")

@@ -36,7 +36,15 @@ from fallowmere.stages.conversion import ConversionBank
 from fallowmere.stages.encoding import EncodingBank
 from fallowmere.stages.evaluation import EvaluationBank
 from fallowmere.stages.interface import NUMERICAL_ERRORS, Bank, BankStage, BankTask
-from fallowmere.stages.states import ConversionState, EncodingState, EvaluationState, TrainingState, TreeState
+from fallowmere.stages.screening import ScreeningBank
+from fallowmere.stages.states import (
+    ConversionState,
+    EncodingState,
+    EvaluationState,
+    ScreeningState,
+    TrainingState,
+    TreeState,
+)
 from fallowmere.stages.tree_bank import TreeBank, TreeCache
 from fallowmere.training.blobs import (
     JobDigests,
@@ -241,6 +249,8 @@ class ClientTrainer:
                 return ConversionBank()
             case EncodingState():
                 return EncodingBank(stage)
+            case ScreeningState():
+                return ScreeningBank()
             case TrainingState():
                 learner = self._get_checked_learner(view)
                 return BilevelBank(learner.model, learner.algorithm)

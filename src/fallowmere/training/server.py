@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections.abc import Collection, Iterable, Mapping
+from typing import cast
 
 import numpy as np
 from msgspec import UNSET
@@ -16,6 +17,8 @@ from fallowmere.data.schema import Schema
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.masking.masked_sum import MaskedSum, UploadSum, create_empty_sum
+from fallowmere.models.dimensions import ColumnSelection, Dimensions
+from fallowmere.models.fraud import ModelSize, create_fraud_model
 from fallowmere.protocol.settings import (
     DEFAULT_COHORT_SIZE,
     FULL_BUDGET_BYTES,
@@ -29,11 +32,14 @@ from fallowmere.stages.interface import RunState, ServerStage, StageResult
 from fallowmere.stages.masked_histograms import subtract_histogram_bytes
 from fallowmere.stages.masked_rounds import MaskingState, mask_layout, merge_masked_sum
 from fallowmere.stages.schedule import EvaluatedTrainingServer, find_delivered_model
+from fallowmere.stages.screening import MIN_SCREENED_ROUND_COUNT, ScreeningServer
 from fallowmere.stages.states import (
+    SCREENING_STAGE,
     TREE_STAGE,
     ConversionState,
     EncodingState,
     EvaluationState,
+    ScreeningState,
     StageState,
     TrainingState,
     TreeState,
@@ -134,6 +140,9 @@ class ServerTrainer:
                 if EncodingState.__struct_config__.tag in self._masked_stages and not scaling:
                     census_bytes = subtract_histogram_bytes(budget_bytes, self._schema)
                 stage, scaling = start_encoding(scaling, self._job.current, census_bytes)
+                is_long = (self.round_count or MIN_SCREENED_ROUND_COUNT) >= MIN_SCREENED_ROUND_COUNT
+                if SCREENING_STAGE in self._masked_stages and export is None and is_long:
+                    stage = replace(stage, precedes_screening=True)
             state = ServerState()
             header = replace(
                 self._create_next_header(state, stage),
@@ -239,6 +248,8 @@ class ServerTrainer:
                 return ConversionServer(algorithm, self._job.current, header.budget_bytes)
             case EncodingState():
                 return EncodingServer(stage, self._schema, self.key_fingerprint, _is_masked(header, stage))
+            case ScreeningState():
+                return ScreeningServer(self._schema, self._initialize_network)
             case TrainingState():
                 bits = UploadBits(self._settings.upload_bits, self._settings.small_upload_bits)
                 training = BilevelServer(algorithm, bits)
@@ -262,7 +273,14 @@ class ServerTrainer:
                 return TreePlanningServer(evaluation, budget)
             case TreeState():
                 assert isinstance(algorithm, Fallowmere)
-                return TreeServer(stage, algorithm, self._schema, self._settings.seed)
+                columns = header.dimensions and header.dimensions.columns
+                return TreeServer(stage, algorithm, self._schema, self._settings.seed, columns or None)
+
+    def _initialize_network(self, columns: ColumnSelection) -> tuple[Dimensions, Arrays]:
+        model = create_fraud_model(cast(ModelSize, self._settings.model), self._schema, columns)
+        parameters = model.initialize(create_rng(self._settings.seed, "initialize"))
+        dimensions = model.network.dimensions
+        return dimensions, self._learner.resize(dimensions).algorithm.initialize(parameters)
 
     def _pack_model(self, header: StateHeader, arrays: Arrays, scaling: Arrays) -> Buffer:
         version_one_state = arrays if header.needs_conversion else None

@@ -34,6 +34,8 @@ def create_stage_delta(header: StateHeader, state: RunState, result: StageResult
     """Return the stored form of `result`, or raise `FloatingPointError` if it is not finite."""
     if header.stage is not UNSET:
         header = replace(header, stage=result.next_stage)
+    if result.dimensions:
+        header = replace(header, dimensions=result.dimensions)
     if result.limits:
         header = replace(header, **result.limits._asdict())
     if result.replaces_arrays:

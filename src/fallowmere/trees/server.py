@@ -7,6 +7,7 @@ For summed gradients G and Hessians H, a leaf's value is `-rate * G / (H + penal
 the rise of `G^2 / (H + penalty)` (Chen and Guestrin, 2016).
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -23,6 +24,8 @@ _MAX_NEWTON_STEP = 2.0
 _FAILURE_DECAY = 0.3
 # The share of a column's merit that each round's observation replaces.
 _MERIT_RATE = 0.1
+# A column that has had a gain keeps the first. One with the second is drawn only for lack of others.
+_MIN_MERIT, _IGNORED_MERIT = 1e-3, 1e-20
 
 
 class TreeOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -84,9 +87,13 @@ class ForestState:
     round: int = 0
 
 
-def initialize_forest(binning: Binning, options: TreeOptions, hessian: float = 0.0) -> ForestState:
+def initialize_forest(
+    binning: Binning, options: TreeOptions, hessian: float = 0.0, ignored_columns: Sequence[int] = ()
+) -> ForestState:
     """Return the state before the first round, in which the Hessians of all rows add up to `hessian`."""
-    return _start_trees(ForestState(binning, np.ones(len(binning.ranks), np.float32), hessian), options)
+    merits = np.ones(len(binning.ranks), np.float32)
+    merits[list(ignored_columns)] = _IGNORED_MERIT
+    return _start_trees(ForestState(binning, merits, hessian), options)
 
 
 def plan_round(state: ForestState, options: TreeOptions) -> Plan:
@@ -172,4 +179,5 @@ def _update_merits(merits: Floats, query: Query, gains: Floats) -> None:
     if (means := gains.sum(axis=0) / np.diff(query.starts)).any():
         observed = means / means.mean() * merits[query.columns].mean()
         merits[query.columns] += _MERIT_RATE * (observed - merits[query.columns])
-        np.maximum(merits / merits.mean(), 1e-3, out=merits)
+        is_used = merits > _IGNORED_MERIT
+        merits[is_used] = np.maximum(merits[is_used] / merits[is_used].mean(), _MIN_MERIT)

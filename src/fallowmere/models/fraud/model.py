@@ -39,7 +39,7 @@ from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
-from fallowmere.models.dimensions import Dimensions
+from fallowmere.models.dimensions import ColumnSelection, Dimensions
 from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, EncodedRows, TreeTerm, list_chunks
 from fallowmere.models.fraud.inner import (
     PRIOR_LOG_RATE_RATIO,
@@ -117,7 +117,7 @@ class FraudModel:
         width = self.network.head_width
         # With more columns, more values look significant by chance.
         threshold = THRESHOLD_SCALE * math.log(
-            max(self.network.categorical_count / UNPENALIZED_COLUMN_COUNT, 1)
+            max(len(self.network.categorical_inputs) / UNPENALIZED_COLUMN_COUNT, 1)
         )
         return Structure(
             matrices={
@@ -227,9 +227,9 @@ class FraudModel:
             raise InputError(f"rows have {widths} numeric and categorical values, expected {expected}")
 
 
-def create_fraud_model(size: ModelSize, schema: Schema) -> FraudModel:
-    """Return the model for the columns of `schema`. A wide schema gets fewer inputs for each column."""
-    column_count = len(schema.numeric)
+def create_fraud_model(size: ModelSize, schema: Schema, columns: ColumnSelection | None = None) -> FraudModel:
+    """Return the model for `columns`, by default all of `schema`. Many columns get fewer inputs each."""
+    column_count = len((columns or schema).numeric)
     knot_count = min(MAX_KNOT_COUNT, MAX_RAMP_COUNT // max(column_count, 1))
     small = msgspec.structs.replace(
         VERSION_ONE_DIMENSIONS,
@@ -237,6 +237,7 @@ def create_fraud_model(size: ModelSize, schema: Schema) -> FraudModel:
         knot_count=knot_count if knot_count > 1 else 0,
         compresses_tail=True,
         direct_count=column_count if column_count <= MAX_DIRECT_COUNT else 0,
+        columns=columns or msgspec.UNSET,
     )
     return _create_model(size, schema, small, category_size=small.embedding_width + 1)
 

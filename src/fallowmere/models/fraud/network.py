@@ -84,10 +84,24 @@ class Network:
     dimensions: Dimensions
 
     @cached_property
+    def numeric_inputs(self) -> Indices | slice:
+        """The values and null indicators of `Rows.numeric` that the network reads."""
+        if not (columns := self.dimensions.columns):
+            return slice(None)
+        return np.add.outer([0, self.numeric_width // 2], np.array(columns.numeric, np.intp)).ravel()
+
+    @cached_property
+    def categorical_inputs(self) -> Indices:
+        """The categorical columns that it reads."""
+        columns = self.dimensions.columns
+        return np.array(columns.categorical if columns else range(self.categorical_count), np.intp)
+
+    @cached_property
     def embedded_inputs(self) -> slice:
         """The first layer's inputs that come from the embedding table."""
-        width = self.categorical_count * self.dimensions.embedding_width
-        return slice(self.numeric_width, self.numeric_width + width)
+        columns = self.dimensions.columns
+        start = 2 * len(columns.numeric) if columns else self.numeric_width
+        return slice(start, start + len(self.categorical_inputs) * self.dimensions.embedding_width)
 
     @cached_property
     def ramps(self) -> tuple[Vector, Vector]:
@@ -102,7 +116,9 @@ class Network:
     @cached_property
     def layer_shapes(self) -> list[tuple[int, int]]:
         """The shape of each dense layer: a row for each input, then the bias."""
-        input_width = self.embedded_inputs.stop + self.dimensions.knot_count * (self.numeric_width // 2)
+        input_width = self.embedded_inputs.stop + self.dimensions.knot_count * (
+            self.embedded_inputs.start // 2
+        )
         return [
             (inputs + 1, outputs)
             for inputs, outputs in pairwise((input_width, *self.dimensions.hidden_widths))
@@ -145,8 +161,10 @@ class Network:
         return encoder
 
     def get_embedding_indices(self, rows: Rows) -> Indices:
-        """Return the table row of each categorical value, as [categorical_count, row count]."""
-        return (rows.categorical.T % self.dimensions.embedding_rows).astype(np.intp, order="C")
+        """Return the table row of each value of `categorical_inputs`, as [column, row]."""
+        return (rows.categorical.T[self.categorical_inputs] % self.dimensions.embedding_rows).astype(
+            np.intp, order="C"
+        )
 
     def get_head_indices(self, rows: Rows) -> Indices:
         """Return the head row of each row's segment. Row 0 is the shared one."""
@@ -191,13 +209,13 @@ class Network:
     def _create_inputs(self, embedding: Vector, numeric: Matrix, embedding_indices: Indices) -> Matrix:
         row_count, column_count, width = (
             len(numeric),
-            self.numeric_width // 2,
+            self.embedded_inputs.start // 2,
             self.dimensions.embedding_width,
         )
         inputs = np.empty((self.layer_shapes[0][0], row_count), np.float32)
-        inputs[: self.numeric_width] = numeric.T
+        inputs[: 2 * column_count] = numeric.T[self.numeric_inputs]
         embedded = embedding.reshape(-1, width).take(embedding_indices, axis=0)
-        inputs[self.embedded_inputs].reshape(self.categorical_count, width, row_count)[:] = embedded.mT
+        inputs[self.embedded_inputs].reshape(len(embedded), width, row_count)[:] = embedded.mT
         ramps = inputs[self.embedded_inputs.stop : -1].reshape(
             self.dimensions.knot_count, column_count, row_count
         )
