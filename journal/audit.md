@@ -120,3 +120,35 @@ clue that went unused was that the honest figure had fallen too. The cause was a
 off the server's spectral step. With that fixed, the figures at round 30 are 0.157 when all are honest, and 0.140 with
 either factor, and the test covers both again. The lag is still there, and a server step that does not normalize its
 direction remains exposed to it.
+
+## Several runs, and a service that never stops
+
+The audit read every record and every aggregator's events into memory, and refused a directory that changed. Event logs kept 128 MB.
+
+| keeping the evidence | verdict |
+| --- | --- |
+| One log for each run | Rejected. A bank's bytes and a process's start belong to no run, and the checks need their order among the run's events. |
+| Never rotate | Rejected. Anyone who can open a connection can add `handshake_failed` events. |
+| The oldest backup becomes an archive of the audit's events | Chosen. The rename is atomic, and a thread filters it later, so a crash only leaves it larger. A test keeps the list of events equal to what the audit reads. |
+
+| streaming | verdict |
+| --- | --- |
+| Read all logs again for each run | Rejected: quadratic, and a live log changes between the passes. |
+| Remember offsets into the logs | Rejected: rotation renames the files, and 5,000 banks' files cannot all stay open. |
+| One pass that sorts the events by run into a temporary file | Chosen. It is also a snapshot. Of the commit log, only the links between records stay in memory. |
+
+That memory still grows with the history, by the links and the digests of each round.
+
+**Order makes a live audit sound.** Banks are read first, then aggregators, coordinators' events, commit logs and blobs. Whatever a bank has seen is
+then in the later files. The reverse, a commit that no bank's log has yet, was already only a gap. Blobs are the exception, because they are
+deleted: if the log has grown, a missing blob of an unfinished run is a gap, unless it is a state that is kept for good.
+
+**The budget from receipts** is a lower bound that leaves out the first payload of a window, whose sending may precede it. Across runs it leaves out
+the first of each run, because after a failover the receipts of two runs need not be in the order of their sending.
+
+**Releases** are checked from the key holders' events, not from the records, so that a second sum shows even if it was never merged. Two sums under one
+challenge are a violation. Two challenges for one round mean that a restore lost the previous commit; that is inconclusive here, and durability reports it.
+
+Masks changed two planted bugs. A payload that is summed twice no longer gets past the servers, because the unmasked counters are then random. That
+bug stays for a plain run, and a masked run doubles its sum after the unmasking. A seal below the quorum is refused by the key holders, so that
+test now disables their check too.

@@ -23,7 +23,10 @@ REPLICAS = [f"coordinators/coordinator-{number}" for number in (1, 2, 3)]
 
 @pytest.fixture(scope="module")
 def original_run(data_directory, tmp_path_factory):
-    """A run whose leader was killed between commit and publication, and which was then resumed."""
+    """A run whose leader was killed between commit and publication, and which was then resumed.
+
+    A final round prepares no masks for a successor, so round 4 is skipped without contributions.
+    """
     directory = tmp_path_factory.mktemp("run")
     settings = api.SimulationSettings(
         training=api.TrainingSettings(local_steps=1),
@@ -103,7 +106,7 @@ def test_intact_run_is_recomputed_in_full(run):
     promises = {entry["promise"]: entry for entry in report["promises"]}
     assert len(promises) == 5
     assert promises["at_most_once"]["checked"]["recomputed rounds"] == ROUND_COUNT
-    assert promises["at_most_once"]["checked"]["contributions"] == 3 * ROUND_COUNT
+    assert promises["at_most_once"]["checked"]["contributions"] == 3 * (ROUND_COUNT - 1)
     assert not any(entry["gaps"] for entry in promises.values())
 
 
@@ -209,6 +212,14 @@ def test_mismatch_is_inconclusive_only_if_the_leader_had_other_arithmetic(run):
     assert_audit(run, 3, f"whereas the leader had another release: round {ROUND_COUNT}")
 
 
+def test_mismatch_is_inconclusive_without_the_stored_state(run):
+    for replica in REPLICAS:
+        (run / replica / "blobs" / get_records(run)[-1].state).unlink(missing_ok=True)
+        (run / replica / STAGED_FILE_NAME).unlink()
+    (run / "run.toml").write_text((run / "run.toml").read_text().replace("count = 6", "count = 60"))
+    assert_audit(run, 3, f"but without its stored state: round {ROUND_COUNT}")
+
+
 def test_other_directory_is_refused(tmp_path):
     assert_audit(tmp_path, 1, "is not a run directory")
 
@@ -219,6 +230,12 @@ def test_lowered_quorum_is_inconclusive(run):
     )
     change_record(run, 2, quorum=2, contributions=get_records(run)[2].contributions[1:])
     change_event(run / BANK, "outcome_received", {"round": 2}, is_merged=False)
+    for replica in REPLICAS:
+        events = load_events(run / replica)
+        for event in events:
+            if (event["event"], event.get("round")) == ("masks_released", 2):
+                event["bank_count"] = 2
+        store_events(run / replica / "events.jsonl", events)
     assert_audit(run, 3, "lower quorum than the 3 of run.toml: round 2")
 
 
@@ -295,13 +312,13 @@ def test_stale_payload_under_a_new_grant(run):
 
 
 def test_skipped_round_reported_as_merged(run):
-    change_record(run, 4, metrics={"skipped": 1.0})
-    assert_audit(run, 1, "bank-0000 was told is_merged=True for round 4, which applied no contribution")
+    change_record(run, 5, metrics={"skipped": 1.0})
+    assert_audit(run, 1, "bank-0000 was told is_merged=True for round 5, which applied no contribution")
 
 
 def test_quorum_filled_by_abstentions(run):
-    change_record(run, 4, metrics={"abstention_count": 2.0})
-    assert_audit(run, 1, "round 4 merged 1 banks; its quorum was 3")
+    change_record(run, 5, metrics={"abstention_count": 2.0})
+    assert_audit(run, 1, "round 5 merged 1 banks; its quorum was 3")
 
 
 def test_false_outcome(run):

@@ -22,25 +22,30 @@ def scale_segment(values, factor):
     )
 
 
-@pytest.fixture(scope="module")
-def train_model(tmp_path_factory):
+@pytest.fixture(scope="module", params=[True, False], ids=["masked", "plain"])
+def train_model(tmp_path_factory, request):
     directory = tmp_path_factory.mktemp("huge")
     generate_data(directory / "data", GeneratorSettings(bank_count=BANK_COUNT, min_rows=2000), 1)
 
     def train_with_factor(factor):
         """Return the other banks' average precision if one bank multiplies all its uploads by `factor`."""
-        simulator = Simulator(TrainingSettings(), directory / "data", directory / "cache")
+        simulator = Simulator(
+            TrainingSettings(), directory / "data", directory / "cache", is_masked=request.param
+        )
         faulty_bank, *other_banks = simulator.bank_ids
         client = simulator.clients[faulty_bank]
-        compute_upload = client._compute_upload
+        run_task = client._run_task
 
-        def compute_scaled_upload(*arguments):
-            upload, private = compute_upload(*arguments)
-            return {
-                name: scale_segment(values, np.float32(factor)) for name, values in upload.items()
-            }, private
+        def run_scaled_task(*arguments):
+            *task_arguments, encode_segments = arguments
+            return run_task(
+                *task_arguments,
+                lambda upload: encode_segments(
+                    {name: scale_segment(values, np.float32(factor)) for name, values in upload.items()}
+                ),
+            )
 
-        client._compute_upload = compute_scaled_upload
+        client._run_task = run_scaled_task
         for _ in range(ROUND_COUNT):
             simulator.run_round(simulator.bank_ids)
         return simulator.evaluate(other_banks).mean_average_precision

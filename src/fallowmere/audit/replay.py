@@ -46,11 +46,11 @@ class Replayer:
         self._clients_directory = clients_directory
         self._leaders = leaders
         self._findings = findings
+        self._has_recomputed_sum = False
 
     def replay_rounds(self, records: Sequence[CommitRecord]) -> None:
         """Recompute every round after round 0 for which the evidence exists."""
         state, is_replayable = ServerState(), False
-        previous_count = self._findings.checked["recomputed rounds"]
         for parent, record in pairwise(records):
             if record.format_version == 1:
                 self._findings.add_gap(_EARLIER_RELEASE_GAP, f"round {record.round}")
@@ -64,7 +64,7 @@ class Replayer:
                 self._findings.add_gap("not recomputed, for lack of its state", f"round {record.round}")
             elif total := self._sum_payloads(parent, record, records[-1].spec_id):
                 self._compare_merge(state, total, record)
-        if is_replayable and self._findings.checked["recomputed rounds"] == previous_count:
+        if is_replayable and not self._has_recomputed_sum:
             self._findings.add_gap("retention.payloads is on, but no round was recomputed", is_essential=True)
 
     def _load_round(self, state: ServerState, records: Sequence[CommitRecord], target: CommitRecord) -> bool:
@@ -155,6 +155,7 @@ class Replayer:
             return
         model = record.model and self._identify_model(self._trainer.export_model(state, result), record.model)
         self._findings.checked["recomputed rounds"] += 1
+        self._has_recomputed_sum |= bool(record.contributions)
         if record == replace(
             record,
             state=compute_digest(result.state),
@@ -166,6 +167,14 @@ class Replayer:
             model=model,
         ):
             state.apply_result(result)
+            return
+        if self._read_blob(record.state) is None:
+            # Its header has the settings of its leader.
+            self._findings.add_gap(
+                "recomputed with a different result, but without its stored state",
+                f"round {record.round}",
+                is_essential=True,
+            )
             return
         others = self._leaders.arithmetics.get(record.round, set()) - {describe_arithmetic()}
         # Earlier releases fitted the scaling and converted states by other rules.

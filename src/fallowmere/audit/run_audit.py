@@ -156,7 +156,12 @@ class RunAudit:
             description = f"not recomputed, because {RUN_FILE_NAME} does not name the code of the model"
             findings.add_gap(description, config.training.model, is_essential=True)
             return
-        trainer = ServerTrainer(config.training, config.schema, round_count=config.rounds.count)
+        trainer = ServerTrainer(
+            config.training,
+            config.schema,
+            round_count=config.rounds.count,
+            cohort_size=config.get_policy().cohort_size,
+        )
         if spec := find_committed_spec(records):
             trainer.key_fingerprint = spec.key_fingerprint
         clients_directory = deployment.layout.get_role_directory(Role.CLIENT)
