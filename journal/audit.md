@@ -135,9 +135,11 @@ The audit read every record and every aggregator's events into memory, and refus
 | --- | --- |
 | Read all logs again for each run | Rejected: quadratic, and a live log changes between the passes. |
 | Remember offsets into the logs | Rejected: rotation renames the files, and 5,000 banks' files cannot all stay open. |
-| One pass that sorts the events by run into a temporary file | Chosen. It is also a snapshot. Of the commit log, only the links between records stay in memory. |
+| One pass that sorts the events by run into a temporary file | Chosen. It is also a snapshot. The replicas' commit logs are compared line by line, side by side. |
 
-That memory still grows with the history, by the links and the digests of each round.
+The first version kept each record's links, the served digests and the file's index in memory. They are now in a temporary SQLite database with the
+events. A test then still found 143 bytes for each round: the subjects of a gap, of which only five are printed. What remains grows with the number of
+runs and restarts, and with the length of the longest run.
 
 **Order makes a live audit sound.** Banks are read first, then aggregators, coordinators' events, commit logs and blobs. Whatever a bank has seen is
 then in the later files. The reverse, a commit that no bank's log has yet, was already only a gap. Blobs are the exception, because they are

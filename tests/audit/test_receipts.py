@@ -60,14 +60,14 @@ def test_second_payload_for_a_round(digest, attempt, is_restarted, violation_cou
 @pytest.mark.parametrize(("interval_seconds", "violation_count"), [(2, 1), (3, 0)])
 def test_budget_over_all_aggregators(interval_seconds, violation_count):
     uploads = [(number * interval_seconds, number, "digest", 0) for number in range(10)]
-    logs = [NodeLog([create_process(*uploads[start::2])]) for start in (0, 1)]
+    logs = [create_process(*uploads[start::2]).events for start in (0, 1)]
     assert len(list_violations(partial(check_accepted_bytes, "a", logs, get_budget))) == violation_count
 
 
 @pytest.mark.parametrize(("run_count", "violation_count"), [(1, 0), (2, 1)])
 def test_budget_over_runs_that_each_keep_it(run_count, violation_count):
     uploads = [(3 * number, number, "digest", 0) for number in range(10)]
-    logs = [NodeLog([create_process(*uploads, run=f"run-{index}")]) for index in range(run_count)]
+    logs = [create_process(*uploads, run=f"run-{index}").events for index in range(run_count)]
     assert len(list_violations(partial(check_accepted_bytes, "a", logs, get_budget))) == violation_count
 
 

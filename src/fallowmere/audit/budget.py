@@ -1,7 +1,7 @@
 """Promise 5: no bank sends more than its budget in any window."""
 
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator
 from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
@@ -11,9 +11,9 @@ import msgspec
 from fallowmere.audit.event_logs import (
     BytesSent,
     CaughtUp,
+    ClockedEvent,
+    Event,
     MeterRecovered,
-    NodeLog,
-    ProcessLog,
     WorkReceived,
     get_committed_round,
 )
@@ -30,33 +30,40 @@ class Transfer(NamedTuple):
     byte_count: int
 
 
-def compute_peak_bytes(transfers: Sequence[Transfer], window_seconds: float) -> int:
+def compute_peak_bytes(transfers: Iterable[Transfer], window_seconds: float) -> int:
     """Return the most bytes that any window can hold. `transfers` are in order and do not overlap.
 
     A transfer counts in full in every window that it touches, so the result is an upper bound.
     """
-    peak = total = first_index = 0
+    peak = total = 0
+    window: deque[Transfer] = deque()
     for transfer in transfers:
         total += transfer.byte_count
-        while transfers[first_index].end + window_seconds <= transfer.start:
-            total -= transfers[first_index].byte_count
-            first_index += 1
+        window.append(transfer)
+        while window[0].end + window_seconds <= transfer.start:
+            total -= window.popleft().byte_count
         peak = max(peak, total)
     return peak
 
 
-def check_requests(bank: str, log: NodeLog, get_budget: BudgetLookup, findings: Findings) -> int:
-    """Check the requests in the `log` of `bank` across its restarts and runs, and return its peak bytes."""
-    if any(isinstance(event, MeterRecovered) for process in log.processes for event in process.events):
-        findings.add_gap("a request that a crash cut short is not in the log", bank)
+def check_requests(
+    bank: str, events: Iterable[ClockedEvent], get_budget: BudgetLookup, findings: Findings
+) -> int:
+    """Check the requests in the `events` of `bank` across restarts and runs, and return its peak bytes."""
+
+    def count_requests(entries: Iterable[tuple[object, Transfer]]) -> Iterator[Transfer]:
+        for _, transfer in entries:
+            findings.checked["requests"] += 1
+            yield transfer
+
     highest_peak = 0
-    for budget, entries in groupby(_iterate_transfers(log), lambda entry: get_budget(*entry[0])):
-        transfers = [transfer for _, transfer in entries]
+    for budget, entries in groupby(
+        _iterate_transfers(bank, events, findings), lambda entry: get_budget(*entry[0])
+    ):
         if budget is None:
             findings.add_gap("requests around a change of the budget", bank)
             continue
-        findings.checked["requests"] += len(transfers)
-        peak = compute_peak_bytes(transfers, budget.window_seconds)
+        peak = compute_peak_bytes(count_requests(entries), budget.window_seconds)
         check_peak(f"{bank} logged", peak, budget, findings)
         highest_peak = max(highest_peak, peak)
     return highest_peak
@@ -88,30 +95,28 @@ def check_peak(source: str, peak: int, budget: Budget, findings: Findings) -> No
         )
 
 
-def _iterate_transfers(log: NodeLog) -> Iterator[tuple[tuple[str, int], Transfer]]:
+def _iterate_transfers(
+    bank: str, events: Iterable[ClockedEvent], findings: Findings
+) -> Iterator[tuple[tuple[str, int], Transfer]]:
     """Yield the requests, each after the run and round that the bank last knew to be open.
 
     They are on one timeline, which follows the monotonic clock between reboots.
     """
     offset, open_round = 0.0, (UNNAMED_RUN, 1)
-    previous: ProcessLog | None = None
-    for process in log.processes:
-        if previous is not None and process.clock_id != previous.clock_id:
-            last, first = previous.events[-1], process.events[0]
-            offset += last.monotonic + _estimate_downtime(previous, process) - first.monotonic
-        previous = process
-        for event in process.events:
-            if isinstance(event, BytesSent):
-                yield (
-                    open_round,
-                    Transfer(event.started_at + offset, event.ended_at + offset, event.byte_count),
-                )
-            elif isinstance(event, CaughtUp | WorkReceived):
-                open_round = event.run, get_committed_round(event) + 1
+    previous: ClockedEvent | None = None
+    for clock_id, event in events:
+        if previous is not None and clock_id != previous[0]:
+            offset += previous[1].monotonic + _estimate_downtime(*previous, event) - event.monotonic
+        previous = clock_id, event
+        if isinstance(event, BytesSent):
+            yield open_round, Transfer(event.started_at + offset, event.ended_at + offset, event.byte_count)
+        elif isinstance(event, CaughtUp | WorkReceived):
+            open_round = event.run, get_committed_round(event) + 1
+        elif isinstance(event, MeterRecovered):
+            findings.add_gap("a request that a crash cut short is not in the log", bank)
 
 
-def _estimate_downtime(previous: ProcessLog, process: ProcessLog) -> float:
-    """Return the seconds between two processes. After a reboot, the uptime is a lower bound."""
-    last, first = previous.events[-1], process.events[0]
-    may_share_clock = previous.clock_id is None and first.monotonic >= last.monotonic
+def _estimate_downtime(last_clock_id: str | None, last: Event, first: Event) -> float:
+    """Return the seconds between the events of two processes. After a reboot, the uptime is a lower bound."""
+    may_share_clock = last_clock_id is None and first.monotonic >= last.monotonic
     return max(first.time - last.time, first.monotonic - (last.monotonic if may_share_clock else 0.0))

@@ -1,14 +1,15 @@
 """Reconstructs the committed history from the replicas' commit logs."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
+from itertools import product
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 
 from fallowmere.audit.report import Findings
+from fallowmere.audit.spool import LogLine, Spool
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord, decode_record
@@ -33,126 +34,146 @@ class Chain:
     has_grown: Callable[[], bool]
 
 
-class _Entry(NamedTuple):
-    """The links of a record in the log and in its run, and the position of its line."""
-
-    digest: str
-    offset: int
-    log_position: tuple[int, str | None]
-    stream: str
-    run_position: tuple[int, str | None]
-    run: str
-
-
-@dataclass
-class CommitLog:
-    """The longest valid log of the replicas. It holds the links between records, and reads those on demand.
+@dataclass(eq=False)
+class _ReplicaLog:
+    """The hash chain at the start of one replica's log, as far as it has been read.
 
     Attributes:
-        lengths: How many of its entries each replica has.
-        streams: The entries of each `run_id`, in the order in which the runs began.
+        bit: Stands for this replica in `LogLine.replicas`.
+        next_positions: For each stream, the round and the parent that its next record must have.
+        runs: For each stream, the id of its spec, which is empty if no record has one.
+        copy_count: The copies that all replicas have of its records.
+        common_lengths: By replica, how many of its records that one has too.
+        forks: By replica, its first record that the other one lacks.
     """
 
+    name: str
+    bit: int
     path: Path
-    lengths: dict[str, int]
-    is_complete: bool
-    has_grown: Callable[[], bool]
-    streams: dict[str, list[_Entry]] = field(default_factory=dict)
+    length: int = 0
+    size: int = 0
+    last_digest: str | None = None
+    is_readable: bool = True
+    next_positions: dict[str, tuple[int, str | None]] = field(default_factory=dict)
+    runs: dict[str, str] = field(default_factory=dict)
+    copy_count: int = 0
+    common_lengths: Counter[str] = field(default_factory=Counter)
+    forks: dict[str, str] = field(default_factory=dict)
 
-    def list_runs(self) -> dict[str, str]:
-        """Return the id of the spec of each stream. It is empty if no record has one."""
-        return {stream: entries[-1].run for stream, entries in self.streams.items()}
+    def append_record(self, record: CommitRecord, digest: str, size: int) -> bool:
+        """Extend the chain and return True, if `record` follows in the log and in its run."""
+        is_linked = (record.log_index, record.log_parent_digest) == (self.length, self.last_digest)
+        if not is_linked or (record.round, record.parent) != self.next_positions.get(
+            record.run_id, (0, None)
+        ):
+            return False
+        self.length, self.size, self.last_digest = self.length + 1, self.size + size, digest
+        self.next_positions[record.run_id], self.runs[record.run_id] = (
+            (record.round + 1, digest),
+            record.spec_id,
+        )
+        return True
+
+
+class CommitLog:
+    """The longest valid log of the replicas. It reads the records of one run on demand.
+
+    It reports each replica's log that contradicts itself or that history to `durability`. A log may be any
+    prefix of the history: its replica may have been down, wiped or rolled back.
+
+    Attributes:
+        runs: The id of the spec of each stream, in the order in which they began.
+        lengths: How many of its records each replica has.
+    """
+
+    def __init__(self, replica_directories: Mapping[str, Path], spool: Spool, durability: Findings) -> None:
+        self._spool = spool
+        self._logs = logs = [
+            _ReplicaLog(name, 1 << index, directory / COMMIT_FILE_NAME)
+            for index, (name, directory) in enumerate(replica_directories.items())
+        ]
+        self._initial_sizes = self._measure_files()
+        _compare_logs(logs, spool, durability)
+        # Among forks, the one with the most copies of its records is taken as the original.
+        self._source = source = max(logs, key=lambda log: log.copy_count)
+        self.runs = source.runs
+        self.lengths = {log.name: log.common_lengths[source.name] for log in logs}
+        self.is_complete = all(log.is_readable for log in logs)
+        for log in logs:
+            if source.name in log.forks:
+                durability.add_violation(
+                    f"{log.name} has another record of {log.forks[source.name]} than its peers"
+                )
+            durability.checked["record copies"] += log.length
 
     def read_chain(self, stream: str | None) -> Chain:
         """Return the history of `stream`, which is empty for None."""
-        entries = [] if stream is None else self.streams[stream]
-        lengths = {
-            name: sum(entry.log_position[0] < length for entry in entries)
-            for name, length in self.lengths.items()
-        }
-        return Chain(
-            list(self._read_records(entries)) if entries else [], lengths, self.is_complete, self.has_grown
-        )
+        lines = [] if stream is None else self._spool.list_lines(stream, self._source.bit)
+        lengths = {log.name: sum(bool(line.replicas & log.bit) for line in lines) for log in self._logs}
+        records = list(self._read_records(lines)) if lines else []
+        return Chain(records, lengths, self.is_complete, lambda: self._measure_files() != self._initial_sizes)
 
-    def _read_records(self, entries: list[_Entry]) -> Iterator[CommitRecord]:
-        with self.path.open("rb") as file:
-            for entry in entries:
-                file.seek(entry.offset)
-                if compute_digest((line := file.readline()).removesuffix(b"\n")) != entry.digest:
-                    raise InputError(f"{self.path} was rewritten during the audit; audit again")
-                yield decode_record(line)
+    def _measure_files(self) -> list[int]:
+        return [log.path.stat().st_size for log in self._logs if log.path.exists()]
 
-
-def read_commit_log(replica_directories: Mapping[str, Path], durability: Findings) -> CommitLog:
-    """Return the history, and report each replica's log that contradicts itself or that history.
-
-    A log may be any prefix of the history: its replica may have been down, wiped or rolled back.
-    """
-    paths = [directory / COMMIT_FILE_NAME for directory in replica_directories.values()]
-
-    def measure_logs() -> list[int]:
-        return [path.stat().st_size for path in paths if path.exists()]
-
-    known_entries: dict[str, _Entry] = {}
-    sizes = measure_logs()
-    logs, is_complete = {}, True
-    for name, directory in replica_directories.items():
-        logs[name], is_readable = _read_log(name, directory / COMMIT_FILE_NAME, known_entries, durability)
-        is_complete &= is_readable
-    copy_counts = Counter(entry.digest for log in logs.values() for entry in log)
-    # Among forks, the one with the most copies of its records is taken as the original.
-    source = max(logs, key=lambda name: sum(copy_counts[entry.digest] for entry in logs[name]))
-    commit_log = CommitLog(
-        replica_directories[source] / COMMIT_FILE_NAME, {}, is_complete, lambda: measure_logs() != sizes
-    )
-    for entry in logs[source]:
-        commit_log.streams.setdefault(entry.stream, []).append(entry)
-    for name, log in logs.items():
-        length = commit_log.lengths[name] = len(set(log).intersection(logs[source]))
-        if length < len(log):
-            durability.add_violation(
-                f"{name} has another record of {_name_round(log[length])} than its peers"
-            )
-        durability.checked["record copies"] += len(log)
-    return commit_log
+    def _read_records(self, lines: list[LogLine]) -> Iterator[CommitRecord]:
+        with self._source.path.open("rb") as file:
+            for line in lines:
+                file.seek(line.offset)
+                if compute_digest(content := file.readline().removesuffix(b"\n")) != line.digest:
+                    raise InputError(f"{self._source.path} was rewritten during the audit; audit again")
+                yield decode_record(content)
 
 
-def _name_round(entry: _Entry) -> str:
-    index, round_number = entry.log_position[0], entry.run_position[0]
-    return f"round {round_number}" + ("" if index == round_number else f" of run {entry.run}")
+def _iterate_lines(path: Path) -> Iterator[bytes]:
+    if path.exists():
+        with path.open("rb") as file:
+            yield from file
 
 
-def _read_log(
-    name: str, path: Path, known_entries: dict[str, _Entry], durability: Findings
-) -> tuple[list[_Entry], bool]:
-    """Return the hash chain at the start of `path`, and whether the file was readable."""
-    entries: list[_Entry] = []
-    next_positions: dict[str, tuple[int, str | None]] = {}
-    if not path.exists() or not path.stat().st_size:
-        return entries, False
-    with path.open("rb") as file:
-        offset = 0
-        for line in file:
-            digest = compute_digest(line.removesuffix(b"\n"))
-            try:
-                entry = known_entries[digest] = known_entries.get(digest) or _decode_entry(
-                    line, digest, offset
-                )
-            except (msgspec.DecodeError, UnicodeDecodeError):
-                unit = "round" if len(next_positions) <= 1 else "record"
-                durability.add_gap("commit log is unreadable", f"{name} from {unit} {len(entries)}")
-                return entries, False
-            is_linked = entry.log_position == (len(entries), entries[-1].digest if entries else None)
-            if not is_linked or entry.run_position != next_positions.get(entry.stream, (0, None)):
-                durability.add_violation(f"the hash chain of {name} breaks at line {len(entries) + 1}")
-                break
-            entries.append(entry)
-            next_positions[entry.stream] = entry.run_position[0] + 1, digest
-            offset += len(line)
-    return entries, True
+def _compare_logs(logs: list[_ReplicaLog], spool: Spool, durability: Findings) -> None:
+    """Read all `logs` line by line, each until it ends or breaks, and decode equal lines once."""
+    readers = {log: _iterate_lines(log.path) for log in logs}
+    while readers:
+        logs_by_line: defaultdict[bytes, list[_ReplicaLog]] = defaultdict(list)
+        for log, reader in readers.items():
+            if (line := next(reader, b"")) == b"":
+                log.is_readable = bool(log.length)
+            else:
+                logs_by_line[line.removesuffix(b"\n")].append(log)
+        continuing = [
+            log
+            for line, holders in logs_by_line.items()
+            for log in _append_line(line, holders, logs, spool, durability)
+        ]
+        readers = {log: reader for log, reader in readers.items() if log in continuing}
 
 
-def _decode_entry(line: bytes, digest: str, offset: int) -> _Entry:
-    record = decode_record(line)
-    log_position = record.log_index, record.log_parent_digest
-    return _Entry(digest, offset, log_position, record.run_id, (record.round, record.parent), record.spec_id)
+def _append_line(
+    line: bytes, holders: list[_ReplicaLog], logs: list[_ReplicaLog], spool: Spool, durability: Findings
+) -> list[_ReplicaLog]:
+    """Return those of `holders` whose chain `line` extends."""
+    try:
+        record, digest = decode_record(line), compute_digest(line)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        for log in holders:
+            log.is_readable, unit = False, "round" if len(log.runs) <= 1 else "record"
+            durability.add_gap("commit log is unreadable", f"{log.name} from {unit} {log.length}")
+        return []
+    extended = []
+    for log in holders:
+        if log.append_record(record, digest, len(line) + 1):
+            extended.append(log)
+        else:
+            durability.add_violation(f"the hash chain of {log.name} breaks at line {log.length + 1}")
+    name = f"round {record.round}" + ("" if record.log_index == record.round else f" of run {record.spec_id}")
+    for log, other in product(extended, logs):
+        if other in extended:
+            log.copy_count += 1
+            log.common_lengths[other.name] += 1
+        else:
+            log.forks.setdefault(other.name, name)
+    if extended:
+        offset, replicas = extended[0].size - len(line) - 1, sum(log.bit for log in extended)
+        spool.add_line(LogLine(record.run_id, offset, digest, replicas))
+    return extended

@@ -11,21 +11,21 @@ The processes may be running: effects are read before their causes, so whatever 
 servers' files by the time that those are read.
 """
 
-import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import product
 from pathlib import Path
-from typing import IO
 
 from fallowmere.audit import budget
-from fallowmere.audit.chain import read_commit_log
-from fallowmere.audit.evidence import TRAFFIC, UNNAMED_RUN, NodeEvidence, select_uploads
+from fallowmere.audit.chain import CommitLog
+from fallowmere.audit.event_logs import UploadAccepted
+from fallowmere.audit.evidence import RUN_PREFIX, TRAFFIC, UNNAMED_RUN, UPLOADS_PREFIX, NodeEvidence
 from fallowmere.audit.files import BLOB_DIRECTORY_NAME
 from fallowmere.audit.reads import check_downloads
 from fallowmere.audit.receipts import check_accepted_bytes
 from fallowmere.audit.report import AuditedRun, AuditReport, Findings, Promise, Verdict
 from fallowmere.audit.run_audit import BANK_PROMISES, Deployment, RunAudit, resolve_run_config
 from fallowmere.audit.settings_history import Budget, RoundLimits, SettingsHistory
+from fallowmere.audit.spool import Spool, open_spool
 from fallowmere.config import RUN_FILE_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
@@ -41,8 +41,6 @@ _REQUIRED_ITEMS = {
     Promise.QUORUM: "merged rounds",
     Promise.BUDGET: "requests",
 }
-# More evidence than this is sorted in a temporary file.
-_MAX_MEMORY_SPOOL_BYTES = 64 << 20
 
 
 def audit_run(run_directory: Path, run: str | None = None) -> AuditReport:
@@ -53,11 +51,11 @@ def audit_run(run_directory: Path, run: str | None = None) -> AuditReport:
     layout = RunLayout(run_directory)
     if not layout.config_path.is_file():
         raise InputError(f"{run_directory} is not a run directory: it has no {RUN_FILE_NAME}")
-    with tempfile.SpooledTemporaryFile(_MAX_MEMORY_SPOOL_BYTES) as spool:
-        return _Audit(_copy_evidence(layout, load_run(layout.config_path), spool)).create_report(run)
+    with open_spool() as spool:
+        return _Audit(_copy_evidence(layout, load_run(layout.config_path), spool), spool).create_report(run)
 
 
-def _copy_evidence(layout: RunLayout, config: RunConfig, spool: IO[bytes]) -> Deployment:
+def _copy_evidence(layout: RunLayout, config: RunConfig, spool: Spool) -> Deployment:
     def copy_logs(role: Role, names: Iterable[str]) -> dict[str, NodeEvidence]:
         return {name: NodeEvidence(spool).copy_log(layout.get_state_directory(role, name)) for name in names}
 
@@ -79,18 +77,18 @@ def _copy_evidence(layout: RunLayout, config: RunConfig, spool: IO[bytes]) -> De
 
 
 class _Audit:
-    def __init__(self, deployment: Deployment) -> None:
+    def __init__(self, deployment: Deployment, spool: Spool) -> None:
+        self._spool = spool
         self._deployment = deployment
         self._findings = deployment.findings
-        self._log = read_commit_log(deployment.replica_directories, self._findings[Promise.DURABILITY])
+        self._log = CommitLog(deployment.replica_directories, spool, self._findings[Promise.DURABILITY])
         config = deployment.config
         self._limits = RoundLimits(
             Budget(config.budget.get_limit(), config.budget.window_seconds),
             config.rounds.staleness_limit,
             config.retention,
         )
-        self._histories: dict[str, SettingsHistory] = {}
-        self._served_blobs: set[str] = set()
+        self._budget_changes: dict[str, list[tuple[int, Budget | None]]] = {}
 
     def create_report(self, selected_run: str | None) -> AuditReport:
         streams = self._list_streams()
@@ -100,17 +98,16 @@ class _Audit:
         runs = []
         for index, (run, stream) in enumerate(streams.items()):
             audit = self._prepare_run(run, stream, is_provisioned=index == 0)
+            if index == 0:
+                self._check_configured_limits(audit.settings, has_provisioned_run=selected_run in (None, run))
             if selected_run in (None, run):
                 for findings in self._findings.values():
-                    findings.run = run if len(streams) > 1 else None
+                    findings.begin_run(run if len(streams) > 1 else None)
                 audit.check_run()
                 spec = find_committed_spec(audit.chain.records)
                 runs.append(AuditedRun(run, spec.name if spec else None, len(audit.chain.records[1:])))
         for findings in self._findings.values():
-            findings.run = None
-        self._check_configured_limits(
-            self._histories[UNNAMED_RUN], selected_run in (None, next(iter(streams)))
-        )
+            findings.begin_run(None)
         self._check_traffic(has_all_runs=len(runs) == len(streams))
         promises = tuple(entry.create_report() for entry in self._findings.values())
         return AuditReport(
@@ -122,17 +119,15 @@ class _Audit:
 
     def _list_streams(self) -> dict[str, str | None]:
         """Return each run's stream, the provisioned run first. One that only events name has None."""
-        deployment, provisioned_id = self._deployment, self._deployment.config.get_spec().id
+        provisioned_id = self._deployment.config.get_spec().id
         streams: dict[str, str | None] = {}
-        for stream, run in self._log.list_runs().items():
+        for stream, run in self._log.runs.items():
             if (run := run or provisioned_id) in streams:
                 self._findings[Promise.DURABILITY].add_violation(f"the log begins run {run} twice")
             streams.setdefault(run, stream)
         streams = streams or {provisioned_id: None}
-        for nodes in (deployment.coordinators, deployment.aggregators, deployment.banks):
-            named_runs = {run for node in nodes.values() for run in node.runs} - {UNNAMED_RUN}
-            streams |= dict.fromkeys(sorted(named_runs - streams.keys()))
-        return streams
+        named_runs = self._spool.list_selectors(RUN_PREFIX)
+        return streams | {run: None for run in named_runs if run != UNNAMED_RUN and run not in streams}
 
     def _prepare_run(self, run: str, stream: str | None, is_provisioned: bool) -> RunAudit:
         """Also keep what the checks across runs need of `run`."""
@@ -143,11 +138,11 @@ class _Audit:
         settings = SettingsHistory(
             logs, self._limits, None if is_provisioned else config.rounds.staleness_limit
         )
-        self._histories |= dict.fromkeys(names, settings)
-        for record in chain.records:
-            self._served_blobs.update(
-                record.client_blobs, [compute_digest(record.spec.encode())] if record.spec else []
-            )
+        self._budget_changes |= dict.fromkeys(names, settings.list_budget_changes())
+        self._spool.add_served_blobs({digest for record in chain.records for digest in record.client_blobs})
+        self._spool.add_served_blobs(
+            compute_digest(record.spec.encode()) for record in chain.records if record.spec
+        )
         return RunAudit(deployment, names, chain, config, settings)
 
     def _note_missing_evidence(self) -> None:
@@ -196,30 +191,39 @@ class _Audit:
             self._findings[Promise.BUDGET].add_gap(description, is_essential=True)
 
     def _get_budget(self, run: str, round_number: int) -> Budget | None:
-        return self._histories[run].get_budget(round_number)
+        changes = self._budget_changes[run]
+        return next((budget for start, budget in reversed(changes) if start <= round_number), None)
 
     def _check_traffic(self, has_all_runs: bool) -> None:
         """Check what belongs to no single run: each bank's bytes, and the blobs that it downloaded."""
         deployment, findings, peak_bytes = self._deployment, self._findings[Promise.BUDGET], 0
         aggregators = deployment.aggregators.values()
-        for bank in sorted({bank for node in aggregators for bank in node.uploaders}):
-            logs = [node.read_events(select_uploads(bank)) for node in aggregators]
-            check_accepted_bytes(bank, logs, self._get_budget, findings)
+        clocks = {clock for node in aggregators for clock in node.list_clocks()}
+        for bank, clock in product(self._spool.list_selectors(UPLOADS_PREFIX), sorted(clocks)):
+            uploads = [
+                _iterate_uploads(node, bank, clock) for node in aggregators if clock in node.list_clocks()
+            ]
+            check_accepted_bytes(bank, uploads, self._get_budget, findings)
         for bank, node in deployment.banks.items():
-            log = node.read_events(TRAFFIC)
-            peak_bytes = max(peak_bytes, budget.check_requests(bank, log, self._get_budget, findings))
-            reads = self._findings[Promise.COMMITTED_READS]
+            bank_peak = budget.check_requests(bank, node.iterate_events(TRAFFIC), self._get_budget, findings)
+            peak_bytes = max(peak_bytes, bank_peak)
             check_downloads(
                 bank,
-                log,
-                self._served_blobs,
-                reads,
+                node.iterate_events(TRAFFIC),
+                self._spool.is_served_blob,
+                self._findings[Promise.COMMITTED_READS],
                 is_complete=self._log.is_complete,
                 has_all_runs=has_all_runs,
             )
         findings.checked["bytes in the fullest window"] = peak_bytes
         if (traffic_path := deployment.layout.faults_directory / "traffic.jsonl").exists():
             budget.check_proxy_counts(traffic_path, self._limits.budget, findings)
+
+
+def _iterate_uploads(aggregator: NodeEvidence, bank: str, clock_id: str) -> Iterator[UploadAccepted]:
+    for event_clock_id, event in aggregator.iterate_events(UPLOADS_PREFIX + bank):
+        if event_clock_id == clock_id and isinstance(event, UploadAccepted):
+            yield event
 
 
 def _list_nodes_without_log(nodes: Mapping[str, NodeEvidence]) -> list[str]:

@@ -203,6 +203,8 @@ Event = (
     | RoundCommitted
     | MasksReleased
 )
+# An event after the `clock_id` of its process, which is None if the log has lost that process's start.
+ClockedEvent = tuple[str | None, Event]
 Notice = CaughtUp | OutcomeReceived | ViewPrefetched | WorkReceived
 
 

@@ -1,17 +1,16 @@
 """Sorts the nodes' event logs by run, so that memory holds one run at a time however many there are."""
 
 import heapq
-import os
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO
 
 import msgspec
 
 from fallowmere.audit import event_logs as events
-from fallowmere.audit.event_logs import Event, NodeLog, ProcessLog, decode_event
+from fallowmere.audit.event_logs import ClockedEvent, Event, NodeLog, ProcessLog, decode_event
+from fallowmere.audit.spool import Spool
 from fallowmere.errors import InputError
 from fallowmere.events import EVENT_FORMAT_VERSION, open_event_files
 
@@ -19,7 +18,9 @@ from fallowmere.events import EVENT_FORMAT_VERSION, open_event_files
 UNNAMED_RUN = ""
 # The selector of a bank's requests and downloads, and of the notices that date them.
 TRAFFIC = "traffic"
-_MAX_BUFFERED_EVENT_COUNT = 100_000
+# Followed by an id, these select the events of a run, and the uploads of a bank in all runs.
+RUN_PREFIX, UPLOADS_PREFIX = "run/", "bank/"
+_MAX_BUFFERED_EVENT_COUNT = 20_000
 
 _ProcessEvent = (
     events.ProcessStarted | events.SettingsLoaded | events.RecoveryForced | events.RevocationsLearned
@@ -29,28 +30,17 @@ _NumberedEvent = tuple[int, Event]
 _chunk_decoder = msgspec.msgpack.Decoder(list[_NumberedEvent])
 
 
-def select_uploads(bank: str) -> str:
-    """Return the selector of the uploads that an aggregator accepted from `bank`, in all runs."""
-    return f"bank/{bank}"
-
-
 @dataclass
 class NodeEvidence:
-    """A copy of the event log of one state directory, as it was when `copy_log` read it.
+    """A copy in `spool` of the event log of one state directory, as it was when `copy_log` read it."""
 
-    Attributes:
-        spool: A temporary file, which all nodes share.
-        runs: The runs that its events name.
-        uploaders: The banks from which it accepted uploads.
-    """
-
-    spool: IO[bytes]
-    runs: set[str] = field(default_factory=set)
-    uploaders: set[str] = field(default_factory=set)
+    spool: Spool
     damaged_line_count: int = 0
     event_count: int = 0
     _process_events: list[_NumberedEvent] = field(default_factory=list)
-    _chunks: defaultdict[str, list[tuple[int, int]]] = field(default_factory=lambda: defaultdict(list))
+
+    def __post_init__(self) -> None:
+        self._number = self.spool.add_node()
 
     @property
     def has_lost_start(self) -> bool:
@@ -68,26 +58,37 @@ class NodeEvidence:
             elif isinstance(event, _TrafficEvent):
                 buffers[TRAFFIC].append(entry)
             else:
-                self.runs.add(event.run)
-                buffers[f"run/{event.run}"].append(entry)
+                buffers[RUN_PREFIX + event.run].append(entry)
             if isinstance(event, events.CaughtUp | events.WorkReceived):
                 buffers[TRAFFIC].append(entry)
             elif isinstance(event, events.UploadAccepted):
-                self.uploaders.add(event.bank)
-                buffers[select_uploads(event.bank)].append(entry)
+                buffers[UPLOADS_PREFIX + event.bank].append(entry)
             if self.event_count % _MAX_BUFFERED_EVENT_COUNT == 0:
                 self._write_chunks(buffers)
         self._write_chunks(buffers)
         return self
 
+    def has_runs(self, *runs: str) -> bool:
+        """Return whether any event is of one of `runs`."""
+        return any(self.spool.has_chunks(RUN_PREFIX + run, self._number) for run in runs)
+
+    def iterate_events(self, *selectors: str) -> Iterator[ClockedEvent]:
+        """Yield the events of `selectors` and those that describe the processes, in order."""
+        clock_id, streams = None, [self._process_events, *map(self._read_chunks, selectors)]
+        for _, event in heapq.merge(*streams, key=lambda entry: entry[0]):
+            clock_id = event.clock_id if isinstance(event, events.ProcessStarted) else clock_id
+            yield clock_id, event
+
+    def list_clocks(self) -> set[str]:
+        """Return the `clock_id` of each process."""
+        return {
+            event.clock_id for _, event in self._process_events if isinstance(event, events.ProcessStarted)
+        }
+
     def read_runs(self, *runs: str) -> NodeLog:
         """Return the events of `runs`, with those that describe the processes."""
-        return self.read_events(*(f"run/{run}" for run in runs))
-
-    def read_events(self, *selectors: str) -> NodeLog:
-        """Return the events of `selectors`, with those that describe the processes."""
-        log, streams = NodeLog(), [self._process_events, *map(self._read_chunks, selectors)]
-        for _, event in heapq.merge(*streams, key=lambda entry: entry[0]):
+        log = NodeLog()
+        for _, event in self.iterate_events(*(RUN_PREFIX + run for run in runs)):
             if isinstance(event, events.ProcessStarted):
                 log.processes.append(ProcessLog(event.clock_id))
             elif not log.processes:
@@ -116,11 +117,9 @@ class NodeEvidence:
 
     def _write_chunks(self, buffers: dict[str, list[_NumberedEvent]]) -> None:
         for selector, entries in buffers.items():
-            offset = self.spool.seek(0, os.SEEK_END)
-            self._chunks[selector].append((offset, self.spool.write(msgspec.msgpack.encode(entries))))
+            self.spool.add_chunk(selector, self._number, msgspec.msgpack.encode(entries))
         buffers.clear()
 
     def _read_chunks(self, selector: str) -> Iterator[_NumberedEvent]:
-        for offset, size in self._chunks.get(selector, ()):
-            self.spool.seek(offset)
-            yield from _chunk_decoder.decode(self.spool.read(size))
+        for chunk in self.spool.read_chunks(selector, self._number):
+            yield from _chunk_decoder.decode(chunk)

@@ -1,11 +1,12 @@
 """Promise 3: banks receive only committed states, with round numbers that never decrease."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 
 from fallowmere.audit.event_logs import (
     BlobReceived,
     CaughtUp,
+    ClockedEvent,
     LeaderBehind,
     NodeLog,
     Notice,
@@ -79,25 +80,27 @@ class ReadChecker:
 
 def check_downloads(
     bank: str,
-    log: NodeLog,
-    served_blobs: Container[str],
+    events: Iterable[ClockedEvent],
+    is_served: Callable[[str], bool],
     findings: Findings,
     *,
     is_complete: bool,
     has_all_runs: bool,
 ) -> None:
-    """Check that `bank` received only `served_blobs`: the committed views, models and specs of all runs.
+    """Check that `bank` received only what `is_served`: committed views, models and specs of all runs.
 
     A download names no run, so a bad one is a violation only in an audit that `has_all_runs`.
     """
-    for event in (event for process in log.processes for event in process.events):
+    for _, event in events:
         if not isinstance(event, BlobReceived):
             continue
         findings.checked["downloads"] += 1
-        if event.digest not in served_blobs and has_all_runs:
+        if is_served(event.digest):
+            continue
+        if has_all_runs:
             counterexample = f"{bank} received blob {event.digest} of no committed round"
             findings.add_absence(counterexample, is_evidence_complete=is_complete)
-        elif event.digest not in served_blobs:
+        else:
             findings.add_gap("to which run a blob of no committed round belongs (audit all runs)", bank)
 
 

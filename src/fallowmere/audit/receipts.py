@@ -1,7 +1,8 @@
 """What the aggregators accepted. This evidence outlasts a bank's disk, and with it the bank's own log."""
 
+import heapq
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import combinations, groupby
 from typing import NamedTuple
 
@@ -73,37 +74,41 @@ class ReceiptChecker:
 
 
 def check_accepted_bytes(
-    bank: str, aggregator_logs: Iterable[NodeLog], get_budget: BudgetLookup, findings: Findings
+    bank: str, uploads: Iterable[Iterable[UploadAccepted]], get_budget: BudgetLookup, findings: Findings
 ) -> None:
-    """Check the payload bytes of all runs that the aggregators with one clock accepted from `bank`.
+    """Check the `uploads` of all runs that each of the aggregators with one clock accepted from `bank`.
 
     A payload left its bank before its receipt, but after that of any payload for an earlier round of its run.
     Each run's first round in a window is therefore not counted, which makes the result a lower bound.
     """
-    uploads_by_clock: defaultdict[str, dict[tuple[str, int], UploadAccepted]] = defaultdict(dict)
-    for process in (process for log in aggregator_logs for process in log.processes):
-        for event in process.events:
-            if process.clock_id and isinstance(event, UploadAccepted):
-                uploads_by_clock[process.clock_id][event.run, event.round] = event
-    for uploads in uploads_by_clock.values():
-        ordered = sorted(uploads.values(), key=lambda upload: upload.monotonic)
-        for budget, group in groupby(ordered, lambda upload: get_budget(upload.run, upload.round)):
-            if budget is not None:
-                peak = _compute_proven_peak(list(group), budget)
-                check_peak(f"the aggregators accepted from {bank}", peak, budget, findings)
+    ordered = _skip_repeated_rounds(heapq.merge(*uploads, key=lambda upload: upload.monotonic))
+    for budget, group in groupby(ordered, lambda upload: get_budget(upload.run, upload.round)):
+        if budget is not None:
+            peak = _compute_proven_peak(group, budget)
+            check_peak(f"the aggregators accepted from {bank}", peak, budget, findings)
 
 
-def _compute_proven_peak(ordered: list[UploadAccepted], budget: Budget) -> int:
-    peak = total = start = 0
+def _skip_repeated_rounds(uploads: Iterable[UploadAccepted]) -> Iterator[UploadAccepted]:
+    latest_rounds: dict[str, int] = {}
+    for upload in uploads:
+        if upload.round > latest_rounds.get(upload.run, -1):
+            latest_rounds[upload.run] = upload.round
+            yield upload
+
+
+def _compute_proven_peak(ordered: Iterable[UploadAccepted], budget: Budget) -> int:
+    peak = total = 0
+    window: deque[UploadAccepted] = deque()
     sizes_by_run: dict[str, deque[int]] = {}
     for upload in ordered:
         total += upload.size
+        window.append(upload)
         sizes_by_run.setdefault(upload.run, deque()).append(upload.size)
-        while (oldest := ordered[start]).monotonic + budget.window_seconds <= upload.monotonic:
-            total -= sizes_by_run[oldest.run].popleft()
-            if not sizes_by_run[oldest.run]:
-                del sizes_by_run[oldest.run]
-            start += 1
+        while window[0].monotonic + budget.window_seconds <= upload.monotonic:
+            run = window.popleft().run
+            total -= sizes_by_run[run].popleft()
+            if not sizes_by_run[run]:
+                del sizes_by_run[run]
         peak = max(peak, total - sum(sizes[0] for sizes in sizes_by_run.values()))
     return peak
 

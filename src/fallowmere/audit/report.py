@@ -68,24 +68,30 @@ class Findings:
 
     Attributes:
         checked: Counts of examined items. The promise cannot hold while that of `required_item` is 0.
-        run: The run that further findings name, if there are several.
     """
 
     def __init__(self, promise: Promise, required_item: str) -> None:
         self.checked: Counter[str] = Counter({required_item: 0})
-        self.run: str | None = None
+        self._run: str | None = None
         self._promise = promise
         self._required_item = required_item
         self._violations: list[str] = []
         self._violation_count = 0
-        self._gaps: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        self._gaps: defaultdict[str, list[str]] = defaultdict(list)
+        self._subject_counts: Counter[str] = Counter()
+        self._run_gaps: set[tuple[str, str]] = set()
         self._is_inconclusive = False
+
+    def begin_run(self, run: str | None) -> None:
+        """Name `run` in further findings, unless it is None."""
+        self._run = run
+        self._run_gaps.clear()
 
     def add_violation(self, counterexample: str) -> None:
         """Record that the promise was broken."""
         self._violation_count += 1
         if len(self._violations) < MAX_LISTED_VIOLATIONS:
-            self._violations.append(f"run {self.run}: {counterexample}" if self.run else counterexample)
+            self._violations.append(f"run {self._run}: {counterexample}" if self._run else counterexample)
 
     def add_absence(self, counterexample: str, *, is_evidence_complete: bool) -> None:
         """Record that no replica has something. That is a violation only if all replicas were examined."""
@@ -99,8 +105,11 @@ class Findings:
     def add_gap(self, description: str, subject: str | None = None, *, is_essential: bool = False) -> None:
         """Record what could not be checked for `subject`. An essential gap rules out `Verdict.HELD`."""
         subjects = self._gaps[description]
-        if subject is not None:
-            subjects[f"{subject} in run {self.run}" if self.run else subject] = None
+        if subject is not None and (description, subject) not in self._run_gaps:
+            self._run_gaps.add((description, subject))
+            self._subject_counts[description] += 1
+            if len(subjects) < MAX_LISTED_SUBJECTS:
+                subjects.append(f"{subject} in run {self._run}" if self._run else subject)
         self._is_inconclusive |= is_essential
 
     def create_report(self) -> PromiseReport:
@@ -114,12 +123,15 @@ class Findings:
             checked=dict(self.checked),
             violation_count=self._violation_count,
             violations=tuple(self._violations),
-            gaps=tuple(_format_gap(description, list(names)) for description, names in self._gaps.items()),
+            gaps=tuple(
+                _format_gap(description, names, self._subject_counts[description])
+                for description, names in self._gaps.items()
+            ),
         )
 
 
-def _format_gap(description: str, subjects: list[str]) -> str:
-    listed = ", ".join(subjects[:MAX_LISTED_SUBJECTS])
-    if len(subjects) > MAX_LISTED_SUBJECTS:
-        listed += f" and {len(subjects) - MAX_LISTED_SUBJECTS} more"
+def _format_gap(description: str, subjects: list[str], subject_count: int) -> str:
+    listed = ", ".join(subjects)
+    if subject_count > len(subjects):
+        listed += f" and {subject_count - len(subjects)} more"
     return f"{description}: {listed}" if subjects else description

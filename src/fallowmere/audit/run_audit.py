@@ -134,9 +134,7 @@ class RunAudit:
                 for promise in BANK_PROMISES:
                     findings[promise].add_gap("no event log", bank, is_essential=True)
         for bank, node in deployment.banks.items():
-            if node.event_count and (
-                bank in contributions.merged or node.runs.intersection(self.event_names)
-            ):
+            if node.event_count and (bank in contributions.merged or node.has_runs(*self.event_names)):
                 log = node.read_runs(*self.event_names)
                 durability.check_seen_rounds(chain, bank, log, findings[Promise.DURABILITY])
                 reads.check_bank(bank, log, receipts)

@@ -1,6 +1,7 @@
 """The limits under which each round ran. An operator may change them between two starts of a run."""
 
 from collections.abc import Callable, Iterable
+from itertools import groupby
 from typing import NamedTuple
 
 from fallowmere.audit.event_logs import NodeLog, RoundCommitted, SettingsLoaded
@@ -78,6 +79,11 @@ class SettingsHistory:
         """Return the budget while `round_number` was open, or None if it may have changed in that time."""
         budgets = {limits.budget for limits in self._list_open_limits(round_number)}
         return budgets.pop() if len(budgets) == 1 else None
+
+    def list_budget_changes(self) -> list[tuple[int, Budget | None]]:
+        """Return round 0 and each round for which `get_budget` differs from the previous, with its result."""
+        rounds = range(max(self._limits_by_round, default=0) + 3)
+        return [(next(group), budget) for budget, group in groupby(rounds, self.get_budget)]
 
     def list_retained_rounds(self, head_round: int) -> list[int]:
         """Return the rounds whose blobs were retained at all times until `head_round` was committed."""
