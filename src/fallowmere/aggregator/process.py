@@ -7,6 +7,7 @@ from aiohttp import web
 
 from fallowmere.aggregator.final_statements import keep_final_statements
 from fallowmere.aggregator.link import follow_leaders
+from fallowmere.aggregator.outages import OutageDetector
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.sessions import BankConnections
 from fallowmere.aggregator.state import AggregatorState
@@ -22,7 +23,7 @@ from fallowmere.memory import tune_server_memory
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalCounts
-from fallowmere.transport.routes import BLOB_ROUTE, SESSION_PATH, SUMS_PATH
+from fallowmere.transport.routes import BLOB_ROUTE, LEADER_CONTACT_PATH, SESSION_PATH, SUMS_PATH
 from fallowmere.transport.server import add_hello_route, serve
 from fallowmere.transport.signatures import SignatureVerifier
 from fallowmere.transport.telemetry import Telemetry
@@ -46,7 +47,9 @@ async def run_aggregator(node: NodeConfig) -> None:
         stack.enter_context(keep_final_statements(state.core, node.state_directory))
         verifier = SignatureVerifier(node.credentials)
         proofs = ProofCache(verifier, upstream)
-        banks = BankConnections(state, proofs, UploadReceiver(state), node.revocations)
+        peer_urls = [url for name, url in node.run.aggregator_urls.items() if name != node.name]
+        outages = OutageDetector(state, peer_urls, aggregator_session)
+        banks = BankConnections(state, proofs, UploadReceiver(state), node.revocations, outages)
         refusal_counts = RefusalCounts(node.state_directory)
         telemetry = Telemetry(banks.get_status, list_aggregator_metrics, refusal_counts)
 
@@ -55,6 +58,7 @@ async def run_aggregator(node: NodeConfig) -> None:
         telemetry.add_routes(app)
         app.router.add_get(SESSION_PATH, banks.handle_connection)
         app.router.add_get(BLOB_ROUTE, upstream.handle_blob_request)
+        app.router.add_get(LEADER_CONTACT_PATH, outages.handle_contact_request)
         app.router.add_post(SUMS_PATH, partial(handle_sum_request, state, aggregator_session, node))
         await stack.enter_async_context(
             serve(
@@ -68,5 +72,6 @@ async def run_aggregator(node: NodeConfig) -> None:
         )
         async with open_task_group() as group:
             group.create_task(telemetry.watch_event_loop())
+            group.create_task(outages.poll_peers())
             group.create_task(refusal_counts.save_changes())
             group.create_task(follow_leaders(state, node, verifier, proofs, coordinator_session))

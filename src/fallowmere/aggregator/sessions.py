@@ -8,6 +8,7 @@ from typing import NoReturn
 from aiohttp import web
 
 from fallowmere.aggregator.notices import CONCURRENT_MODEL_COUNT, NoticeSender, ViewAction
+from fallowmere.aggregator.outages import OutageDetector
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.requests import RequestReader
 from fallowmere.aggregator.state import AggregatorState
@@ -41,8 +42,14 @@ class BankConnections:
     """
 
     def __init__(
-        self, state: AggregatorState, proofs: ProofCache, uploads: UploadReceiver, revocations: Revocations
+        self,
+        state: AggregatorState,
+        proofs: ProofCache,
+        uploads: UploadReceiver,
+        revocations: Revocations,
+        outages: OutageDetector,
     ) -> None:
+        self.outages = outages
         self.state = state
         self.proofs = proofs
         self.uploads = uploads
@@ -277,6 +284,6 @@ class _Connection:
         has_leader = (
             state.core.directive is not None and time.monotonic() < state.directive_time + max_silence
         )
-        return messages.Heartbeat(
-            interval, has_leader and not state.core.is_suspended, self._lost_grant_bytes
-        )
+        is_best_choice = has_leader or (self._session is not None and self._server.outages.is_outage)
+        is_serving = is_best_choice and not state.core.is_suspended
+        return messages.Heartbeat(interval, is_serving, self._lost_grant_bytes)
