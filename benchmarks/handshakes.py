@@ -1,9 +1,9 @@
-"""Many banks connect to one aggregator at once, while two real banks commit rounds through it.
+"""Many banks connect at once, while two real banks commit rounds. Then one aggregator is killed.
 
-    python -m benchmarks.handshakes --banks 3300
+    python -m benchmarks.handshakes --banks 10000 --aggregators 3
 
-It needs three cores: one for the aggregator, one for the connecting banks, and one for the other processes.
-The connecting banks join, refuse the run, and wait for their charges. They retry as a client does.
+The many banks use real certificates. They join, refuse the run and wait for their charges. After a failure
+they try the next aggregator within a second. Each aggregator should have a core, and so should its banks.
 """
 
 import asyncio
@@ -12,91 +12,144 @@ import multiprocessing
 import os
 import random
 import re
+import signal
 import tempfile
 import time
 from contextlib import AsyncExitStack, suppress
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 
 import aiohttp
 import click
 import msgspec
 
-from fallowmere.concurrency import wait_for_event
-from fallowmere.config import load_run
+from fallowmere.config import AggregatorConfig
 from fallowmere.files import raise_descriptor_limit
 from fallowmere.protocol.bank_messages import Charges, Join, RefuseRun, Response
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
 from fallowmere.transport.client import CONNECTION_ERRORS, create_session
 from fallowmere.transport.frames import receive_frame, send_frame
 from fallowmere.transport.identity import Role
-from fallowmere.transport.routes import HELLO_PATH, SESSION_PATH
-from tests.support.bundles import get_member_credentials
+from fallowmere.transport.routes import SESSION_PATH, STATUS_PATH
+from tests.support.bundles import HOST, get_member_credentials
 from tests.support.proxied_deployment import BANKS, ProxiedDeployment
 from tests.support.tables import SCHEMA, write_bank
 
 CONNECT_TIMEOUT_SECONDS = 20.0
-MAX_JOIN_SECONDS = 60.0
+MAX_PHASE_SECONDS = 120.0
+COORDINATOR = "coordinator-0"
 _decoder = msgspec.msgpack.Decoder(Response)
+_processes = multiprocessing.get_context("spawn")
 
 
-async def join_banks(output_directory, names, url, run, pipe):
-    """Connect `names` once `pipe` says so, send it the numbers of joins and failures, and stay connected."""
-    failure_count, joined_names, sessions, all_joined = 0, set(), [], asyncio.Event()
-
-    async def hold_connection(name, session):
-        nonlocal failure_count
-        while True:
-            with suppress(*CONNECTION_ERRORS):
-                async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                    socket = await session.ws_connect(url)
-                await send_frame(socket, Join())
-                await send_frame(socket, RefuseRun(run, "awaiting_approval", "benchmark"))
-                while True:
-                    if isinstance(await receive_frame(socket, _decoder), Charges):
-                        joined_names.add(name)
-                        if len(joined_names) == len(names):
-                            all_joined.set()
-            failure_count += 1
-            await asyncio.sleep(random.random())
-
-    for name in names:
-        credentials = get_member_credentials(output_directory, name)
-        sessions.append(create_session(credentials, Role.AGGREGATOR, timeout=aiohttp.ClientTimeout()))
-    pipe.send(None)
-    pipe.recv()
-    connections = asyncio.gather(*map(hold_connection, names, sessions))
-    await wait_for_event(all_joined, MAX_JOIN_SECONDS)
-    pipe.send((len(joined_names), failure_count))
-    await connections
+async def hold_connection(session, urls, run, counts):
+    """Stay joined at one of `urls`. `counts` has the joined banks and the failed attempts of this process."""
+    for attempt in count():
+        is_joined = False
+        with suppress(*CONNECTION_ERRORS):
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                socket = await session.ws_connect(urls[attempt % len(urls)])
+            await send_frame(socket, Join())
+            await send_frame(socket, RefuseRun(run, "awaiting_approval", "benchmark"))
+            while True:
+                if isinstance(await receive_frame(socket, _decoder), Charges):
+                    is_joined = True
+                    counts[0] += 1
+        counts[0] -= is_joined
+        counts[1] += not is_joined
+        await asyncio.sleep(random.random())
 
 
-def run_banks(core, *arguments):
-    os.sched_setaffinity(0, {core})
+def run_banks(output_directory, names, urls, run, counts, barrier):
+    """Connect `names` to the first of `urls` once all processes have passed `barrier`."""
+
+    async def hold_connections():
+        all_credentials = (get_member_credentials(output_directory, name) for name in names)
+        timeout = aiohttp.ClientTimeout()
+        sessions = [create_session(item, Role.AGGREGATOR, timeout=timeout) for item in all_credentials]
+        barrier.wait()
+        await asyncio.gather(
+            *(
+                hold_connection(session, [urls[0], *random.sample(urls[1:], len(urls) - 1)], run, counts)
+                for session in sessions
+            )
+        )
+
     raise_descriptor_limit()
-    asyncio.run(join_banks(*arguments))
+    asyncio.run(hold_connections())
 
 
-def read_resident_bytes(process):
-    return 1024 * int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1])
+def measure_usage(processes):
+    """Return the resident bytes and the CPU seconds of all `processes`."""
+    resident_bytes = cpu_seconds = 0
+    for directory in (Path(f"/proc/{process.pid}") for process in processes):
+        resident_bytes += 1024 * int(re.search(r"VmRSS:\s*(\d+)", (directory / "status").read_text())[1])
+        cpu_seconds += sum(map(int, (directory / "stat").read_text().split()[13:15])) / os.sysconf(
+            "SC_CLK_TCK"
+        )
+    return resident_bytes, cpu_seconds
 
 
-async def time_server_requests(credentials, url, durations):
-    """Make a request over a new connection, as a server does that has lost its link, until cancelled."""
+async def time_status_requests(credentials, url, durations):
+    """Ask for the status over a new connection each time, until cancelled."""
     while True:
         async with create_session(credentials, Role.AGGREGATOR) as session:
             started_at = time.monotonic()
             try:
                 with suppress(*CONNECTION_ERRORS):
-                    await session.get(url)
+                    await session.get(url + STATUS_PATH)
             finally:
                 durations.append(time.monotonic() - started_at)
         await asyncio.sleep(0.25)
 
 
-async def measure_storm(deployment, stack, bank_count):
-    aggregator_core, bank_core, other_core = sorted(os.sched_getaffinity(0))[:3]
-    names = [f"idle-{index}" for index in range(bank_count)]
+async def measure_phase(deployment, aggregators, all_counts, bank_count, min_seconds):
+    """Return the figures of `aggregators` from now until `bank_count` banks have joined them."""
+    processes, durations = [deployment.processes[item.name] for item in aggregators], []
+    credentials = get_member_credentials(deployment.output_directory, "operator")
+    requests = asyncio.create_task(time_status_requests(credentials, aggregators[0].url, durations))
+    started_at, (initial_bytes, initial_seconds) = time.monotonic(), measure_usage(processes)
+
+    def count_banks(index):
+        return sum(counts[index] for counts in all_counts)
+
+    await asyncio.sleep(min_seconds)
+    await deployment.wait_until(
+        lambda: count_banks(0) == bank_count or time.monotonic() > started_at + MAX_PHASE_SECONDS, 0.05
+    )
+    ended_at, (final_bytes, final_seconds) = time.monotonic(), measure_usage(processes)
+    requests.cancel()
+
+    def list_values(name, event, field):
+        return [
+            item[field]
+            for item in deployment.list_events(name, event)
+            if started_at < item["monotonic"] < ended_at
+        ]
+
+    commit_times = [started_at, *list_values(COORDINATOR, "round_committed", "monotonic"), ended_at]
+    lags = [lag for item in aggregators for lag in list_values(item.name, "event_loop_lagged", "seconds")]
+    figures = {
+        "joined_banks": count_banks(0),
+        "seconds": ended_at - started_at,
+        "failed_attempts": count_banks(1),
+        "max_commit_gap_seconds": max(end - start for start, end in pairwise(commit_times)),
+        "max_status_seconds": max(durations),
+        "max_loop_lag_seconds": max(lags, default=0.0),
+        "aggregator_cpu_seconds": final_seconds - initial_seconds,
+        "added_megabytes": (final_bytes - initial_bytes) / 1e6,
+    }
+    return {name: round(value, 2) for name, value in figures.items()}
+
+
+async def start_cluster(deployment, names, aggregator_count):
+    aggregators = deployment.aggregators = tuple(
+        AggregatorConfig(
+            name=f"a{index}", host=HOST, port=deployment.reserve_port(), parent="a0" if index else None
+        )
+        for index in range(aggregator_count)
+    )
+    deployment.server_roles = {COORDINATOR: "coordinator"} | {item.name: "aggregator" for item in aggregators}
     write_bank(deployment.directory / "data")
     await deployment.provision(
         schema=SCHEMA,
@@ -104,62 +157,47 @@ async def measure_storm(deployment, stack, bank_count):
         rounds=RoundSettings(count=10**6, cohort_size=2, quorum=2),
         budget=BudgetSettings(limit_bytes=10**11),
     )
-    os.sched_setaffinity(0, {other_core})
-    for name in ("coordinator-0", "leaf", *BANKS):
+    for name in (*deployment.server_roles, *BANKS):
         deployment.copy_bundle(name)
         deployment.start_member(name)
-    os.sched_setaffinity(deployment.processes["leaf"].pid, {aggregator_core})
-    await deployment.wait_until(lambda: len(deployment.list_events("leaf", "head_received")) > 5)
-    url = load_run(deployment.directory / "run.toml").get_server("leaf").url
-    pipe, child_pipe = multiprocessing.Pipe()
-    arguments = deployment.output_directory, names, url + SESSION_PATH, deployment.list_commits()[0].spec_id
-    banks = multiprocessing.get_context("spawn").Process(
-        target=run_banks, args=(bank_core, *arguments, child_pipe)
+    await deployment.wait_until(lambda: len(deployment.list_events(COORDINATOR, "round_committed")) > 5)
+
+
+async def measure_storms(deployment, stack, bank_count, aggregator_count):
+    names = [f"idle-{index}" for index in range(bank_count)]
+    await start_cluster(deployment, names, aggregator_count)
+    aggregators, run = deployment.aggregators, deployment.list_commits()[0].spec_id
+    urls, barrier = (
+        [item.url + SESSION_PATH for item in aggregators],
+        _processes.Barrier(aggregator_count + 1),
     )
-    banks.start()
-    stack.callback(banks.kill)
-    await asyncio.to_thread(pipe.recv)
-    initial_bytes, request_durations = read_resident_bytes(deployment.processes["leaf"]), []
-    credentials = get_member_credentials(deployment.output_directory, "root")
-    requests = asyncio.create_task(time_server_requests(credentials, url + HELLO_PATH, request_durations))
-    started_at = time.monotonic()
-    pipe.send(None)
-    joined_count, failure_count = await asyncio.to_thread(pipe.recv)
-    ended_at = time.monotonic()
-    requests.cancel()
-    await asyncio.sleep(2)
-
-    def list_values(event, field):
-        events = deployment.list_events("leaf", event)
-        return [item[field] for item in events if started_at < item["monotonic"] < ended_at]
-
-    head_times = list_values("head_received", "monotonic")
-    added_bytes = read_resident_bytes(deployment.processes["leaf"]) - initial_bytes
-    return {
-        "joined_banks": joined_count,
-        "join_seconds": ended_at - started_at,
-        "failed_attempts": failure_count,
-        "rounds_per_second": len(head_times) / (ended_at - started_at),
-        "max_commit_gap_seconds": max(
-            end - start for start, end in pairwise([started_at, *head_times, ended_at])
-        ),
-        "max_server_request_seconds": max(request_durations),
-        "max_loop_lag_seconds": max(list_values("event_loop_lagged", "seconds"), default=0.0),
-        "megabytes_per_connection": added_bytes / bank_count / 1e6,
-    }
+    all_counts = [_processes.RawArray("q", 2) for _ in aggregators]
+    for index, counts in enumerate(all_counts):
+        shard, ranked_urls = names[index::aggregator_count], urls[index:] + urls[:index]
+        arguments = deployment.output_directory, shard, ranked_urls, run, counts, barrier
+        (process := _processes.Process(target=run_banks, args=arguments)).start()
+        stack.callback(process.kill)
+    await asyncio.to_thread(barrier.wait)
+    yield "join", await measure_phase(deployment, aggregators, all_counts, bank_count, min_seconds=0)
+    if aggregator_count > 1:
+        victim = deployment.list_events(BANKS[0], "aggregator_chosen")[-1]["aggregator"]
+        await deployment.stop_process(victim, signal.SIGKILL)
+        survivors = [item for item in aggregators if item.name != victim]
+        yield "failover", await measure_phase(deployment, survivors, all_counts, bank_count, min_seconds=2)
 
 
-async def run_benchmark(bank_count):
+async def run_benchmark(bank_count, aggregator_count):
     with tempfile.TemporaryDirectory() as directory, ProxiedDeployment(Path(directory), 1) as deployment:
         async with AsyncExitStack() as stack:
-            return await measure_storm(deployment, stack, bank_count)
+            async for phase, figures in measure_storms(deployment, stack, bank_count, aggregator_count):
+                click.echo(json.dumps({"phase": phase} | figures))
 
 
 @click.command(help=__doc__)
-@click.option("--banks", "bank_count", default=3300, help="A third of 10,000 by default.")
-def main(bank_count):
-    result = asyncio.run(run_benchmark(bank_count))
-    click.echo(json.dumps({name: round(value, 3) for name, value in result.items()}))
+@click.option("--banks", "bank_count", default=10_000)
+@click.option("--aggregators", "aggregator_count", default=3)
+def main(bank_count, aggregator_count):
+    asyncio.run(run_benchmark(bank_count, aggregator_count))
 
 
 if __name__ == "__main__":
