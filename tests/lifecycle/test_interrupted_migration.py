@@ -1,7 +1,6 @@
 """A deployment of bf1bf5d becomes a service with its old bundles, however often the upgrade is killed."""
 
 import asyncio
-import json
 import signal
 import sys
 
@@ -29,6 +28,13 @@ async def restart_until(deployment, condition):
             await asyncio.sleep(0.05)
 
 
+async def run_operator_command(deployment, *arguments):
+    command = asyncio.create_task(run_command(*arguments, f"--timeout={WAIT_TIMEOUT_SECONDS}"))
+    await restart_until(deployment, command.done)
+    exit_code, output = command.result()
+    assert exit_code == 0, output
+
+
 def has_versions(deployment, number):
     links = (
         deployment.get_state_directory(bank) / "models" / "default" / "current" for bank in deployment.banks
@@ -48,18 +54,16 @@ async def test_run_is_finished_and_retrained_after_a_kill_at_each_step_of_the_mi
 
         (path := tmp_path / "retrain.toml").write_text("[rounds]\ncount = 3\n")
         operator = deployment.output_directory / "bundles" / "operator"
-        options = "--parent=current", "--json", f"--timeout={WAIT_TIMEOUT_SECONDS}"
-        submission = asyncio.create_task(run_command("run", "submit", operator, path, *options))
-        await restart_until(deployment, submission.done)
-        exit_code, output = submission.result()
-        assert exit_code == 0, output
+        await run_operator_command(deployment, "run", "submit", operator, path, "--parent=current", "--wait")
+        # The stored banks have too few frauds for a comparison.
+        await run_operator_command(deployment, "model", "promote", operator)
         await restart_until(deployment, lambda: has_versions(deployment, 2))
 
         for name in (deployment.coordinators[0].name, deployment.banks[0]):
             assert (deployment.get_bundle(name) / "starts").stat().st_size > LAST_STEP
-        records, run = deployment.list_commits(), json.loads(output)["id"]
+        records = deployment.list_commits()
         assert records[: len(stored_records)] == stored_records
         assert [record.round for record in records] == 2 * list(range(STORED_ROUND_COUNT + 1))
-        assert all(record.seal for record in records if record.spec_id == run and record.round)
+        assert all(record.seal for record in records[-STORED_ROUND_COUNT:])
         exit_code, output = await deployment.audit_run()
         assert exit_code == 0, output
