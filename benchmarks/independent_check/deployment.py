@@ -27,7 +27,7 @@ ROUNDS = {"count": 1_000_000, "cohort_size": 6, "quorum": 4, "timeout_seconds": 
 # Far above the ledger's fixed reserve, which would hide an excess (journal/independent-check.md).
 BUDGET = {"limit_bytes": 600_000, "window_seconds": 40.0}
 # Four runs share this one, and it still binds.
-SERVICE_BUDGET = BUDGET | {"limit_bytes": 8 * BUDGET["limit_bytes"]}
+SERVICE_BUDGET = BUDGET | {"limit_bytes": 4 * BUDGET["limit_bytes"]}
 _COMMAND = [sys.executable, "-m", "fallowmere"]
 _ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 _DIGEST_LENGTH = 64

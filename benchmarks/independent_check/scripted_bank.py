@@ -37,6 +37,7 @@ _BEHAVIORS = [
     *["delay", "cut", "decline", "abstention", "nan", "junk"],
 ]
 _MASKED_ATTACKS = itertools.cycle([*ATTACKS, "large min_bank_count"])
+_IS_UNREADABLE = itertools.cycle([True, False])
 # A flood costs its bank a whole window.
 _FLOOD_INTERVAL = 60
 
@@ -188,6 +189,8 @@ class ScriptedBank:
             envelope, payload = mask_hostile_upload(masker, context, values, attack, stream)
         else:
             envelope, payload = masker.mask_encoded(context, values)
+        if attack == "junk" and next(_IS_UNREADABLE):
+            return payload, b"JUNK"
         if attack == "junk":
             envelope = msgspec.structs.replace(envelope, signature=bytes(len(envelope.signature)))
         if attack not in ("", "variant"):

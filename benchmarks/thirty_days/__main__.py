@@ -21,16 +21,24 @@ def print_day(label: int | str, day: Day) -> None:
 
 
 @click.command(help=__doc__)
-@click.option("--banks", "bank_count", default=14, show_default=True, help="Two of them join later.")
+@click.option("--banks", "bank_count", default=10, show_default=True, help="Two of them join later.")
+@click.option("--min-rows", default=2000, show_default=True, help="The smallest bank's rows on day 0.")
 @click.option("--days", "day_count", default=30, show_default=True)
 @click.option("--day-seconds", type=float, help="Use a schedule with this period.  [default: submit daily]")
 @click.option("--seed", default=0, show_default=True)
 @output_option
 def main(
-    bank_count: int, day_count: int, day_seconds: float | None, seed: int, output_directory: Path | None
+    bank_count: int,
+    min_rows: int,
+    day_count: int,
+    day_seconds: float | None,
+    seed: int,
+    output_directory: Path | None,
 ) -> None:
     """Exit with status 1 if a day is missed, the audit fails, or a cold start is better on the last day."""
-    data = GeneratorSettings(bank_count=bank_count, seed=seed, regime="drifting", test_frauds=300)
+    data = GeneratorSettings(
+        bank_count=bank_count, min_rows=min_rows, seed=seed, regime="drifting", test_frauds=300
+    )
     with open_output(output_directory) as directory:
         outcome = play_month(directory.resolve(), Plan(data, day_count, day_seconds=day_seconds), print_day)
     print_day(f"{day_count}, cold", outcome.cold)

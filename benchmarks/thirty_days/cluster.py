@@ -22,6 +22,8 @@ COORDINATORS = ("coordinator-1", "coordinator-2", "coordinator-3")
 AGGREGATORS = ("root", "leaf")
 MEAN_FAULT_GAP_SECONDS = 6.0
 MAX_OUTAGE_SECONDS = 4.0
+# A day passes in a minute or so, and the budget's hour passes accordingly.
+BUDGET_WINDOW_SECONDS = 5.0
 _COMMAND = (sys.executable, "-m", "fallowmere")
 
 
@@ -72,6 +74,7 @@ class Cluster(ExitStack):
         async with self._fault_lock:
             self.banks += banks
             table = {"schema": "schema.json", "banks": self.banks} | self._servers | self.training_table
+            table["budget"] = {"window_seconds": BUDGET_WINDOW_SECONDS}
             (self.directory / "run.toml").write_text(tomli_w.dumps(table))
             _check_result(await self.run_command("provision", "run.toml", "--output=consortium"))
             for name in {*COORDINATORS, *AGGREGATORS, *banks} - self._processes.keys():
