@@ -61,3 +61,11 @@ external witness. A backup of an earlier release has no `inodes.json`, so on new
 expected failure), `test_restore_on_new_machines_admits_nobody_until_the_authority_publishes` and
 `test_power_loss_resumes_by_itself_even_without_the_host_copies`. `test_restore_keeps_a_revocation_that_one_server_knows` now deletes the host
 copies and publishes an outdated list, so that it still tests the survivor's report.
+
+## When whole disks are restored
+
+No server can tell a snapshot of all disks from a power loss, so the external witness is the banks. Each keeps the signed catalog with the most
+revocations, as an aggregator does. If a later catalog lacks one, it returns its own once for each connection, and the aggregator adopts and
+reports it. The revoked member is admitted until the first such bank connects.
+
+**Test.** `test_bank_returns_a_revocation_after_a_restore_of_all_whole_disks`.
