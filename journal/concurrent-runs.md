@@ -39,6 +39,9 @@ Two rules for a stalled round let such a run harm the others, which a review of 
 each closed grant recorded at once, in case that freed budget, which doubled the writes (101 against 51 in a scripted run). The first rule now needs a stall that began
 after the suspension, and the second a round that lacks only budget.
 
+A run whose sums always failed suspended each aggregator in turn and then made the leader resign, every 8 s. It now retries alone for as long as another run gets its sums. The cost: if the
+leader really cannot pull, a run with pulled sums waits until the runs with pushed sums pause or end.
+
 ## What a pause must keep
 
 Ledger entries are deleted after their grants' lifetime plus a window, and the attempt was read from a run's last entry. A long pause would reset it,

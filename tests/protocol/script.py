@@ -7,7 +7,16 @@ from msgspec.structs import replace
 
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.actions import Commit, RunFailure, Seal, Suspension, Unseal, VerifyUpload, WriteEntry
+from fallowmere.protocol.actions import (
+    Commit,
+    Resignation,
+    RunFailure,
+    Seal,
+    Suspension,
+    Unseal,
+    VerifyUpload,
+    WriteEntry,
+)
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.leader import Leader
@@ -54,6 +63,7 @@ class Script:
         self.connected = list(self.cores)
         self.entries = []
         self.suspensions = []
+        self.resignations = []
         self.checks = []
         self.upload_log = ""
         self.leader = None
@@ -226,6 +236,8 @@ class Script:
             case RunFailure():
                 self.failures[action.run] = action.cause
                 self.leader.remove_run(action.run)
+            case Resignation():
+                self.resignations.append(action.cause)
             case Suspension():
                 self.suspensions.append((action.aggregator, action.is_relay_only))
 

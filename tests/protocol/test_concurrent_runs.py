@@ -253,3 +253,29 @@ def test_run_that_lacks_banks_adds_no_writes_to_the_rounds_of_another():
     for script in (alone, shared):
         run_rounds(script, 100)
     assert shared.leader.scheduler.ledger.sequence == alone.leader.scheduler.ledger.sequence
+
+
+def test_run_whose_sums_always_fail_neither_ends_the_epoch_nor_suspends_every_aggregator():
+    script = start_round("abc")
+    script.add_run("broken", cohort_size=4, quorum=4)
+    for name, banks in (("left", "de"), ("right", "f"), ("root", "g")):
+        script.connect(banks, name, run="broken")
+
+    def fail_sums(step_count, runs):
+        for _ in range(step_count):
+            script.advance(0.05)
+            script.upload(script.get_assigned_banks("broken"))
+            if seal := script.seals.pop("broken", None):
+                script.leader.machines["broken"].fail_sum(
+                    seal.requests[-1].aggregator, "malformed", script.now
+                )
+            if runs:
+                run_rounds(script, 1, runs)
+
+    fail_sums(300, [RUN])
+    assert (script.resignations, len(script.suspensions)) == ([], 1)
+    assert "malformed" in script.get_status("broken").sum_failure
+    # Once it would delay no other run, another replica gets its turn at the sums.
+    script.pause_run()
+    fail_sums(300, [])
+    assert script.resignations

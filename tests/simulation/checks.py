@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from itertools import combinations, pairwise
 
 from fallowmere.hashing import compute_digest
+from fallowmere.masking.keys import decode_masking
 from fallowmere.protocol.records import compute_record_digest
 from tests.simulation.history import decode_value, merge_state
 
@@ -124,12 +125,12 @@ def check_verification(history, policy):
 
 
 def check_no_empty_round(history, policy):
-    """The key holders of the simulation keep their keys, so only a recovery like a restore costs a round."""
-    return (
-        f"round {record.round} has no sum"
-        for _, record in _pair_records(history)
-        if not record.contributions and (record.run_id, record.round) not in history.recovered_rounds
-    )
+    """Only a recovery like a restore costs a round, or the loss of a holder while another has no key yet."""
+    for parent, record in _pair_records(history):
+        if record.contributions or (record.run_id, record.round) in history.recovered_rounds:
+            continue
+        if not parent.masking or all(holder.public_key for holder in decode_masking(parent.masking).holders):
+            yield f"round {record.round} has no sum"
 
 
 def check_stops(history, policy):

@@ -159,8 +159,8 @@ async def run_coordinator(world, replica):
     name, started_at, scenario = current_process.get().name, get_process_time(), world.scenario
 
     async def handle_link(socket):
-        if service := world.services.get(name):
-            aggregator = socket.peer.process.name
+        aggregator = socket.peer.process.name
+        if (service := world.services.get(name)) and world.can_open_link(aggregator, name):
             await serve_link(service.runner, aggregator, get_serial(aggregator), socket)
 
     async def create_runner(service, leadership):

@@ -128,6 +128,9 @@ class World:
     def draw_stream(self):
         return f"{self.rng.getrandbits(128):032x}"
 
+    def can_open_link(self, aggregator, coordinator):
+        return True
+
     def rank_aggregators(self, bank):
         return self.rng.sample(list(self.scenario.parents), len(self.scenario.parents))
 

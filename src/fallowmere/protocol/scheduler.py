@@ -28,6 +28,7 @@ class Scheduler:
 
     Attributes:
         pending_write: The write that awaits `confirm_write`. There is one at a time, across all runs.
+        summed_at: When any run last got all sums of a seal.
     """
 
     def __init__(self, ledger: Ledger, parents: Parents, epoch: int, now: float) -> None:
@@ -40,6 +41,7 @@ class Scheduler:
         self.pending_write: WriteEntry | None = None
         self._ledger_offset = ledger.time - now
         self._takeover_deadline = now + TAKEOVER_WAIT_SECONDS
+        self.summed_at = -math.inf
         self._suspended_at = -math.inf
 
     # Aggregators

@@ -21,6 +21,8 @@ SUM_RETRY_SECONDS = 0.1
 MAX_SUM_FAILURE_COUNT = 3
 MAX_SUM_FAILURE_SECONDS = 8.0
 SUM_FAILURE_ROUND_TRIP_COUNT = 8
+# While other runs get their sums, the fault is likely in this one. It then retries alone, at this interval.
+ISOLATED_RETRY_SECONDS = 1.0
 
 
 class SumTracker:
@@ -69,7 +71,7 @@ class SumTracker:
         (request,) = (request for request in self.seal.requests if request.aggregator == aggregator)
         self._suspend_sender(request, cause, now)
         self._record_failure(cause, now)
-        self.reseal_at = now + SUM_RETRY_SECONDS
+        self.reseal_at = now + (ISOLATED_RETRY_SECONDS if self._is_failing_alone(now) else SUM_RETRY_SECONDS)
 
     def reset_failures(self) -> None:
         """Note that the next seal is of another round."""
@@ -78,6 +80,7 @@ class SumTracker:
     def complete_seal(self, now: float) -> None:
         """Note that all sums have arrived."""
         self.reset_failures()
+        self._scheduler.summed_at = now
         if self._missing_sums:
             self._latest_pull_seconds = now - self._sealed_at
             self._pull_durations.add_sample(self._latest_pull_seconds)
@@ -114,6 +117,8 @@ class SumTracker:
     def _record_failure(self, cause: str, now: float) -> None:
         self.failure = cause
         self._failure_times.append(self._sealed_at)
+        if self._is_failing_alone(now):
+            return
         round_trip_seconds = max(now - member.acknowledged_at for member in self._members)
         max_seconds = MAX_SUM_FAILURE_SECONDS + SUM_FAILURE_ROUND_TRIP_COUNT * round_trip_seconds
         if len(self._failure_times) >= MAX_SUM_FAILURE_COUNT and now > self._failure_times[0] + max_seconds:
@@ -123,4 +128,11 @@ class SumTracker:
     def _suspend_sender(self, request: SumRequest, cause: str, now: float) -> None:
         # A sum with children may have failed in a descendant. Asking them directly next shows where.
         is_relay_only = bool(request.children)
-        self._scheduler.suspend_aggregator(request.aggregator, cause, now, is_relay_only)
+        if is_relay_only or not self._is_failing_alone(now):
+            self._scheduler.suspend_aggregator(request.aggregator, cause, now, is_relay_only)
+
+    def _is_failing_alone(self, now: float) -> bool:
+        """Return whether another run has got its sums since this round's first failure, and recently."""
+        summed_at = self._scheduler.summed_at
+        is_later = bool(self._failure_times) and summed_at > self._failure_times[0]
+        return is_later and now < summed_at + MAX_SUM_FAILURE_SECONDS
