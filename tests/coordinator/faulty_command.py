@@ -3,11 +3,13 @@
 import os
 import signal
 import sys
+import time
 from contextlib import suppress
 from pathlib import Path
 
 from fallowmere.cli.main import main
 from fallowmere.coordinator.run_store import RunStore
+from fallowmere.stages import tree_schedule
 from fallowmere.training.server import ServerTrainer
 
 
@@ -33,8 +35,14 @@ def install_faults(directory):
     def merge_round_with_error(self, state, *arguments):
         if state.round == 1 and (directory / f"seed-{self._settings.seed}").exists():
             raise ZeroDivisionError("planted in the merge")
+        if state.round == 1 and (directory / f"hang-{self._settings.seed}").exists():
+            (directory / "hanging").touch()
+            while (directory / f"hang-{self._settings.seed}").exists():
+                time.sleep(0.1)
         return merge_round(self, state, *arguments)
 
+    # The banks of these tests have few frauds.
+    tree_schedule.MIN_FRAUD_COUNT = 0
     RunStore.write_change, ServerTrainer.merge_round = write_change_with_kills, merge_round_with_error
 
 

@@ -56,7 +56,7 @@ class ServiceDeployment(FollowingDeployment):
         table = {
             "schema": msgspec.to_builtins(schema),
             "training": {"local_steps": 1} | (training or {}),
-            "rounds": {"count": count, "quorum": len(self.banks)},
+            "rounds": {"quorum": len(self.banks)} | ({"count": count} if count else {}),
         }
         (path := self.directory / "submitted.toml").write_text(tomli_w.dumps(table))
         return (await self.call_service("submit_run", path, **options)).id

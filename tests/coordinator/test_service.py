@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+from functools import partial
 from itertools import pairwise
 
 import pytest
@@ -10,7 +11,11 @@ from msgspec.structs import replace
 
 from fallowmere.client.model_store import read_version
 from fallowmere.errors import InputError
+from fallowmere.privacy.keys import read_category_key
+from fallowmere.replication.state_chain import read_stored_blob
+from fallowmere.training.blobs import read_model_blob
 from tests.coordinator.service_deployment import ROUND_COUNT, start_service, wait_for_kill, write_fault
+from tests.support.deployment import run_command
 from tests.support.tables import SCHEMA
 
 ENDLESS_ROUND_COUNT = 1000
@@ -150,3 +155,64 @@ async def test_one_submission_continues_from_the_model_of_restored_replicas(tmp_
             await deployment.wait_until(
                 lambda bank=bank: read_version(deployment.get_current_path(bank)).record.run == run
             )
+        await deployment.check_audit("--run", run)
+
+
+async def test_schedule_follows_a_new_category_key_and_a_run_adds_a_column(tmp_path):
+    async with start_service(tmp_path, coordinator_count=1) as deployment:
+        schedule = await deployment.submit(parent="current", every="1s")
+        await deployment.call_service("control_run", "pause", schedule)
+        await deployment.wait_for_service(lambda status: status.runs[-1].status.has_ended)
+        await deployment.stop_servers()
+        await deployment.provision_service("--new-category-key")
+        for bank in deployment.banks:
+            deployment.copy_bundle(bank, "category.key")
+        deployment.start_servers()
+        version_count = len((await deployment.call_service("get_model")).versions)
+        await deployment.call_service("control_run", "resume", schedule)
+        await deployment.wait_for_service(lambda status: len(status.models[0].versions) > version_count + 1)
+        await deployment.call_service("control_run", "cancel", schedule)
+        await deployment.wait_for_service(lambda status: status.runs[-1].status.has_ended)
+
+        schema = replace(SCHEMA, numeric=(*SCHEMA.numeric, "salary"), optional=("salary",))
+        run = await deployment.submit(schema=schema, parent="current")
+        for bank in deployment.banks:
+            await deployment.wait_until(
+                partial(deployment.list_run_events, bank, "run_awaiting_approval", run)
+            )
+            assert (await run_command("approve", deployment.get_bundle(bank), run))[0] == 0
+        number = await deployment.promote_run(run)
+        await deployment.wait_for_version(number)
+        state_directory = deployment.get_state_directory(deployment.coordinators[0].name)
+        await deployment.stop_servers()
+        model = read_model_blob(read_stored_blob(state_directory, deployment.list_rounds(run)[-1].model))
+        key = read_category_key(deployment.get_bundle("bank-a") / "category.key")
+        assert (model.header.schema, model.scaling.vocabulary.key_fingerprint) == (schema, key.fingerprint)
+        await deployment.check_audit()
+
+
+async def test_banks_score_with_the_network_while_the_trees_grow_and_a_hung_merge_is_cancelled(
+    tmp_path, monkeypatch
+):
+    # The audit must plan the trees as `faulty_command` does.
+    monkeypatch.setattr("fallowmere.stages.tree_schedule.MIN_FRAUD_COUNT", 0)
+    async with start_service(tmp_path, coordinator_count=1) as deployment:
+        fault_path = write_fault(deployment, "hang-13")
+        hung = await deployment.submit(training={"seed": 13})
+        await deployment.wait_until(fault_path.with_name("hanging").exists)
+        run = await deployment.submit(None, training={"options": {"max_rounds": 14}}, name="mixture")
+        await deployment.wait_for_service(lambda status: status.runs[-1].interim_version)
+        await deployment.call_service("control_run", "pause", run)
+        await deployment.wait_for_version(1, name="mixture")
+        assert (await deployment.call_service("control_run", "cancel", hung)).last_round == 1
+        fault_path.unlink()
+        await deployment.stop_servers(signal.SIGKILL)
+        deployment.start_servers()
+        await deployment.call_service("control_run", "resume", run)
+        await deployment.wait_for_version(2, name="mixture")
+        rounds = [
+            version.round for version in (await deployment.call_service("get_model", "mixture")).versions
+        ]
+        assert rounds == [record.round for record in deployment.list_rounds(run) if record.model]
+        assert deployment.list_rounds(hung)[-1].round == 1
+        await deployment.check_audit()

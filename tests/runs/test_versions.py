@@ -3,15 +3,17 @@ import math
 import pytest
 
 from fallowmere.errors import InputError
-from fallowmere.runs.lifecycle import control_run
+from fallowmere.runs.lifecycle import control_run, record_commit
 from fallowmere.runs.state import create_catalog
 from fallowmere.runs.status import RunEvent
 from tests.runs.states import (
     PROVISIONED_RUN,
+    StoredService,
     create_service_with_version,
     describe_gain,
     describe_parent_gain,
 )
+from tests.support.records import create_record
 
 
 @pytest.mark.parametrize(
@@ -98,3 +100,15 @@ def test_rollback_skips_a_rejected_version_and_a_retry_undoes_nothing_more():
 def test_unknown_version_is_refused(number):
     with pytest.raises(InputError, match=f"no version {number}"):
         create_service_with_version().change_series("promote_version", number)
+
+
+def test_interim_version_is_replaced_by_its_run_and_is_no_parent_until_then():
+    service = StoredService()
+    record = create_record(None, 1, "b" * 64, run_id="first", round=5, model="b" * 64)
+    service.apply_change(record_commit, PROVISIONED_RUN, record, "1", True)
+    run = service.submit_run(parent="current")
+    assert [service.get_status(item) for item in (PROVISIONED_RUN, run)] == ["running", "queued"]
+    assert create_catalog(service.state).models[0].current_version.round == 5
+    # These figures compare the network with a `warm_start` file, which is no version.
+    service.finish_run(PROVISIONED_RUN, describe_parent_gain(-2))
+    assert service.state.runs[run].parent_version == service.get_current_number() == 2

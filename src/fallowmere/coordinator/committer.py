@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fallowmere.arithmetic import describe_arithmetic
-from fallowmere.codec.layout import UploadLayout
+from fallowmere.codec.container import unpack_container
 from fallowmere.concurrency import open_task_group
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.events import log_event
@@ -24,8 +24,10 @@ from fallowmere.protocol.records import CommitRecord, Contribution, RunIdentity,
 from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Commit
 from fallowmere.replication.replica import Replica
+from fallowmere.stages.states import EvaluationState, TreeState
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import RoundResult, ServerState
+from fallowmere.training.state_deltas import StateHeader
 
 
 @dataclass(frozen=True)
@@ -35,16 +37,6 @@ class MergedRound:
     record: CommitRecord
     blobs: Mapping[str, Buffer]
     result: RoundResult
-
-    @property
-    def layout(self) -> UploadLayout:
-        """The format of the next round's uploads."""
-        return self.record.layout
-
-    @property
-    def is_final(self) -> bool:
-        """Whether this round ends the run."""
-        return self.record.model is not None
 
     @property
     def client_blobs(self) -> dict[str, Buffer]:
@@ -79,12 +71,15 @@ class Committer:
         identity: RunIdentity | None = None,
         masking: EpochMasking | None = None,
         retains_mask_sums: bool = False,
+        needs_interim_model: Callable[[], bool] = lambda: False,
     ) -> None:
         """The first record of this epoch takes from `identity` what its parent lacks.
 
         A run with masked rounds needs `masking`. The audit needs `retains_mask_sums` to recompute them.
+        If `needs_interim_model()`, the round before the trees also commits the evaluated network.
         """
         self.masking = masking
+        self._needs_interim_model = needs_interim_model
         self._retains_mask_sums = retains_mask_sums
         self.policy = policy
         self._identity = identity or RunIdentity()
@@ -98,11 +93,16 @@ class Committer:
         """The stage of the round after the loaded state."""
         return str(self._state.stage.__struct_config__.tag)
 
-    async def commit_initial_round(self, **models: Buffer | None) -> CommitRecord:
-        """Commit round 0. `models` has the `parent` and the `baseline` of the run, if any."""
+    async def commit_initial_round(
+        self, budget_bytes: int | None = None, **models: Buffer | None
+    ) -> CommitRecord:
+        """Commit round 0. `models` has the `parent` and the `baseline` of the run, if any.
+
+        The run plans its uploads for `budget_bytes` of each bank, by default the whole budget.
+        """
 
         def create_round() -> MergedRound:
-            result = self._trainer.create_initial_round(self.policy.budget_bytes, **models)
+            result = self._trainer.create_initial_round(budget_bytes or self.policy.budget_bytes, **models)
             return self._create_round(result, None, 0, ())
 
         return await self._commit_record(await asyncio.to_thread(create_round), {}, ())
@@ -185,6 +185,7 @@ class Committer:
             return digest
 
         is_final = self.policy.is_final_round(round_number, result.metrics)
+        has_model = is_final or (self._needs_interim_model() and self._begins_trees(result))
         record = CommitRecord(
             job=self.policy.job,
             run_id=parent.run_id if parent else self._identity.run_id,
@@ -200,7 +201,7 @@ class Committer:
             is_applied=result.is_applied,
             view=add_blob(result.view),
             view_parts=result.view_parts,
-            model=add_blob(self._trainer.export_model(self._state, result)) if is_final else None,
+            model=add_blob(self._trainer.export_model(self._state, result)) if has_model else None,
             layout=result.layout,
             quorum=self.policy.quorum,
             contributions=contributions,
@@ -208,6 +209,11 @@ class Committer:
             time=time.time(),
         )
         return MergedRound(record, blobs, result)
+
+    def _begins_trees(self, result: RoundResult) -> bool:
+        if self._state.round < 0 or not isinstance(self._state.stage, EvaluationState):
+            return False
+        return isinstance(unpack_container(result.state, StateHeader)[0].stage, TreeState)
 
     async def _commit_record(
         self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]

@@ -45,6 +45,7 @@ from fallowmere.replication.leadership import Leadership, LeadershipLostError
 ISOLATION_SECONDS = 2.0
 # Before its first report, the aggregators may still be starting.
 INITIAL_ISOLATION_SECONDS = 15.0
+MAX_SAMPLED_BANK_COUNT = 100
 
 
 @dataclass
@@ -148,6 +149,18 @@ class EpochRunner:
     async def wait_for_merge(self, run: str) -> None:
         """Return at a moment at which `run` is not merging, so that it can be removed."""
         await self.changes.wait_until(lambda: self._find_merged_round(run) is None)
+
+    async def wait_for_commit(self, run: str) -> None:
+        """Return at a moment at which no commit of `run` is being written."""
+        await self.changes.wait_until(
+            lambda: self._is_over or run not in self.drivers or not self.drivers[run].is_writing
+        )
+
+    def sample_charges(self) -> list[tuple[tuple[float, int], ...]]:
+        """Return `Ledger.list_charges` for some of the banks that have any."""
+        ledger, now = self.leader.scheduler.ledger, self.leader.scheduler.get_ledger_time(get_loop_time())
+        banks = list(ledger.get_usages(now))
+        return [ledger.list_charges(bank, now) for bank in banks[:: len(banks) // MAX_SAMPLED_BANK_COUNT + 1]]
 
     def remove_run(self, run: str) -> None:
         """Stop granting and collecting for `run`, if it was added. Its driver must not run again."""

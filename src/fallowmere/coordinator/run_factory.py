@@ -1,7 +1,7 @@
 """Builds what the leader needs to execute a stored run: its trainer, its committer and its round 0."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from importlib.metadata import version
@@ -25,6 +25,7 @@ from fallowmere.runs.spec import RunSpec, decode_spec, encode_spec, resolve_run_
 from fallowmere.runs.stages import resolve_stages
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.submissions import check_spec, inherit_key
+from fallowmere.stages.states import TREE_STAGE
 from fallowmere.training.descriptions import compute_tensor_digest
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.warm_start import check_parent_blob, read_parent
@@ -35,17 +36,19 @@ RELEASE = version("fallowmere")
 
 @dataclass(frozen=True)
 class EpochResources:
-    """What the runs of one epoch share."""
+    """What the runs of one epoch share. `plan_budget` returns the bytes for which a new run plans."""
 
     leadership: Leadership
     store: RunStore
     masking: EpochMasking
+    plan_budget: Callable[[Policy], int]
 
 
 class _StoreLog:
-    """Commits a run's first and last record in one write with their effect on the `RunStore`."""
+    """Commits round 0, and each round with a model, in one write with its effect on the `RunStore`."""
 
-    def __init__(self, leadership: Leadership, store: RunStore) -> None:
+    def __init__(self, leadership: Leadership, store: RunStore, policy: Policy) -> None:
+        self._policy = policy
         self.epoch = leadership.epoch
         self._leadership = leadership
         self._store = store
@@ -64,13 +67,14 @@ class _StoreLog:
 
         if body.round > 0 and body.model is None:
             return await write_record({}, ())
-        return await self._store.write_change(partial(_apply_record, body), write_record)
+        is_interim = not self._policy.is_final_round(body.round, body.metrics)
+        return await self._store.write_change(partial(_apply_record, body, is_interim), write_record)
 
 
-def _apply_record(record: CommitRecord, state: ServiceState) -> ServiceState:
+def _apply_record(record: CommitRecord, is_interim: bool, state: ServiceState) -> ServiceState:
     if not state.runs:
         return import_run(record.spec, record, RELEASE)
-    return record_commit(state, record.spec_id, record, RELEASE)
+    return record_commit(state, record.spec_id, record, RELEASE, is_interim)
 
 
 class RunFactory:
@@ -104,14 +108,16 @@ class RunFactory:
     ) -> Committer:
         """Return a committer of the run `spec`, with no state loaded."""
         trainer = await self._get_trainer(spec)
+        has_trees = any(stage.name == TREE_STAGE for stage in spec.stages)
         return Committer(
             self.get_policy(spec),
             trainer,
             self._replica,
-            _StoreLog(epoch.leadership, epoch.store),
+            _StoreLog(epoch.leadership, epoch.store, self.get_policy(spec)),
             identity,
             epoch.masking,
             self._node.run.retention.payloads,
+            lambda: has_trees and spec.name not in epoch.store.state.models,
         )
 
     async def load_run(self, entry: RunEntry, epoch: EpochResources) -> tuple[Committer, CommitRecord]:
@@ -145,7 +151,9 @@ class RunFactory:
         committer = await self.create_committer(
             spec, RunIdentity(draw_stream(), spec.id, encode_spec(spec)), epoch
         )
-        return committer, await committer.commit_initial_round(parent=parent, baseline=baseline)
+        return committer, await committer.commit_initial_round(
+            epoch.plan_budget(committer.policy), parent=parent, baseline=baseline
+        )
 
     async def _get_trainer(self, spec: RunSpec) -> ServerTrainer:
         if spec.id == self.stored_run.spec.id:

@@ -21,8 +21,10 @@ from fallowmere.events import log_event
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.round_machine import RoundMachine
+from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Leadership, LeadershipLostError
 from fallowmere.replication.replica import Replica
+from fallowmere.runs.budgets import plan_budget
 from fallowmere.runs.catalog import encode_catalog
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.lifecycle import (
@@ -74,7 +76,7 @@ class RunService:
         self._index = index
         self._replica = replica
         self._leadership = leadership
-        self._resources = EpochResources(leadership, self.store, masking)
+        self._resources = EpochResources(leadership, self.store, masking, self._plan_budget)
         self._closed_streams: set[str] = set()
         self._timers = PeriodTimers()
         self._tasks: dict[str, asyncio.Task[None]] = {}
@@ -133,7 +135,7 @@ class RunService:
         self._stopped_runs[run] += 1
         try:
             if event in (RunEvent.PAUSE, RunEvent.CANCEL):
-                await self._stop_run(run)
+                await self._stop_run(run, event)
             await self.store.update_state(
                 lambda state: control_run(state, run, event, self._find_head_round(state, run), time.time())
             )
@@ -186,7 +188,11 @@ class RunService:
         open_streams = {
             entry.stream
             for entry in self.store.state.runs.values()
-            if entry.status not in (RunStatus.FINISHED, RunStatus.CANCELLED) or entry.id in self._tasks
+            if entry.id in self._tasks
+            or (
+                entry.status is not RunStatus.CANCELLED
+                and (entry.status is not RunStatus.FINISHED or not entry.sequence)
+            )
         }
         # The stream of a run whose round 0 is being committed is in the log before it is in the store.
         if any(
@@ -194,12 +200,17 @@ class RunService:
         ):
             return
         deletes = []
-        for stream in set(self._replica.list_streams()[1:]) - open_streams - self._closed_streams:
+        for stream in set(self._replica.list_streams()) - open_streams - self._closed_streams:
             self._closed_streams.add(stream)
             self.runner.leader.forget_stream(stream)
             deletes += self._resources.masking.discard_run(stream)
         if deletes:
             await self._leadership.write({}, deletes)
+
+    def _plan_budget(self, policy: Policy) -> int:
+        running_count = sum(entry.status is RunStatus.RUNNING for entry in self.store.state.runs.values())
+        charges = self.runner.sample_charges() if self.runner else []
+        return plan_budget(policy, running_count, charges)
 
     def _find_head_round(self, state: ServiceState, run: str) -> int | None:
         stream = state.get_run(run).stream
@@ -214,9 +225,12 @@ class RunService:
         task = self._tasks[entry.id] = group.create_task(self._supervise_run(entry.id))
         task.add_done_callback(forget_task)
 
-    async def _stop_run(self, run: str) -> None:
+    async def _stop_run(self, run: str, event: RunEvent) -> None:
         if self.runner is not None:
-            await self.runner.wait_for_merge(run)
+            # A cancelled run never completes its seal, so a merge that does not return cannot hold it up.
+            await (self.runner.wait_for_merge if event is RunEvent.PAUSE else self.runner.wait_for_commit)(
+                run
+            )
         if run in self._tasks and self.store.state.runs[run].status is RunStatus.RUNNING:
             self._tasks[run].cancel()
             if self.runner is not None:

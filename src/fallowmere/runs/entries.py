@@ -30,6 +30,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
         last_round: The latest committed round when the status last changed.
         model_digest: That of the final model's blob, if it is finished.
         version: The number of the version that it has produced.
+        interim_version: That of its network, published before its trees because its name had no version.
         failure: Why it has failed, if it has.
         end_sequence: Orders the ended runs, of which the earliest are dropped.
     """
@@ -50,6 +51,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
     last_round: int | None = None
     model_digest: Digest | None = None
     version: int | None = None
+    interim_version: int | None = None
     failure: str | None = None
     submit_time: float
     start_time: float | None = None

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.runs.entries import ParentChoice, RunEntry
-from fallowmere.runs.promotion import add_finished_run
+from fallowmere.runs.promotion import add_version
 from fallowmere.runs.spec import RunSpec, compute_spec_digest, decode_spec, encode_spec
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.status import RunEvent, RunStatus, apply_event
@@ -57,9 +57,13 @@ def select_next_run(state: ServiceState) -> RunEntry | None:
 
 
 def is_first_version_pending(state: ServiceState, name: str, before: int | None = None) -> bool:
-    """Return whether `name` has no version yet, and an unfinished run whose sequence is below `before`."""
-    return name not in state.models and any(
-        entry.name == name and not entry.status.has_ended and (before is None or entry.sequence < before)
+    """Return whether a run whose sequence is below `before` has yet to finish the first version of `name`."""
+    current = state.find_current_version(name)
+    return any(
+        entry.name == name
+        and not entry.status.has_ended
+        and (before is None or entry.sequence < before)
+        and (current is None or (current.number, None) == (entry.interim_version, entry.version))
         for entry in state.runs.values()
     )
 
@@ -113,17 +117,24 @@ def start_run(state: ServiceState, run_id: str, now: float, parent_round: int | 
     )
 
 
-def record_commit(state: ServiceState, run_id: str, record: CommitRecord, release: str) -> ServiceState:
-    """Return the state that is written together with `record`, a round of the running run `run_id`."""
+def record_commit(
+    state: ServiceState, run_id: str, record: CommitRecord, release: str, is_interim: bool = False
+) -> ServiceState:
+    """Return the state that is written together with `record`, a round of the running run `run_id`.
+
+    A record with a model finishes the run, unless it `is_interim`.
+    """
     entry = replace(state.runs[run_id], stream=record.run_id)
     if record.round == 0 and record.spec:
         state, entry = (
             state.put_spec(record.spec),
             replace(entry, spec_digest=compute_spec_digest(record.spec)),
         )
-    if record.model is None:
+    if record.model is None or (is_interim and entry.name in state.models):
         return state.put_run(entry)
-    state, number = add_finished_run(state, entry, record, release)
+    state, number = add_version(state, entry, record, release)
+    if is_interim:
+        return state.put_run(replace(entry, interim_version=number))
     entry = replace(entry, model_digest=record.model, version=number)
     return _change_status(state, entry, RunEvent.FINISH, record.round, record.time)
 

@@ -13,10 +13,10 @@ _PARENT_GAIN_METRIC = "evaluation_gain"
 _BASELINE_GAIN_METRIC = "baseline_gain"
 
 
-def add_finished_run(
+def add_version(
     state: ServiceState, entry: RunEntry, record: CommitRecord, release: str
 ) -> tuple[ServiceState, int]:
-    """Add the version that `record`, the last round of `entry`, holds. Also return its number."""
+    """Add the version that `record`, a round of `entry`, holds. Also return its number."""
     assert record.model is not None
     series = state.models.get(entry.name) or ModelSeries(name=entry.name)
     # The evaluation of an extended run compares it with the model that it had delivered.
@@ -63,6 +63,8 @@ def _decide_promotion(
     if current is None:
         return True, "it is the first version"
     if current not in comparisons:
+        if current == entry.interim_version:
+            return True, f"it completes the run of version {current}"
         if current == entry.version:
             return True, f"it extends the run of version {current}"
         if current != entry.baseline_version:
