@@ -49,13 +49,13 @@ def directory(tmp_path_factory):
     return path
 
 
-def create_simulator(directory, name="narrow", key_index=0, parent=None, **options):
+def create_simulator(directory, name="narrow", key_index=0, parent=None):
     """The banks have the key `key_index`, and backups of the earlier ones."""
     key = CategoryKey(KEYS[key_index].secret, {key.fingerprint: key for key in KEYS[:key_index]})
     if parent is not None:
         parent = adapt_parent(parent, load_schema(directory / name / "schema.json"), key.fingerprint)
     return Simulator(
-        replace(SETTINGS, options=OPTIONS | options),
+        SETTINGS,
         directory / name,
         directory / f"{name}-cache",
         category_key=key,
@@ -68,10 +68,10 @@ def export_blob(simulator):
     return simulator.server.export_model(simulator.state)
 
 
-def score_rows(simulator, reversed_column=None):
+def score_rows(simulator, blob=None, reversed_column=None):
     """Return the shared model's scores for the test rows of one bank, through an export."""
     directory = simulator._data_directory
-    model = read_model_blob(export_blob(simulator)).decrypt_vocabulary(simulator.category_key)
+    model = read_model_blob(blob or export_blob(simulator)).decrypt_vocabulary(simulator.category_key)
     export_model(model, None, directory.parent / "export")
     table = pq.read_table(directory / simulator.bank_ids[0] / "test.parquet")
     if reversed_column:
@@ -113,10 +113,14 @@ def test_added_columns_are_scaled_as_in_a_cold_start_and_are_learned(directory, 
     scalings = [read_model_blob(export_blob(simulator)).scaling for simulator in (warm, cold)]
     np.testing.assert_allclose(scalings[0].center[-2:], scalings[1].center[-2:], rtol=0.05)
     assert scalings[0].added_column_count is None
-    warm = create_simulator(directory, "wide", parent=export_blob(first_run), max_rounds=40)
-    finish_run(warm)
+    for _ in range(8):
+        warm.run_round(warm.bank_ids)
+    # An export would still be the parent, which only an evaluation replaces.
+    model = read_model_blob(export_blob(warm))
+    parameters = warm.learner.resize(model.header.dimensions).algorithm.get_model(warm.state.get_arrays())
+    blob = pack_model(model.header, parameters, model.scaling.to_arrays(), {})
     for name in (*ADDED_NUMERIC, *ADDED_CATEGORICAL):
-        assert not np.allclose(score_rows(warm, reversed_column=name), score_rows(warm)), name
+        assert not np.allclose(score_rows(warm, blob, name), score_rows(warm, blob)), name
 
 
 def test_new_key_shares_no_token_and_no_row_with_the_replaced_one(directory, first_run):

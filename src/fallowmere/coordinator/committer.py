@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
@@ -32,11 +32,16 @@ from fallowmere.training.state_deltas import StateHeader
 
 @dataclass(frozen=True)
 class MergedRound:
-    """A round that exists only in the leader's memory. `blobs` has its new blobs by digest."""
+    """A round that exists only in the leader's memory. `blobs` has its new blobs by digest.
+
+    `puts` and `deletes` replace the masking entries of its round by those of the next.
+    """
 
     record: CommitRecord
     blobs: Mapping[str, Buffer]
     result: RoundResult
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    deletes: Sequence[str] = ()
 
     @property
     def client_blobs(self) -> dict[str, Buffer]:
@@ -105,7 +110,9 @@ class Committer:
             result = self._trainer.create_initial_round(budget_bytes or self.policy.budget_bytes, **models)
             return self._create_round(result, None, 0, ())
 
-        return await self._commit_record(await asyncio.to_thread(create_round), {}, ())
+        return await self._commit_record(
+            await self._add_masking(await asyncio.to_thread(create_round)), {}, ()
+        )
 
     async def load_state(self, head: CommitRecord) -> None:
         """Load the state of the committed `head`. Raise `RefusalError` if no replica can supply it now."""
@@ -138,7 +145,7 @@ class Committer:
             content = msgspec.msgpack.encode(dict(sorted(unmasked.mask_sums.items())))
             blobs[digest := compute_digest(content)] = content
             record = replace(record, mask_sums=digest)
-        return MergedRound(record, blobs, merged.result)
+        return MergedRound(record, blobs, merged.result, merged.puts, merged.deletes)
 
     async def skip_round(self, head: CommitRecord, attempt: int) -> MergedRound:
         """Return the round after `head` without contributions, because it can get no readable sum."""
@@ -159,7 +166,14 @@ class Committer:
             round=merged.record.round,
             arithmetic=describe_arithmetic(),
         )
-        return merged
+        return await self._add_masking(merged)
+
+    async def _add_masking(self, merged: MergedRound) -> MergedRound:
+        """Draw the next round's secret. This may wait for key holders, so it precedes the ledger's write."""
+        if self.masking is None:
+            return merged
+        record, puts, deletes = await self.masking.prepare_commit(merged.record)
+        return MergedRound(record, merged.blobs, merged.result, puts, deletes)
 
     async def commit_merged(
         self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]
@@ -219,9 +233,7 @@ class Committer:
         self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]
     ) -> CommitRecord:
         record = merged.record
-        if self.masking is not None:
-            record, masking_puts, masking_deletes = await self.masking.prepare_commit(record)
-            puts, deletes = {**puts, **masking_puts}, [*deletes, *masking_deletes]
+        puts, deletes = {**puts, **merged.puts}, [*deletes, *merged.deletes]
         await evaluate_failpoint(RoundPhase.STORE, record.round)
         commit = await self._log.commit_round(record, merged.blobs, puts, deletes)
         stored: CommitRecord = commit.record

@@ -74,7 +74,7 @@ class RoundDriver:
         self._actions = Signal()
         self._seal: Seal | None = None
         self._write: WriteEntry | None = None
-        self._failure: str | None = None
+        self._failure: Exception | None = None
         self._granted_round = 0
         self._links: dict[str, _LinkState] = {}
         self._pushed_sums: dict[str, tuple[frozenset[Contribution], bytes]] = {}
@@ -121,13 +121,17 @@ class RoundDriver:
                 self._seal = None
                 log_event("round_unsealed", run=action.run, round=self.machine.round, cause=action.cause)
             case VerifyUpload():
-                if self._checks is not None and action.round == self.machine.round:
-                    self._checks.verify_upload(action.evidence)
-                return
+                try:
+                    if self._checks is not None and action.round == self.machine.round:
+                        self._checks.verify_upload(action.evidence)
+                    return
+                except Exception as error:
+                    # The caller serves all runs, so `run` raises it.
+                    self._failure = error
             case Commit():
                 self._write = action.write
             case RunFailure():
-                self._failure = action.cause
+                self._failure = InputError(action.cause)
         self._actions.notify()
 
     def reset_link(self, aggregator: str) -> None:
@@ -215,7 +219,7 @@ class RoundDriver:
                 lambda: self._seal or self._failure or self.machine.phase is Phase.MERGING
             )
             if self._failure is not None:
-                raise InputError(self._failure)
+                raise self._failure
             if self.machine.phase is Phase.MERGING:
                 return None
             seal = self._seal
