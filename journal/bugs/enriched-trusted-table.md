@@ -23,7 +23,23 @@ does not vote. Nothing is refused.
 trusted the model's rate without limit. In a run that had taken 99% of the labels for false, an honest table then looked enriched, and the ratio was
 0.01. The test now assumes that at least half of the fraud labels are right.
 
-**Cost.** A bank with an enriched table gets no correction for the frauds that its labels miss. An enrichment below a factor of about 3 can go unnoticed.
+**Cost.** A bank with an enriched table gets no correction for the frauds that its labels miss.
+
+**A threefold enrichment** still gave 2.2 to 2.6 if the features were weak or frauds rare. Enrichment then raises the mean score by 8% to 16%, which
+the allowance of 12% for drift explained away. Most trusted tables are random samples without any drift, so the allowance is now a mixture. The prior
+of the factor is no longer uniform up to 3,000, and an undecided bank takes a rate in between. Three banks, 3,000 trusted rows, three pairs of fraud
+rate and feature strength, seeds 100 and 101:
+
+| Predicted over actual frauds | Before (seed 100) | Prior share of enriched tables 0.12 | **0.05** |
+| --- | --- | --- | --- |
+| Threefold enrichment | 0.93-2.60 | 0.90-1.11 | 0.93-1.26, and once 1.66 |
+| Twofold enrichment | 1.42-1.75 | 1.29-1.90 | 1.31-1.91 |
+| The labels miss two thirds of the frauds | 0.68-1.17 | 0.29-0.87 | 0.54-0.88 |
+| They miss half | 0.77-1.11 | 0.67-1.06 | 0.70-1.11 |
+
+**Open.** With weak features, an enriched table beside complete labels and a random table beside incomplete ones are the same data. Refusing would stop
+banks whose tables are as documented, so the documented case keeps the benefit of the doubt. From a probability of 15%, the client and `export` name both
+causes, and the interval covers both. `test_threefold_enrichment_with_25_trusted_frauds_gives_the_right_rate` is expected to fail.
 
 **Intervals.** `estimate_rate_interval` gives the 95% credible interval that `export` prints, under a wide prior, because the scores have already
 used the trusted rows. It covers over 90% of simulated banks with 100 and with 5,000 trusted rows. That test assumes a right ranking.

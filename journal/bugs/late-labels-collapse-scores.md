@@ -38,7 +38,12 @@ was 0.30 without them. The generated data has no column that ends abruptly in ti
 the trusted rows have the noisy rows' bias, so their mean residual pushed the false-positive logits without end. They now have their own bias. A prior
 deviation of 0.3 on it cured this case, but not trusted rows that were selected by their amount; 1.5 cures both.
 
-**Open.** Without a declaration, new rows that share the last month or week with the training table keep its low scores. Some undeclared runs still
-swap the latent classes; their scores were right, because the trusted rows set the rate. Baselines, custom models and the shared head have no limits.
+**Weeks, months and other models.** New rows share the last month with the training table, so no limit protects them, and a week of the year or a
+category has no upper end at all. A column now becomes constant if the training labels lack frauds in one of its values and the trusted rows gain 5 nats
+without it, or 1.5 if it ends abruptly with low scores. If the trusted rows end earlier than the training rows, the limit is their end. Baselines and
+PyTorch models use the same code. The first version chose the columns by the model's residuals, and so dropped the noise columns of untrained models.
+
+**Open.** With few trusted frauds in the last period, nothing tells late labels from a low risk. Some undeclared runs still swap the latent classes;
+their scores were right, because the trusted rows set the rate. The shared head has no limits.
 
 **Test.** `tests/models/test_label_delay.py`. The day counter and both declared cases fail without the fix. The timestamp and the date pass there on that seed.

@@ -40,8 +40,7 @@ Night rows now get 0.65-1.3 times their frauds, and both sizes and the channels 
 
 - With 96% false fraud labels and errors in every source, night rows still get 2-4 times as much as other rows. With a
   source that is bad at one bank and 85% false labels, about one run in ten still swaps the classes.
-- If legitimate rows name no source, a gradual dependence on the amount gives one size half of its frauds. One source for
-  each channel plus one for all channels gives a channel as little as 0.1.
+- If legitimate rows name no source, a gradual dependence on the amount gives one size half of its frauds.
 - False labels that are confined to one channel, while legitimate rows name no source, give AP 0.5-0.8. The
   false-positive logits do not read the segment. A source of only false labels, with 90% of all, gives 0.7-0.97.
 
@@ -52,8 +51,9 @@ On 20 generated banks, AP changed by -2% to +1% (two seeds each of `typical` and
 **The exact correction.** The [evaluation](../evaluation-stage.md) refits the linear correction on the trusted rows by Newton's method. In
 `test_each_channel_and_amount_range_is_calibrated`, a group had got this multiple of its share of the frauds: 0.26 with partly overlapping
 sources, 0.63 and 1.7 with errors in one channel, 0.21 with 100 trusted rows, and 0.65 with equal random errors. The correction alone brought
-the second and the fourth case within 20%; the third passed with the third revision of the method. Overlapping sources leave one channel at
-0.75, which the 12,000 trusted rows do not show clearly enough. With 85% or more false labels and about 100 trusted frauds, a group still gets
+the second and the fourth case within 20%; the third passed with the third revision of the method. Overlapping sources left one channel at
+0.75, because the sources that are tied to a segment had to give 90% of the fraud labels. If there are several, half suffices now, and the channels of
+seeds 0 and 100 differ by under 6%. With 85% or more false labels and about 100 trusted frauds, a group still gets
 0.6 to 2.2 times its frauds.
 
 **Test.** `tests/models/test_latent_classes.py`, in which those cases are expected to fail, and `test_source_assignment.py`.

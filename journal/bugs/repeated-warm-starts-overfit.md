@@ -73,7 +73,6 @@ The first step restarts if its cohort has 1.25 times the parent's banks. That co
 steps reached 0.184 instead of 0.172, against 0.191 cold (one seed). But on unchanged tables, one of five chains accepted a new model with 4.6% less AP, and
 3.4% less if the tables restarted too. The held-out noisy labels cannot rank two equally trained models by AP. A run would have to know that its tables changed.
 
-**Open.** Growing tables, as above. Also, `row_overlap` is less reliable for a parent that is an average of checkpoints, which is too small on any
-rows. The slope ratio was 1.1 to 2.3 on fitted banks and -0.2 to 1.6 on new ones, so 0.5 is now subtracted. The new banks of
-`test_first_step_distinguishes_fitted_from_new_rows` still count as fitted, and that case is expected to fail. On new banks, an overlap of 1 instead of 0
-cost 0% to 8% of AP.
+**Then.** The gradient's estimate failed for a parent that is an average of checkpoints: new banks counted as fitted, which cost up to 8% of AP.
+A sketch of the fraud labels has replaced it, and now decides the restart: [warm-start-restarts.md](../warm-start-restarts.md). The estimate remains for
+a parent without a sketch. `tests/serving/test_retraining.py` has the cases.

@@ -211,3 +211,14 @@ def test_large_table_keeps_its_values_however_often_it_is_stored():
     for _ in range(10):
         latest = unpack_candidate(pack_candidate(latest, {"table": 4}))
     np.testing.assert_allclose(latest["table"], first["table"], rtol=1e-5)
+
+
+@pytest.mark.parametrize("is_masked", [False, True])
+def test_only_masked_rounds_average_out_the_secret_factors_of_the_census(directory, is_masked):
+    settings = TrainingSettings(local_steps=2, options=OPTIONS)
+    simulator = Simulator(settings, directory / "data", directory / "cache", is_masked=is_masked)
+    means = []
+    for _ in range(5):
+        simulator.run_round(simulator.bank_ids[:4])
+        means.append(simulator.learner.algorithm.get_progress(simulator.state.get_arrays())[2].mean_log_count)
+    assert (np.ptp(means[1:]) > 0.01) == is_masked
