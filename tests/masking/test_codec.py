@@ -268,3 +268,10 @@ def test_rotation_spreads_one_value_over_all_blocks_and_is_inverted():
     rotated = rotate_values(values, 1)
     np.testing.assert_allclose(np.square(rotated).reshape(5, -1).mean(axis=1), 1024 / 5, rtol=0.01)
     np.testing.assert_array_equal(restore_integers(rotated.astype(np.int16), 1), values)
+
+
+def test_small_matrix_fits_when_the_banks_suddenly_agree():
+    source = UploadLayout((Segment("direction", 2432, 4, 1.0),), 7)
+    upload = {"direction": create_upload(0)["direction"][:2432]}
+    layout = plan_layout(source, 2, PlanSettings(contributor_count=12), {"direction": 0.1}, {})
+    assert add_uploads(layout, [upload] * 12).is_usable

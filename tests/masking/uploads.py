@@ -23,7 +23,7 @@ def create_layout(contributor_count=4, estimates=None, round_number=2, source=SO
     return plan_layout(
         source,
         round_number,
-        PlanSettings(contributor_count=contributor_count),
+        PlanSettings(contributor_count=contributor_count, min_narrowed_size=0),
         estimates or {},
         {"table": ROW_SCORES},
     )

@@ -55,6 +55,8 @@ class PlanSettings(msgspec.Struct, frozen=True, kw_only=True):
             more bits.
         frequent_row_factor, rotating_row_factor: A table's rows in every round and in rotation, as multiples
             of its `row_capacity`.
+        min_narrowed_size: A shorter dense part holds any sum. The banks can suddenly agree on the direction
+            of a small matrix, and its wider words cost few bytes.
     """
 
     contributor_count: int
@@ -63,6 +65,7 @@ class PlanSettings(msgspec.Struct, frozen=True, kw_only=True):
     table_precision_bits: int = 9
     frequent_row_factor: float = 4 / 3
     rotating_row_factor: float = 4
+    min_narrowed_size: int = 4096
 
     @property
     def max_contributor_count(self) -> int:
@@ -154,7 +157,7 @@ def _split_table(
 
 
 def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimate: float | None) -> Part:
-    """Return `draft` as a rotated part. Without an `estimate`, its words hold any sum of honest banks."""
+    """Return `draft` as a rotated part. Without an `estimate`, or if it is small, it holds any honest sum."""
     count = settings.contributor_count
     # The range must hold a whole cohort after a round that had only a quorum.
     range_count = max(count, settings.cohort_size or 0)
@@ -163,7 +166,7 @@ def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimat
     if estimate is None:
         # The precision must suffice for the smallest likely sum: that of independent banks with usual norms.
         estimate = _USUAL_LIMIT_SHARE / math.sqrt(count)
-    else:
+    elif draft.size >= settings.min_narrowed_size or segment.table_width is not None:
         # Turns of rotating rows differ tenfold in norm, so their words hold independent banks at the limit.
         is_rotating = draft.turn is not None
         expected_norm = max(estimate, 1 / math.sqrt(count)) if is_rotating else estimate
