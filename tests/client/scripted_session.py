@@ -17,6 +17,7 @@ from fallowmere.config import load_node
 from fallowmere.protocol.bank_messages import Charges, Chunk, Enroll, Request
 from fallowmere.protocol.routing import SilenceEstimator
 from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.transport.revocation_proofs import RevocationProof
 from fallowmere.transport.signatures import SignatureVerifier, SignedSpec, Signer
 from tests.support.bundles import create_run, get_member_credentials
 
@@ -86,7 +87,8 @@ class ScriptedBank(AsyncExitStack):
             queue.put_nowait(channel)
             self.start_task(channel.read_messages())
         router = SimpleNamespace(wait_for_channel=queue.get)
-        self.session = Session(router, meter, SignatureVerifier(self.node.credentials), stored_catalog)
+        proof = RevocationProof(self.node.credentials, self.node.state_directory)
+        self.session = Session(router, meter, SignatureVerifier(self.node.credentials), proof, stored_catalog)
         self.start_task(self.session.serve())
         return self.session
 

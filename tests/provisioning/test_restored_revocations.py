@@ -8,6 +8,7 @@ import pytest
 
 from fallowmere.config import load_node
 from fallowmere.coordinator.revocations import (
+    INODE_FILE_NAME,
     WAIT_REASON,
     RevocationReport,
     get_host_copy_path,
@@ -18,6 +19,7 @@ from fallowmere.protocol.refusals import Reason
 from fallowmere.provisioning.lifecycle import renew_certificates, replace_key
 from fallowmere.replication.witness import get_witness_path
 from fallowmere.serial_numbers import EPOCH_SECONDS, encode_cutoff, encode_serial
+from fallowmere.transport.revocation_proofs import PROOF_FILE_NAME
 from fallowmere.transport.revocations import encode_revocation_list
 from tests.support.deployment import run_command
 
@@ -95,6 +97,10 @@ async def restore_before_revocation(cluster, tmp_path, revoked, informed_role):
     cluster.start_members(*cluster.server_roles)
     await cluster.revoke_member(revoked)
     await cluster.wait_until(lambda: cluster.list_events("leaf", "revocations_learned"))
+    if informed_role == "bank":
+        cluster.start_members(bank := cluster.banks[1])
+        await cluster.wait_until((cluster.get_state_directory(bank) / PROOF_FILE_NAME).exists)
+        await cluster.kill_members(bank)
     await cluster.stop_process("leaf")
     await cluster.kill_members(*(name for name in cluster.server_roles if name != "leaf"))
 
@@ -137,6 +143,23 @@ async def test_restore_on_new_machines_admits_nobody_until_the_authority_publish
     assert count_terms(cluster) == term_count
     await publish_revocations(cluster.output_directory)
     await cluster.wait_for_rounds(1)
+    assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
+
+
+async def test_bank_returns_a_revocation_after_a_restore_of_all_whole_disks(cluster, tmp_path):
+    revoked, informed, *_ = cluster.banks
+    await restore_before_revocation(cluster, tmp_path, revoked, "bank")
+    remove_host_files(cluster, cluster.coordinator_names)
+    for name in cluster.coordinator_names:
+        # Like a snapshot, the directory then does not appear to be a copy.
+        (cluster.get_state_directory(name) / INODE_FILE_NAME).unlink()
+    cluster.start_members(*cluster.server_roles)
+    await cluster.wait_until(cluster.are_replicas_serving)
+    assert not any(cluster.list_events(name, "revocations_learned") for name in cluster.server_roles)
+    cluster.start_members(informed)
+    await cluster.wait_until(
+        lambda: all(cluster.list_events(name, "revocations_learned") for name in cluster.server_roles)
+    )
     assert await cluster.get_refusal(revoked, "root") is Reason.CERTIFICATE_REVOKED
 
 

@@ -2,10 +2,11 @@
 
 import pytest
 
-from fallowmere.aggregator.revocations import PROOF_FILE_NAME, RevocationReporter
+from fallowmere.aggregator.revocations import RevocationReporter
 from fallowmere.config import load_node
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.transport.identity import CredentialLoader
+from fallowmere.transport.revocation_proofs import PROOF_FILE_NAME
 from fallowmere.transport.signatures import Signer
 from fallowmere.transport.tls import load_context
 from tests.support.bundles import create_run, get_member_credentials

@@ -89,10 +89,10 @@ async def follow_leaders(
     node: NodeConfig,
     verifier: SignatureVerifier,
     proofs: ProofCache,
+    reporter: RevocationReporter,
     session: aiohttp.ClientSession,
 ) -> None:
     """Report to whichever coordinator leads, and follow its directives, until cancelled."""
-    reporter = RevocationReporter(node)
 
     def receive_catalog(signed_catalog: bytes) -> None:
         try:

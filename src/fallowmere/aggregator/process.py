@@ -9,6 +9,7 @@ from fallowmere.aggregator.final_statements import keep_final_statements
 from fallowmere.aggregator.link import follow_leaders
 from fallowmere.aggregator.outages import OutageDetector
 from fallowmere.aggregator.proofs import ProofCache
+from fallowmere.aggregator.revocations import RevocationReporter
 from fallowmere.aggregator.sessions import BankConnections
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.aggregator.status import list_aggregator_metrics
@@ -49,7 +50,8 @@ async def run_aggregator(node: NodeConfig) -> None:
         proofs = ProofCache(verifier, upstream)
         peer_urls = [url for name, url in node.run.aggregator_urls.items() if name != node.name]
         outages = OutageDetector(state, peer_urls, aggregator_session)
-        banks = BankConnections(state, proofs, UploadReceiver(state), node.revocations, outages)
+        reporter = RevocationReporter(node)
+        banks = BankConnections(state, proofs, UploadReceiver(state), node.revocations, outages, reporter)
         refusal_counts = RefusalCounts(node.state_directory)
         telemetry = Telemetry(banks.get_status, list_aggregator_metrics, refusal_counts)
 
@@ -74,4 +76,4 @@ async def run_aggregator(node: NodeConfig) -> None:
             group.create_task(telemetry.watch_event_loop())
             group.create_task(outages.poll_peers())
             group.create_task(refusal_counts.save_changes())
-            group.create_task(follow_leaders(state, node, verifier, proofs, coordinator_session))
+            group.create_task(follow_leaders(state, node, verifier, proofs, reporter, coordinator_session))

@@ -11,6 +11,7 @@ from fallowmere.aggregator.notices import CONCURRENT_MODEL_COUNT, NoticeSender, 
 from fallowmere.aggregator.outages import OutageDetector
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.requests import RequestReader
+from fallowmere.aggregator.revocations import RevocationReporter
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.aggregator.status import AggregatorStatus
 from fallowmere.aggregator.uploads import Upload, UploadReceiver
@@ -48,12 +49,14 @@ class BankConnections:
         uploads: UploadReceiver,
         revocations: Revocations,
         outages: OutageDetector,
+        reporter: RevocationReporter,
     ) -> None:
         self.outages = outages
         self.state = state
         self.proofs = proofs
         self.uploads = uploads
         self.revocations = revocations
+        self.reporter = reporter
         self.open_connections: set[_Connection] = set()
         self.joined_connections: dict[str, _Connection] = {}
         self.model_transfers = asyncio.Semaphore(CONCURRENT_MODEL_COUNT)
@@ -195,6 +198,8 @@ class _Connection:
                     session.enroll(request)
                 case messages.RefuseRun():
                     session.refuse_run(request)
+                case messages.ReturnedRevocations():
+                    self._server.reporter.receive_returned_proof(request.signed_catalog)
                 case messages.BlobRequest() | messages.OutcomeRequest():
                     self._notices.add_tasks([request])
                 case messages.Join() | messages.ModelRequest():

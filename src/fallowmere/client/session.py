@@ -17,6 +17,7 @@ from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.runs.catalog import Catalog, decode_catalog
 from fallowmere.transport.backoff import Backoff
+from fallowmere.transport.revocation_proofs import RevocationProof
 from fallowmere.transport.signatures import SignatureVerifier
 
 # An aggregator that sends no byte of a blob or a proof for this long is left.
@@ -85,7 +86,12 @@ class Session:
     """
 
     def __init__(
-        self, router: Router, meter: Meter, verifier: SignatureVerifier, stored_catalog: Catalog | None = None
+        self,
+        router: Router,
+        meter: Meter,
+        verifier: SignatureVerifier,
+        revocation_proof: RevocationProof,
+        stored_catalog: Catalog | None = None,
     ) -> None:
         self.meter = meter
         self.verifier = verifier
@@ -94,6 +100,8 @@ class Session:
         self.usage_bytes = 0
         self.changes = Signal()
         self._router = router
+        self._revocation_proof = revocation_proof
+        self._informed_channel: Channel | None = None
         self._stored_catalog = stored_catalog
         self._channel: Channel | None = None
         self._has_charges = False
@@ -203,6 +211,10 @@ class Session:
     async def _handle_notice(self, channel: Channel, notice: messages.Notice, blobs: Blobs) -> None:
         match notice:
             case messages.CatalogUpdate():
+                proof = self._revocation_proof
+                if proof.compare_catalog(notice.signed_catalog) and channel is not self._informed_channel:
+                    self._informed_channel = channel
+                    await channel.send_request(messages.ReturnedRevocations(proof.content))
                 received = decode_catalog(self.verifier.verify_catalog(notice.signed_catalog))
                 catalogs = (received, self.catalog, self._stored_catalog)
                 self.catalog = max(filter(None, catalogs), key=lambda catalog: catalog.revision)
@@ -229,7 +241,8 @@ async def open_session(
 ) -> AsyncIterator[Session]:
     """Yield a session of the bank `node` that is connecting. On exit, all its connections are closed."""
     async with open_router(node, meter) as router, open_task_group() as group:
-        session = Session(router, meter, SignatureVerifier(node.credentials), stored_catalog)
+        proof = RevocationProof(node.credentials, node.state_directory)
+        session = Session(router, meter, SignatureVerifier(node.credentials), proof, stored_catalog)
         task = group.create_task(session.serve())
         yield session
         task.cancel()

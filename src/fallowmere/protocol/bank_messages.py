@@ -147,8 +147,15 @@ class PrefetchAck(_Message, frozen=True):
     run: RunId
 
 
+class ReturnedRevocations(_Message, frozen=True):
+    """An earlier catalog with a revocation that the latest one lacks, as after a restore of all servers."""
+
+    signed_catalog: bytes
+
+
 Request = (
     Join
+    | ReturnedRevocations
     | Enroll
     | RefuseRun
     | BlobRequest
