@@ -12,7 +12,12 @@ from fallowmere.bilevel.problem import ENCODER
 from fallowmere.config import RunConfig
 from fallowmere.events import read_events
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.settings import Policy, apply_version_one_cohort
+from fallowmere.protocol.settings import (
+    FIXED_COHORT_FORMAT_VERSION,
+    Policy,
+    apply_fixed_cohort,
+    apply_version_one_cohort,
+)
 from fallowmere.replication.replica import Replica
 from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.replication.witness import get_witness_path, read_peer_names
@@ -68,6 +73,8 @@ def import_policy(run: RunConfig, first_record: CommitRecord) -> Policy:
     """Return the policy of `run`, with the default cohort size of the release that wrote `first_record`."""
     if first_record.format_version == 1:
         run = replace(run, rounds=apply_version_one_cohort(run.rounds, len(run.banks)))
+    elif first_record.format_version <= FIXED_COHORT_FORMAT_VERSION:
+        run = replace(run, rounds=apply_fixed_cohort(run.rounds, len(run.banks)))
     return run.get_policy()
 
 

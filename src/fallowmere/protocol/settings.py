@@ -24,6 +24,10 @@ PositiveSeconds = Annotated[float, Meta(gt=0, le=1e7)]
 FULL_BUDGET_BYTES = 40_000_000
 DEFAULT_COHORT_SIZE = 60
 VERSION_ONE_COHORT_SIZE = 30
+# A fifth of the cohort changes in each round, so this many cohorts all get their turn within 96 rounds.
+MAX_DEFAULT_COHORT_COUNT = 20
+# The last commit record format whose default cohort did not grow with the consortium.
+FIXED_COHORT_FORMAT_VERSION = 4
 # Leaves room for 30% dropout plus its sampling variation.
 DEFAULT_QUORUM_FRACTION = 0.6
 MAX_TIMEOUT_DOUBLINGS = 4
@@ -50,7 +54,8 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
     Attributes:
         count: Rounds to commit before the run ends; by default it ends when the algorithm has converged.
-        cohort_size: Banks that should contribute to a round; by default 60, or all banks if there are fewer.
+        cohort_size: Banks that should contribute to a round; by default 60, or all banks if there are fewer,
+            or a twentieth of over 1,200 banks.
             Up to two thirds more are selected while some fail to deliver and the budget has room.
         quorum: Contributions without which a round is not merged; by default 60% of the cohort.
         timeout_seconds: Time after which an attempt without a quorum is aborted and retried.
@@ -149,9 +154,17 @@ class Policy(Struct, frozen=True, kw_only=True):
         return contribution_attempt < self.get_oldest_attempt(open_attempt)
 
 
+def get_default_cohort_size(bank_count: int) -> int:
+    """Return the size of a cohort with which each of `bank_count` banks contributes to a default run."""
+    scaled_size = min(math.ceil(bank_count / MAX_DEFAULT_COHORT_COUNT), MAX_COHORT_SIZE)
+    return min(max(DEFAULT_COHORT_SIZE, scaled_size), bank_count)
+
+
 def resolve_cohort(rounds: RoundSettings, bank_count: int) -> tuple[int, int]:
     """Return the cohort size and the quorum, with their defaults for `bank_count` banks."""
-    cohort_size = rounds.cohort_size or min(max(DEFAULT_COHORT_SIZE, rounds.quorum or 0), bank_count)
+    cohort_size = rounds.cohort_size or min(
+        max(get_default_cohort_size(bank_count), rounds.quorum or 0), bank_count
+    )
     quorum = rounds.quorum or math.ceil(DEFAULT_QUORUM_FRACTION * min(cohort_size, bank_count))
     if not 1 <= quorum <= min(cohort_size, bank_count):
         raise InputError(
@@ -161,10 +174,17 @@ def resolve_cohort(rounds: RoundSettings, bank_count: int) -> tuple[int, int]:
     return cohort_size, quorum
 
 
+def apply_fixed_cohort(
+    rounds: RoundSettings, bank_count: int, size: int = DEFAULT_COHORT_SIZE
+) -> RoundSettings:
+    """Return `rounds` with the default cohort size of a run that began with format versions 2 to 4."""
+    default_size = min(max(size, rounds.quorum or 0), bank_count)
+    return replace(rounds, cohort_size=rounds.cohort_size or default_size)
+
+
 def apply_version_one_cohort(rounds: RoundSettings, bank_count: int) -> RoundSettings:
     """Return `rounds` with the default cohort size of a run that began with format version 1."""
-    default_size = min(max(VERSION_ONE_COHORT_SIZE, rounds.quorum or 0), bank_count)
-    return replace(rounds, cohort_size=rounds.cohort_size or default_size)
+    return apply_fixed_cohort(rounds, bank_count, VERSION_ONE_COHORT_SIZE)
 
 
 def resolve_policy(rounds: RoundSettings, budget: BudgetSettings, *, job: str, bank_count: int) -> Policy:
