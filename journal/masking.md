@@ -1,7 +1,7 @@
 # Masking: secure aggregation with the coordinators as key holders
 
-`src/fallowmere/masking/` is pure code. **No process uses it yet**, so an aggregator still reads every upload. The last section lists what
-putting it on the cluster needs. This entry replaces the design in secure-aggregation.md.
+`src/fallowmere/masking/` is the pure code, and `stages/masked_rounds.py` gives each stage its masked layout. This entry replaces the design in
+secure-aggregation.md; key-holders.md has the coordinators' side.
 
 ## Problem
 
@@ -39,7 +39,7 @@ second moments. The plain codec takes 40 and 85 kB.
 **Words hold the expected sum, not the largest.** The banks' directions are mostly independent, so their sum is 4% of 60 limits. A word covers 9 deviations of the
 sum that earlier rounds predict, and its unit gives the sum the relative error that the plain codec gives one upload. That makes 8, 9 and 10 bits for 10, 60 and 240
 banks. A sum that has grown threefold is recognized by its norm, and its round is skipped. The first update round has no estimate, and holds any sum in 13 bits.
-Before it, one round of 7 kB measures the norms with one-hot counters.
+A dense part of under 4,096 values always holds any sum (bugs/small-matrix-overflow.md).
 
 **Tables are rotated too,** and have a public schedule: the 2,048 effects rows with the largest earlier sums in every round, and up to 6,144 others in turn.
 
@@ -184,66 +184,45 @@ Groups do the work, and independent dropout undoes it: the lists then separate t
 uploads. Sealing only complete groups would close it, but at 30% dropout 1% of the groups of 12 are complete. Not measured: the groups' effect on AP, 3 and 10
 banks, tree histograms, and several runs with one parent.
 
-## Not built
+## Masking every stage without another round
 
-- **Round 1's histograms.** `plan_layout` refuses them. Their limit is on mass, not on the Euclidean norm, their moments need about 24 bits, and the two fine
-  histograms have 524,288 mostly empty buckets. Likely route: list segments and sources in the keyed census, and send the moments as two rotated parts, the second with the first's rounding error.
-- **Tree histograms** fit as 32-bit segments, at a relative error of about 1e-3 of the limit. Leaves whose scales differ a thousandfold need a segment each, or a public scale.
-- **Repeated statistics.** The evaluation's two loss rounds, and its two correction rounds, sum nearly the same values of a bank. They need one cohort, or whole groups.
-- **Secret batches.** `ClientTrainer` derives its batches from the public seed. A masked run needs a secret of the bank in them.
+**The first step has no norm limits.** The plain codec admits any norm up to 65,536 and has the precision for it.
 
-## Putting it on the cluster
-
-### Keys and settings
-
-| where | what |
+| option | verdict |
 | --- | --- |
-| Coordinator's bundle | An X25519 key, which can be generated on its host. Optionally the banks' pinned Ed25519 keys. |
-| `run.toml` | Each coordinator's public masking key. Their order, by name, gives the replica indices. A bank fills `RoundContext.replica_keys` from its own copy, never from a message. |
-| Bank's bundle | An Ed25519 key. Unless it is pinned, its public key travels with a signature by the certificate's key. |
-| `ApprovalPolicy` | `min_bank_count`, for `Masker` |
+| One round of 7 kB that only counts the norms | The first version, measured above. A run with `rounds.count = 3` would lose half of its steps. |
+| Words for the whole range, about 80 bits | Not built: 700 kB, and the checks would bound nothing. |
+| **Each bank sends its direction with norm 1, and its norm as a counter** | Chosen. The server multiplies the sum by the mean norm, of which the top tenth is capped. |
 
-### Stored fields
+The first step thus weighs the banks equally. With it, and with round 1 and the evaluation masked too, in the simulator with the `full` model and 35 steps:
 
-| where | field |
+| data | AP, plain / masked | rounds | busiest bank, MB |
+| --- | --- | --- | --- |
+| `typical-0-60` | 0.2233 / 0.2238 | 40 / 40 | 2.40 / 5.27 |
+| `typical-1-60` | 0.1216 / 0.1213 | 40 / 40 | 2.40 / 5.28 |
+| `typical-2-60` | 0.2182 / 0.2189 | 40 / 40 | 2.40 / 5.32 |
+| `typical-0-10` | 0.1830 / 0.1825 | 40 / 37 | 2.40 / 4.11 |
+| `typical-1-10` | 0.0776 / 0.0752 | 40 / 40 | 2.40 / 4.44 |
+| `typical-2-10` | 0.1648 / 0.1799 | 28 / 40 | 1.79 / 4.59 |
+
+The mean change is +0.1% with 60 banks. With 10 it ranges from -3.1% to +9.2%, where the plain run stopped early; secret batches make each pair two independent runs.
+
+**Statistics need more than 16 bits.** A bin's variance is a difference of moments that must resolve 1e-7, and an empty bin must be exactly 0.
+
+| option | verdict |
 | --- | --- |
-| State | `NormEstimates`; each table's row scores; the deployment's `Groups` |
-| `CommitRecord`, view header and signed statement | The next round's `MaskedLayout` and `challenge_digest`. The layout has up to 10 kB of row indices. |
-| etcd, `masking/RUN/secret` | `RoundSecret`, in the write that commits the previous round. `generate_seed` draws the challenge. |
-| etcd, `masking/RUN/seal`, and a blob | The digest of the `Seal`, and the seal. The commit deletes both, so that a stolen key opens no old envelope. |
-| `reports.Ancestor` | `is_restored`, from `coordinator/revocations.py`, which already recognizes a copied state directory. `history_id` is the id of the latest restored or forced ancestor, and must outlast the limit of 32 ancestors. |
-| Ledger | Rejected banks, so that a new leader gives them no second verdict under the same challenge |
-| `Contribution` | The envelope's `payload_digest` |
-| With `retention.payloads` | The masked payloads and `MergeTotal.mask_sums` |
-| Bank's pending upload | The whole `MaskedUpload` |
-| Event `masks_released` | `ReleaseRecord`, logged before the `Release` is sent |
+| Field elements under the exact check | Its opening is as long as the vector, and its joint norm of 2^14 leaves 12 bits. |
+| Words of 48 bits | A second kind of word and of check, for the same bytes |
+| **Further parts with the previous part's rounding error** | Chosen. They have the same checks. Banks round independently, so each further part adds about 10 bits at any cohort size. |
 
-### Messages
+With values on a grid, and an error under half its step, rounding the sum makes it exact. The tests get the scaling of exact sums from 1 to 1,024 banks, which the
+plain codec does not give, because it samples the bins. The price is the bound: the plain codec limits each column's mass, and a Euclidean limit on all columns lets a
+hostile bank put about 2 sqrt(n) times its weight into one of n columns. A part for each column would cost 6 kB a column instead of 3, and would not bound the votes.
 
-| message | from, to | content |
-| --- | --- | --- |
-| `Offer` | bank, aggregator | Adds the `Envelope`. |
-| `Directive` | leader, aggregator | Adds the challenge, and the rejected banks, whose payloads the aggregator subtracts. |
-| `Report` | aggregator, leader | Adds each new contribution's `Envelope` and `Opening`. |
-| New, a stream | leader, followers | Envelopes as they arrive, with the epoch. The answers are `Opening`s or a `Rejection`. |
-| New | leader, every replica | `ReleaseRequest`. The answer is `Release` or `ReleaseRefusal`. |
-| `Refused` | aggregator, bank | A new reason with `Rejection.reason` |
+**Segments and sources** have 262,144 mostly empty buckets each. The keyed census cannot carry them, because the server needs the public bucket. They travel in
+count-min sketches of 8 rows of 512 and 128 cells, and the server takes out the bucket with the largest bound first. The narrow bins, of which a bank has one in a column,
+share their sums modulo 7, which saves 45% of a column's bytes.
 
-A bank has no added round trip. The leader has up to three: the last upload's openings, the seal's write and the release. At 30 ms each, that leaves
-60 ms of a goal of 150 ms for computation. The release could ride on the notice of the acknowledgement.
-
-### Call sites
-
-| where | change |
-| --- | --- |
-| `training/server.py`, where the layout is made | `plan_layout`. `SparseRows` must declare its rows in use, and which table's scores it shares; `benchmarks.privacy.masking` hard-codes both. |
-| `training/client.py` | `Masker.mask_upload` for `encode_payload`. An abstention stays a `Decline`. |
-| `aggregator/uploads.py` | `PayloadOpener.open_payload` for `parse_payload` |
-| `aggregator/`, `transport/sums.py`, `coordinator/sums.py` | `MaskedSum` for `IntegerSum`, behind one `Protocol` |
-| `protocol/round_machine.py` | Only `Verifier.accepted`, after `select_sealable`, counts towards the quorum. Propose the seal in `begin_merge`, when all sums have arrived: from there a round is never unsealed, and `revoke` already waits. |
-| `coordinator/epoch.py` | One `Verifier` and one `Sealer` for each round; `Started` at a takeover, before any grant |
-| `coordinator/process.py` | One `ReleaseRule` for each run, fed from the mirror and the staged write |
-| `stages/bilevel.py` | Skip unless `total.is_usable`; then `update_estimates` and `update_row_scores`. `rounds.count` must allow for the calibration round. |
-| `protocol/cohorts.py` | `GroupSelector` for `Selector`, with `add_bank` replaced by `assign_groups` |
-| `audit/replay.py` | `replay_sum` and `find_second_releases` |
-| Byte budget | `MaskedLayout.payload_size` and about 0.6 kB of envelope, or 1.7 kB with five replicas |
+**Repeated statistics.** A census that is repeated for a tie of keys keeps the scaling of its first sum, so the histograms are summed once. The evaluation's steps sum
+nearly the same values, so their commits have the metric `next_repeats_sum`, and the leader seals the same banks or at least three others. Batches and rounding come from a new
+secret in each call, so a bank stores none. Two runs still sum the same histograms; only the fixed groups protect those.
