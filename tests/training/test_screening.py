@@ -66,6 +66,7 @@ def test_network_reads_the_predictive_columns_and_the_segment(directory, simulat
     assert {7, 90, 129} <= set(columns.numeric) and len(columns.numeric) == MIN_NUMERIC_COUNT
     assert {5, simulator.schema.segment_index} <= set(columns.categorical) and len(columns.categorical) <= 4
     model = simulator.get_model()
+    assert simulator.learner.dimensions == model.header.dimensions
     rows = simulator._get_test_rows("bank-0", model.scaling)[0]
     assert simulator.evaluate().mean_average_precision > 2.5 * rows.label.mean()
 

@@ -47,6 +47,7 @@ class Simulator:
     """A consortium whose caller chooses each round's cohort. As on a cluster, round 1 fits the scaling.
 
     Attributes:
+        learner: That of the last round. Screening gives the model new dimensions.
         round: The number of committed rounds.
         result: What the last round committed.
         state: The state after it.
@@ -178,6 +179,7 @@ class Simulator:
         """Commit the round that merges `total`, and return its metrics."""
         self.result = self.server.merge_round(self.state, total, total.payload_count)
         self.state.apply_result(self.result)
+        self.learner = self.learner.resize(self.state.header.dimensions)
         self.round += 1
         return self.result.metrics
 
