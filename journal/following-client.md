@@ -28,7 +28,8 @@ budget, decide by itself what it runs, and always have the current model, for a 
 ## Isolation
 
 - **A stuck computation.** A bank has one open assignment, so a thread that never returns stopped all runs. After the lifetime of its grant, when its payload would be stale anyway, the bank declines,
-  and refuses that run until the thread ends. Declining at the round's `Cancellation` was rejected: a slow bank's computations would pile up.
+  and refuses that run until the thread ends. With other runs, it also does so 10 s after the round's `Cancellation`. Declining at once and staying enrolled was rejected: a slow bank's
+  computations would pile up. If every bank hangs, nothing cancels the round, and the other runs wait once for the lifetime of a grant, 6 minutes by default, or until the operator pauses that run.
 - **A run that breaks the connection.** An invalid notice ends the channel, which all runs share. After three in a row, the run fails instead.
 - **Error messages stay at the bank.** They quote cells and paths. The leader gets the step and the type of the error.
 

@@ -7,8 +7,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from fallowmere.client import worker as worker_module
 from fallowmere.client.bank_run import store_run
-from fallowmere.client.worker import ComputationTimeoutError
+from fallowmere.client.worker import ComputationTimeoutError, RunUnavailableError
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import (
@@ -29,6 +30,7 @@ from fallowmere.protocol.bank_messages import (
     Receipt,
     Refused,
     RefuseRun,
+    RunUnavailable,
 )
 from fallowmere.protocol.refusals import Reason
 from fallowmere.protocol.settings import RoundSettings
@@ -172,14 +174,26 @@ async def test_cancellation_applies_only_to_its_run_and_its_assignment(bank):
     assert not channel.is_cancelled(OTHER_ID, 5)
 
 
-async def test_computation_that_never_returns_frees_the_bank_for_other_runs(tmp_path):
-    async with ScriptedBank(tmp_path, rounds=RoundSettings(timeout_seconds=0.05)) as bank:
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_computation_that_never_returns_frees_the_bank_for_other_runs(
+    tmp_path, monkeypatch, is_cancelled
+):
+    monkeypatch.setattr(worker_module, "CANCELLATION_GRACE_SECONDS", 0.05)
+    async with ScriptedBank(
+        tmp_path, rounds=RoundSettings(timeout_seconds=1000 if is_cancelled else 0.05)
+    ) as bank:
         run, is_released = bank.run.id, threading.Event()
         bank.callback(is_released.set)
         assignment = Assignment(run, bank.sign_record(RECORD), 1, 0)
         bank.start_session(
-            channel := ScriptedChannel(bank.charges, create_catch_up(bank, RECORD), assignment)
+            channel := ScriptedChannel(
+                bank.charges,
+                create_catch_up(bank, RECORD),
+                assignment,
+                *is_cancelled * [Cancellation(run, 5)],
+            )
         )
+        bank.start_task(bank.create_worker(run=store_other_run(bank)).run_rounds())
         worker = bank.create_worker(is_isolated=True)
         worker.uploads = mock.Mock(compute_upload=lambda *_: is_released.wait())
         mocks = {
@@ -189,7 +203,7 @@ async def test_computation_that_never_returns_frees_the_bank_for_other_runs(tmp_
         }
         with mock.patch.multiple(worker, **mocks), pytest.raises(ComputationTimeoutError, match="round 5"):
             await asyncio.wait_for(worker.run_rounds(), TIMEOUT_SECONDS)
-        assert channel.requests[2:] == [Decline(run)]
+        assert channel.requests[3:] == [Decline(run)]
         assert channel.error is None
 
 
@@ -203,3 +217,16 @@ async def test_spec_is_requested_again_and_does_not_wait_for_a_model(bank):
     await wait_until(lambda: channel.requests.count(BlobRequest(digest)) == 2)
     channel.push(b"spec", BlobAnswer(digest))
     assert await asyncio.wait_for(download, TIMEOUT_SECONDS) == b"spec"
+
+
+async def test_restarted_worker_skips_the_notices_for_its_predecessor(bank):
+    run = bank.run.id
+    bank.start_session(channel := ScriptedChannel(bank.charges, RunUnavailable(run, "")))
+    with pytest.raises(RunUnavailableError):
+        await asyncio.wait_for(bank.create_worker().run_rounds(), TIMEOUT_SECONDS)
+    task, proof = bank.start_task(bank.create_worker().run_rounds()), bank.sign_record(RECORD)
+    await wait_until(lambda: channel.requests.count(Enroll(run)) == 2)
+    channel.push(Outcome(run, proof), Assignment(run, proof, 1, 0))
+    channel.push(create_catch_up(bank, RECORD), b"model", Finished(run, proof))
+    assert await asyncio.wait_for(task, TIMEOUT_SECONDS) == b"model"
+    assert channel.requests[3:] == [Decline(run)]

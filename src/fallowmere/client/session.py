@@ -39,18 +39,26 @@ class Enrollment:
     """The notices of one run on one `channel`.
 
     Attributes:
+        skips_until_catch_up: Notices for an earlier enrollment on `channel` may still be on their way.
         has_open_assignment: An `Assignment` has arrived, and neither an upload nor a `Decline` was begun.
     """
 
     def __init__(self, run: str, channel: Channel, changes: Signal) -> None:
         self.channel = channel
+        self.skips_until_catch_up = False
         self.has_open_assignment = False
         self._run = run
         self._changes = changes
         self._notices: deque[tuple[messages.RunNotice, Blobs]] = deque()
 
+    def accepts_notice(self, notice: messages.RunNotice, channel: Channel) -> bool:
+        """Return whether `notice`, which has arrived on `channel`, is for this enrollment."""
+        is_first_answer = isinstance(notice, messages.CatchUp | messages.RunUnavailable)
+        return channel is self.channel and (is_first_answer or not self.skips_until_catch_up)
+
     def add_notice(self, notice: messages.RunNotice, blobs: Blobs) -> None:
         """Queue `notice`. The channel is busy until the run asks for a notice after that one."""
+        self.skips_until_catch_up = False
         self.has_open_assignment |= isinstance(notice, messages.Assignment)
         self._notices.append((notice, blobs))
         self.channel.set_busy(self._run, True)
@@ -106,7 +114,14 @@ class Session:
         self._channel: Channel | None = None
         self._has_charges = False
         self._enrollments: dict[str, Enrollment] = {}
+        # Those of the present channel, including the ones that have left it.
+        self._enrolled_runs: set[str] = set()
         self._requests: set[_Request] = set()
+
+    @property
+    def run_count(self) -> int:
+        """The number of runs in which the bank is enrolled."""
+        return len(self._enrollments)
 
     async def serve(self) -> NoReturn:
         """Follow the notices, and outlast every failure of the network."""
@@ -114,7 +129,7 @@ class Session:
             channel = await self._router.wait_for_channel()
             try:
                 await channel.send_request(messages.Join(self._has_charges))
-                self._channel = channel
+                self._channel, self._enrolled_runs = channel, set()
                 while True:
                     self.changes.notify()
                     await self._handle_notice(channel, *await channel.receive_notice())
@@ -136,6 +151,8 @@ class Session:
     async def enroll(self, channel: Channel, request: messages.Enroll) -> AsyncIterator[Enrollment]:
         """Send `request`, and yield the notices of its run. An assignment that is left open is declined."""
         enrollment = self._enrollments[request.run] = Enrollment(request.run, channel, self.changes)
+        enrollment.skips_until_catch_up = request.run in self._enrolled_runs and not request.is_caught_up
+        self._enrolled_runs.add(request.run)
         try:
             await channel.send_request(request)
             yield enrollment
@@ -229,7 +246,9 @@ class Session:
                         request.answer = notice, blobs
             case _ if not self._has_charges:
                 raise ProtocolViolationError(f"{type(notice).__name__} was sent before Charges")
-            case _ if (enrollment := self._enrollments.get(notice.run)) and enrollment.channel is channel:
+            case _ if (enrollment := self._enrollments.get(notice.run)) and enrollment.accepts_notice(
+                notice, channel
+            ):
                 enrollment.add_notice(notice, blobs)
             case messages.Assignment():
                 await channel.send_request(messages.Decline(notice.run))

@@ -39,6 +39,9 @@ from fallowmere.transport.signatures import RoundStatement
 # A bank without a notice for this long frees its expanded tables and its idle heap.
 VIEW_RELEASE_SECONDS = 5.0
 MAX_FAULT_COUNT = 3
+# A slow bank usually ends within this time after its round, and then stays in the run.
+CANCELLATION_GRACE_SECONDS = 10.0
+_COMPUTATION_POLL_SECONDS = 0.5
 # These only mean that the round goes on without the bank.
 _ROUTINE_REFUSALS = frozenset(
     {Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT, Reason.REJECTED}
@@ -66,7 +69,7 @@ class Worker:
     Attributes:
         progress: Stored with each new payload and signed round, which restored coordinators may lack.
         is_isolated: Other runs share the bank. This one then fails once it has ended `MAX_FAULT_COUNT`
-            channels in a row, or when a computation has taken so long that its payload would be stale.
+            channels in a row, or when a computation goes on although its payload has become useless.
     """
 
     run: BankRun
@@ -292,12 +295,7 @@ class Worker:
             has_lost_state,
         )
         computation = asyncio.get_running_loop().run_in_executor(None, compute_upload)
-        max_seconds = self._policy.get_grant_lifetime(attempt)
-        # Nobody asks for the result of a computation whose run has been stopped.
-        computation.add_done_callback(lambda future: future.cancelled() or future.exception())
-        await asyncio.wait([computation], timeout=max_seconds if self.is_isolated else None)
-        if not computation.done():
-            raise ComputationTimeoutError(round_number, max_seconds, computation)
+        await self._wait_for_computation(channel, computation, round_number, attempt)
         upload = computation.result()
         seconds = time.monotonic() - started_at
         if view.arrays:
@@ -318,6 +316,18 @@ class Worker:
             retain_payload(self.run.directory, pending)
         self._progress_file.write_progress(self.progress)
         return pending
+
+    async def _wait_for_computation(
+        self, channel: Channel, computation: asyncio.Future[Any], round_number: int, attempt: int
+    ) -> None:
+        """Raise `ComputationTimeoutError` if a useless `computation` keeps the bank from its other runs."""
+        started_at = time.monotonic()
+        deadline = started_at + self._policy.get_grant_lifetime(attempt)
+        while not (await asyncio.wait([computation], timeout=_COMPUTATION_POLL_SECONDS))[0]:
+            if channel.is_cancelled(self.run.id, round_number) and self.session.run_count > 1:
+                deadline = min(deadline, time.monotonic() + CANCELLATION_GRACE_SECONDS)
+            if self.is_isolated and time.monotonic() > deadline:
+                raise ComputationTimeoutError(round_number, round(deadline - started_at), computation)
 
     def _check_category_key(self, view: View, base: RoundStatement) -> None:
         """Raise `InputError` if this bank's key must not enter the census that fixes the run's key."""
