@@ -34,15 +34,25 @@ def read_memory_batches(table: Any, schema: Schema) -> Iterator[Batch]:
         row_number += len(batch)
 
 
-def _select_features(table: Any, schema: Schema) -> pa.Table:
-    if not hasattr(table, "keys"):
-        if not hasattr(table, "__arrow_c_stream__"):
-            raise InputError(
-                f"table must be an Arrow table, a DataFrame or a dict of columns, not {type(table).__name__}"
-            )
-        table = pa.table(table)
+def convert_stream(table: Any) -> Any:
+    """Return `table` as an Arrow table or a mapping of columns, which can be read more than once."""
+    if hasattr(table, "keys") or isinstance(table, pa.Table):
+        return table
+    if not hasattr(table, "__arrow_c_stream__"):
+        raise InputError(
+            f"table must be an Arrow table, a DataFrame or a dict of columns, not {type(table).__name__}"
+        )
+    return pa.table(table)
+
+
+def list_names(table: Any) -> list[str]:
+    """Return the names of the columns of a result of `convert_stream`."""
     keys = table.column_names if isinstance(table, pa.Table) else table.keys()
-    available = [key for key in keys if isinstance(key, str)]
+    return [key for key in keys if isinstance(key, str)]
+
+
+def _select_features(table: Any, schema: Schema) -> pa.Table:
+    available = list_names(table := convert_stream(table))
     matches = {name: match_column(_PATH, name, available) for name in schema.feature_columns}
     if missing := [
         name for name, match in matches.items() if not match and name not in (schema.optional or ())

@@ -26,7 +26,7 @@ from fallowmere.bilevel.problem import (
     Arrays,
 )
 from fallowmere.data.group_ranks import list_spare_ranks
-from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT
+from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT, Spelling
 from fallowmere.data.scaling import (
     ENCODING_VERSION,
     EXACT_CODES,
@@ -40,9 +40,10 @@ from fallowmere.models.fraud.encoded_rows import scale_effects
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 from fallowmere.models.input_limits import NO_SUBSTITUTE
 from fallowmere.serving.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, GraphBuilder
+from fallowmere.serving.onnx_text import add_canonical_texts
 
 NUMERIC_INPUT, CATEGORICAL_INPUT, SCORE_OUTPUT = "numeric", "categorical", "score"
-_OPSET_VERSION, _IR_VERSION = 18, 8
+_OPSET_VERSION, _IR_VERSION = 20, 9
 
 
 def build_onnx_model(
@@ -50,8 +51,12 @@ def build_onnx_model(
 ) -> onnx.ModelProto:
     """Return the graph. Its inputs are matrices with the columns in the order of `schema`."""
     graph = GraphBuilder()
+    # A model of an earlier spelling may tell a padded text from a trimmed one.
+    is_unified = scaling.spelling >= Spelling.UNIFIED
+    texts = add_canonical_texts(graph, CATEGORICAL_INPUT) if is_unified else CATEGORICAL_INPUT
     hashes = [
-        _add_aliases(graph, _add_hash(graph, index), scaling) for index in range(len(schema.categorical))
+        _add_aliases(graph, _add_hash(graph, texts, index), scaling)
+        for index in range(len(schema.categorical))
     ]
     ids = _add_ids(graph, hashes, scaling)
     for index, substitute in enumerate(parameters.get(CATEGORY_SUBSTITUTES, [])):
@@ -136,8 +141,8 @@ def _add_scaling(graph: GraphBuilder, scaling: Scaling, parameters: Arrays) -> t
     return graph.add_node("Where", is_null, 0.0, value), graph.add_node("Cast", is_null, to=TensorProto.FLOAT)
 
 
-def _add_hash(graph: GraphBuilder, column_index: int) -> str:
-    text = graph.add_node("Gather", CATEGORICAL_INPUT, column_index, axis=1)
+def _add_hash(graph: GraphBuilder, texts: str, column_index: int) -> str:
+    text = graph.add_node("Gather", texts, column_index, axis=1)
     text = graph.add_node(
         "StringNormalizer", text, case_change_action="LOWER", is_case_sensitive=1, locale="C"
     )

@@ -15,12 +15,14 @@ from fallowmere.data.scaling import ENCODING_VERSION, EXACT_CODES, VERSION_ONE_S
 from fallowmere.data.schema import Schema
 from fallowmere.data.tables import Batch, read_batches
 from fallowmere.data.vocabulary import HASHES, PREFERS_CURRENT_SPELLING, Vocabulary
+from fallowmere.serving.memory_tables import read_memory_batches
 
 
-def read_onnx_inputs(
-    table_path: str | os.PathLike[str], metadata: Mapping[str, str]
-) -> Iterator[dict[str, NDArray[Any]]]:
-    """Yield the inputs for consecutive nonempty batches of a table, given the model's custom `metadata`."""
+def read_onnx_inputs(table: Any, metadata: Mapping[str, str]) -> Iterator[dict[str, NDArray[Any]]]:
+    """Yield the inputs for consecutive nonempty batches of a table, given the model's custom `metadata`.
+
+    `table` is a path, an Arrow table, a DataFrame or a dict of columns.
+    """
     schema = msgspec.json.decode(metadata["schema"], type=Schema)
     is_version_one = metadata.get("format_version") == "1" or VERSION_ONE_SPELLINGS in metadata
     spelling = Spelling.VERSION_ONE if is_version_one else Spelling(int(metadata.get(ENCODING_VERSION, "1")))
@@ -29,7 +31,11 @@ def read_onnx_inputs(
         prefers_current_spelling=PREFERS_CURRENT_SPELLING in metadata,
     )
     exact_codes = msgspec.json.decode(metadata.get(EXACT_CODES, "null"))
-    for batch in read_batches(Path(table_path), schema.feature_columns, schema=schema):
+    if isinstance(table, str | os.PathLike):
+        batches = read_batches(Path(table), schema.feature_columns, schema=schema)
+    else:
+        batches = read_memory_batches(table, schema)
+    for batch in batches:
         numeric = np.empty((len(batch.columns), len(schema.numeric)), np.float32)
         categorical = np.empty((len(batch.columns), len(schema.categorical)), object)
         for index, name in enumerate(schema.numeric):
