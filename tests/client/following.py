@@ -41,10 +41,10 @@ class FollowingDeployment(Deployment):
     def get_current_path(self, bank, name="default"):
         return self.directory / "models" / bank / name / "current"
 
-    def start_banks(self, *banks):
+    def start_banks(self, *banks, options=()):
         for bank in banks:
-            options = "--data", self.get_data_directory(bank), "--models", self.directory / "models" / bank
-            self.start_process("client", bank, "--follow", *options)
+            paths = "--data", self.get_data_directory(bank), "--models", self.directory / "models" / bank
+            self.start_process("client", bank, "--follow", *paths, *options)
 
     async def call_service(self, method, *arguments, **options):
         """Return the result of a method of `Service`."""

@@ -142,3 +142,28 @@ async def test_head_is_fitted_again_when_a_paused_writer_completes_the_table(tmp
         np.testing.assert_array_equal(
             load_scorer(tmp_path / "export").score_rows(ROWS).scores, refitted.scores
         )
+
+
+async def test_each_version_has_the_threshold_for_the_banks_alert_rate(tmp_path):
+    rows = create_bank_table(20, 2000)
+
+    def set_alert_rate(deployment):
+        pq.write_table(rows, deployment.get_data_directory("bank-a") / "test.parquet")
+        with (deployment.get_bundle("bank-a") / "node.toml").open("a") as file:
+            file.write("alert_rate = 0.05\n")
+
+    async with start_following(tmp_path, ("bank-a",), prepare=set_alert_rate) as deployment:
+        await deployment.wait_for_version(1)
+        scorer = load_scorer(deployment.get_current_path("bank-a"))
+        first = scorer.score_rows(rows)
+        await deployment.wait_for_version(await deployment.promote_run(await deployment.submit_run(seed=1)))
+        second = scorer.score_rows(rows)
+        assert first.threshold != second.threshold
+        assert first.alerts.sum() == second.alerts.sum() == 100
+
+        await deployment.stop_process("bank-a")
+        deployment.start_banks("bank-a", options=("--alert-rate", "0.1"))
+        await deployment.wait_until(lambda: len(deployment.list_events("bank-a", "version_installed")) == 3)
+        third = scorer.score_rows(rows)
+        np.testing.assert_array_equal(third.scores, second.scores)
+        assert third.alerts.sum() == 200

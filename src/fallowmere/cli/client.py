@@ -5,6 +5,7 @@ from typing import Any
 
 import click
 
+from fallowmere.cli._alerts import alert_rate_option
 from fallowmere.cli._nodes import bundle_argument, run_node, state_directory_option
 from fallowmere.cli._options import EXISTING_DIRECTORY, OUTPUT_DIRECTORY, OUTPUT_FILE
 from fallowmere.client.follower import follow_runs
@@ -39,13 +40,14 @@ from fallowmere.transport.identity import Role
     type=OUTPUT_DIRECTORY,
     help="With --follow: where NAME/current is each model's export.  [default: STATE_DIRECTORY/models]",
 )
+@alert_rate_option
 def command(bundle_directory: Path, is_following: bool, **overrides: Any) -> None:
     """Take part in the bundle's run as one bank, until the final model is stored.
 
     With --follow, take part in every approved run, and keep the current version of each model exported.
     """
-    if overrides["models_directory"] and not is_following:
-        raise click.UsageError("--models needs --follow; without it, use `fallowmere export` after the run")
+    if (overrides["models_directory"] or overrides["alert_rate"]) and not is_following:
+        raise click.UsageError("--models and --alert-rate need --follow; without it, use `fallowmere export`")
     if overrides["predictions_path"] and is_following:
         raise click.UsageError("--follow writes no predictions; use `fallowmere predict` on NAME/current")
     run_node(Role.CLIENT, follow_runs if is_following else _run_and_report, bundle_directory, **overrides)

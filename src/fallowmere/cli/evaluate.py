@@ -4,20 +4,26 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
+import msgspec
 
+from fallowmere.cli._alerts import FiniteRange
 from fallowmere.cli._options import EXISTING_DIRECTORY, EXISTING_PATH, OUTPUT_FILE, json_option
 from fallowmere.cli._tables import escape_text, format_json, format_table
 from fallowmere.data.output_paths import check_output_path
 from fallowmere.data.reader import SCORE_COLUMN
 from fallowmere.data.snapshot import take_snapshot
+from fallowmere.data.tables import list_column_names, match_column
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
+from fallowmere.serving.alerts import OperatingPoint, describe_alerts, find_threshold
 from fallowmere.serving.comparison import Comparison, Difference, compare_scores
 from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
 from fallowmere.serving.export import list_export_files, read_export
 from fallowmere.serving.own_scores import read_own_scores
 from fallowmere.serving.paired_bootstrap import Scores
 from fallowmere.training.blobs import SharedModel
+
+AMOUNT_COLUMN = "amount"
 
 
 @click.command("evaluate")
@@ -53,6 +59,23 @@ from fallowmere.training.blobs import SharedModel
     help="The share of legitimate rows that may be flagged when recall is measured.",
 )
 @click.option(
+    "--alerts-per-day",
+    type=FiniteRange(0, min_open=True),
+    help="Give the threshold for this many alerts, in place of that for --false-positive-rate.",
+)
+@click.option(
+    "--transactions-per-day",
+    "rows_per_day",
+    type=FiniteRange(0, min_open=True),
+    help="The bank's daily volume.  [default: from the schema's `time` in --table]",
+)
+@click.option(
+    "--amount",
+    "amount_name",
+    metavar="COLUMN",
+    help="The column for the recall by amount.  [default: the numeric feature `amount`, if there is one]",
+)
+@click.option(
     "--write-held-out",
     "held_out_path",
     type=OUTPUT_FILE,
@@ -67,12 +90,16 @@ def command(
     score_column: str,
     key_name: str | None,
     false_positive_rate: float,
+    alerts_per_day: float | None,
+    rows_per_day: float | None,
+    amount_name: str | None,
     held_out_path: Path | None,
     as_json: bool,
 ) -> None:
     """Compare models with each other or with a bank's own scores, and say which is better.
 
-    Each MODEL is an output of `export`. The rows come from either --data or --table.
+    Each MODEL is an output of `export`. The rows come from either --data or --table. Each model also gets
+    the threshold for a budget of alerts.
     """
     if (bank_directory is None) == (table_path is None):
         raise click.UsageError("pass either --data BANK_DIR or --table TABLE")
@@ -96,6 +123,17 @@ def command(
         assert table_path is not None
         rows = EvaluationRows(take_snapshot(table_path), schemas[0])
     labels = rows.read_labels(schemas[0].label)
+    if rows_per_day is None and table_path and (time_name := schemas[0].time):
+        has_times = match_column(table_path, time_name, list_column_names(rows.table, rows.schema))
+        day_count = rows.count_days(time_name) if has_times else None
+        rows_per_day = day_count and len(labels) / day_count
+    if alerts_per_day and not rows_per_day:
+        raise click.UsageError(
+            "--alerts-per-day needs --transactions-per-day, or a --table that has the schema's `time` "
+            "and spans a day or more"
+        )
+    amount_name = amount_name or match_column(rows.path, AMOUNT_COLUMN, schemas[0].numeric)
+    amounts = rows.read_numbers(amount_name) if amount_name else None
     scores: dict[str, Scores] = {str(path): rows.compute_scores(model) for path, model in models.items()}
     scores |= {
         str(path): read_own_scores(rows, len(labels), path, score_column, key_name) for path in score_paths
@@ -104,7 +142,49 @@ def command(
         row_count = rows.write_rows(held_out_path)
         click.echo(f"Wrote {format_count(row_count, 'held-out row')} to {held_out_path}", err=True)
     comparison = compare_scores(labels, scores, false_positive_rate)
-    click.echo(format_json(comparison) if as_json else format_comparison(comparison))
+    if alerts_per_day and rows_per_day:
+        budget, rate, is_counted = f"{alerts_per_day:g} alerts a day", alerts_per_day / rows_per_day, None
+    else:
+        budget, rate, is_counted = (
+            f"{100 * false_positive_rate:g}% false positives",
+            false_positive_rate,
+            ~labels,
+        )
+    has_threshold = len(labels) if is_counted is None else is_counted.any()
+    points = [
+        describe_alerts(
+            model.name,
+            scores[model.name],
+            labels,
+            find_threshold(scores[model.name], min(rate, 1), is_counted),
+            amounts,
+            rows_per_day,
+        )
+        for model in (comparison.models if has_threshold else ())
+    ]
+    if as_json:
+        click.echo(format_json(msgspec.structs.asdict(comparison) | {"alerts": points}))
+    else:
+        click.echo(format_comparison(comparison) + (_format_alerts(budget, points) if points else ""))
+
+
+def _format_alerts(budget: str, points: Sequence[OperatingPoint]) -> str:
+    header = ("model", "threshold", "alert rate", "alerts a day", "precision", "recall", "recall by amount")
+    rows = (
+        # Fewer digits would move rows across the threshold.
+        (
+            item.name,
+            f"{item.threshold:.9g}",
+            item.alert_rate,
+            item.alerts_per_day,
+            item.precision,
+            item.recall,
+            item.recall_by_amount,
+        )
+        for item in points
+    )
+    title = f"Thresholds for {budget}; `export --alert-rate` takes the alert rate"
+    return f"\n\n{title}\n{format_table(header, rows)}"
 
 
 def format_comparison(comparison: Comparison) -> str:

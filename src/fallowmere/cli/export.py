@@ -5,9 +5,10 @@ from typing import Any
 
 import click
 
+from fallowmere.cli._alerts import alert_rate_option
 from fallowmere.cli._models import ModelLocation, add_location_options, load_model
 from fallowmere.cli._options import OUTPUT_DIRECTORY
-from fallowmere.serving.export import export_model
+from fallowmere.serving.export import export_model, read_export
 from fallowmere.serving.fraud_rates import describe_fraud_rates
 
 
@@ -20,7 +21,8 @@ from fallowmere.serving.fraud_rates import describe_fraud_rates
     required=True,
     help="The directory for model.safetensors and model.onnx.",
 )
-def command(output_directory: Path, **location: Any) -> None:
+@alert_rate_option
+def command(output_directory: Path, alert_rate: float | None, **location: Any) -> None:
     """Write a committed round as safetensors and ONNX, with its preprocessing.
 
     With --bank or a bank's bundle, the model has that bank's own calibrated head. Otherwise it has the
@@ -30,10 +32,12 @@ def command(output_directory: Path, **location: Any) -> None:
     During a run, a bank's bundle downloads the latest committed round from an aggregator.
     """
     model, bank = load_model(ModelLocation(**location))
-    paths = export_model(model, bank, output_directory)
+    paths = export_model(model, bank, output_directory, alert_rate)
     head = "the shared head (not calibrated; see --bank)" if bank is None else f"the head of {bank.name}"
     click.echo(f"Exported round {model.header.round} with {head}:")
     for path in paths:
         click.echo(f"  {path}")
+    if alert_rate is not None:
+        click.echo(f"Threshold for an alert rate of {alert_rate:g}: {read_export(paths[0]).threshold:.9g}")
     if bank is not None:
         click.echo("\n".join(describe_fraud_rates(model, bank)))

@@ -9,7 +9,9 @@ from fallowmere.cli._tables import escape_text
 from fallowmere.data.output_paths import check_output_path
 from fallowmere.plurals import format_count
 from fallowmere.serving.export import list_export_files, read_export
-from fallowmere.serving.predict import predict_table
+from fallowmere.serving.predict import AlertColumns, predict_table
+
+MAX_REASON_COUNT = 100
 
 
 @click.command("predict")
@@ -29,14 +31,37 @@ from fallowmere.serving.predict import predict_table
     multiple=True,
     help="Copy this column of TABLE to the output. Repeatable.",
 )
-def command(model_path: Path, table_path: Path, output_path: Path, key_names: tuple[str, ...]) -> None:
+@click.option(
+    "--reasons",
+    "reason_count",
+    type=click.IntRange(0, MAX_REASON_COUNT),
+    default=0,
+    metavar="N",
+    help="Also write the N columns that raised each score most, with their values.",
+)
+@click.option(
+    "--reasons-for-alerts", "explains_only_alerts", is_flag=True, help="Find reasons only for the alerts."
+)
+def command(
+    model_path: Path,
+    table_path: Path,
+    output_path: Path,
+    key_names: tuple[str, ...],
+    reason_count: int,
+    explains_only_alerts: bool,
+) -> None:
     """Write the fraud probability of each row of TABLE as a `score` column, in row order.
 
     MODEL is the output of `export`. TABLE is Parquet, CSV or a partitioned directory of any size.
+    If MODEL has a threshold, the column `alert` says whether the score reaches it.
     """
     check_output_path(output_path, list_export_files(model_path))
     export = read_export(model_path)
-    report = predict_table(export.model, table_path, output_path, key_names)
+    if explains_only_alerts and not (reason_count and export.threshold is not None):
+        raise click.UsageError("--reasons-for-alerts needs --reasons, and an export with --alert-rate")
+    min_score = export.threshold if explains_only_alerts else None
+    alerts = AlertColumns(export.threshold, reason_count, min_score or 0.0)
+    report = predict_table(export.model, table_path, output_path, key_names, alerts)
     warnings = [f"column {name!r} {description}" for name, description in report.disagreements.items()]
     if export.bank is None:
         warnings.append(

@@ -36,6 +36,7 @@ class VersionRecord(msgspec.Struct, frozen=True, kw_only=True):
     run: str
     model: str
     bank: str
+    alert_rate: float | None = None
     files: dict[str, str] = {}
 
     @property
@@ -44,8 +45,8 @@ class VersionRecord(msgspec.Struct, frozen=True, kw_only=True):
         return f"{self.number}-{compute_digest(msgspec.json.encode(self, order='deterministic'))[:8]}"
 
     def is_version(self, other: "VersionRecord") -> bool:
-        """Return whether both are one bank's of one version. After a restore, a number may be used again."""
-        return (self.number, self.model, self.bank) == (other.number, other.model, other.bank)
+        """Return whether only the files differ. After a restore, a number may be used again."""
+        return msgspec.structs.replace(self, files={}) == msgspec.structs.replace(other, files={})
 
 
 class StoredVersion(NamedTuple):

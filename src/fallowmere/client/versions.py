@@ -44,6 +44,7 @@ class ExportRequest(msgspec.Struct, frozen=True, kw_only=True):
     data_directory: str
     output_directory: str
     origin: ModelOrigin
+    alert_rate: float | None
 
 
 @dataclass
@@ -99,6 +100,7 @@ class VersionInstaller:
                 data_directory=str(run.node.require_data_directory()),
                 output_directory=str(self.store.create_staging_directory()),
                 origin=ModelOrigin(run.id, run.spec.name, run.spec.parent_digest, version.time),
+                alert_rate=run.node.alert_rate,
             )
             await _run_export(request, model_blob)
             addition = asyncio.create_task(asyncio.to_thread(self.store.add_version, self._create_record()))
@@ -148,6 +150,7 @@ class VersionInstaller:
             run=run.id,
             model=version.model_digest,
             bank=run.node.name,
+            alert_rate=run.node.alert_rate,
         )
 
     async def _load_model_blob(self) -> Buffer:

@@ -2,7 +2,7 @@
 
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -38,6 +38,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     data_directory: str | None = None
     predictions_path: str | None = None
     models_directory: str | None = None
+    alert_rate: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
     category_key_path: str | None = None
     proxy: str | None = None
     approval: ApprovalPolicy | None = None
@@ -56,6 +57,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     data_directory: Path | None = None
     predictions_path: Path | None = None
     models_directory: Path | None = None
+    alert_rate: float | None = None
     category_key_path: Path | None = None
     proxy: str | None = None
 
@@ -156,6 +158,7 @@ def load_node(bundle_directory: Path, **overrides: Any) -> NodeConfig:
         data_directory=resolve_path(settings.data_directory),
         predictions_path=resolve_path(settings.predictions_path),
         models_directory=resolve_path(settings.models_directory),
+        alert_rate=settings.alert_rate,
         category_key_path=resolve_path(settings.category_key_path),
         proxy=settings.proxy,
     )

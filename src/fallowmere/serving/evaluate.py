@@ -6,9 +6,11 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
-from fallowmere.data.columns import convert_labels
+from fallowmere.data.ages import SECONDS_PER_DAY, convert_times
+from fallowmere.data.columns import convert_labels, convert_precise_numbers
 from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.layout import VALIDATION, require_table
 from fallowmere.data.output_paths import check_outside_tables
@@ -20,6 +22,9 @@ from fallowmere.errors import InputError
 from fallowmere.serving.paired_bootstrap import Labels
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
+
+# The rows of one day span a little less than that.
+_MIN_DAY_COUNT = 0.9
 
 
 @dataclass(frozen=True)
@@ -39,6 +44,21 @@ class EvaluationRows:
         """Return whether each row is a fraud."""
         parts = (convert_labels(batch, column_name) > 0 for batch in self.read_batches([column_name]))
         return np.concatenate([np.empty(0, bool), *parts])
+
+    def read_numbers(self, column_name: str) -> NDArray[np.float64]:
+        """Return a numeric column, with NaN for null."""
+        parts = (convert_precise_numbers(batch, column_name) for batch in self.read_batches([column_name]))
+        return np.concatenate([np.empty(0), *parts])
+
+    def count_days(self, column_name: str) -> float | None:
+        """Return the days that the times in a column span, or None if they span less than one."""
+        parts = (convert_times(batch, column_name) for batch in self.read_batches([column_name]))
+        days = np.concatenate([np.empty(0), *parts]) / SECONDS_PER_DAY
+        if not len(days := days[np.isfinite(days)]):
+            return None
+        # A date stands for its whole day.
+        day_count = float(np.ptp(days)) + bool((days % 1 == 0).all())
+        return day_count if day_count >= _MIN_DAY_COUNT else None
 
     def compute_scores(self, model: SharedModel) -> Vector:
         """Return the scores that `fallowmere predict` gives to the rows."""

@@ -15,6 +15,7 @@ from fallowmere.data.scaling import Scaling
 from fallowmere.errors import InputError
 from fallowmere.files import open_atomically, resolve_output_path
 from fallowmere.models.fraud import FraudModel
+from fallowmere.serving.alerts import ALERT_RATE_KEY, THRESHOLD_KEY, fit_threshold
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.serving.onnx_file import ONNX_FILE_NAME, encode_onnx_file
 from fallowmere.serving.onnx_graph import build_onnx_model
@@ -42,19 +43,26 @@ class Export:
         bank: The bank whose calibrated head `model` has, or None for the shared head.
         id_column: That bank's `TableCache.id_column`.
         digest: Identifies the content.
+        threshold: The score from which a row is an alert, if the bank has set an alert rate.
     """
 
     model: SharedModel
     bank: str | None
     id_column: str | None
     digest: str
+    threshold: float | None = None
 
 
-def export_model(model: SharedModel, bank: LocalBank | None, output_directory: Path) -> list[Path]:
+def export_model(
+    model: SharedModel, bank: LocalBank | None, output_directory: Path, alert_rate: float | None = None
+) -> list[Path]:
     """Write `model` with the head of `bank`, or with the shared head, and return the paths.
 
     Only the built-in models have an ONNX form, and only if their categories are not encrypted.
+    With `alert_rate`, the export has the threshold at which that share of the bank's rows are alerts.
     """
+    if alert_rate is not None and bank is None:
+        raise InputError("an alert rate needs a bank's rows: pass --bank, or export from a bank's bundle")
     for path in (output_directory / SAFETENSORS_FILE_NAME, output_directory / ONNX_FILE_NAME):
         resolve_output_path(path)
         if bank is not None:
@@ -78,6 +86,9 @@ def export_model(model: SharedModel, bank: LocalBank | None, output_directory: P
     metadata |= model.origin.to_metadata() if model.origin else {}
     if bank is not None and (id_column := read_head_id_column(model, bank.state_directory)) is not None:
         metadata["id_column"] = id_column
+    if bank is not None and alert_rate is not None:
+        threshold = fit_threshold(replace(model, parameters=blocks, scaling=scaling), bank, alert_rate)
+        metadata |= {ALERT_RATE_KEY: repr(alert_rate), THRESHOLD_KEY: repr(threshold)}
     files = {SAFETENSORS_FILE_NAME: encode_tensor_file(tensors, metadata)}
     vocabulary = scaling.vocabulary
     if isinstance(architecture, FraudModel) and not (vocabulary and vocabulary.is_encrypted):
@@ -126,6 +137,7 @@ def read_export(path: Path) -> Export:
         metadata.get("bank") or None,
         metadata.get("id_column"),
         metadata.get(DIGEST_KEY) or file.compute_digest(),
+        float(metadata[THRESHOLD_KEY]) if THRESHOLD_KEY in metadata else None,
     )
 
 

@@ -2,31 +2,57 @@
 
 import logging
 import os
+from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
 from fallowmere.client.model_store import read_version
 from fallowmere.errors import InputError
 from fallowmere.serving.export import Export, find_export_file, read_export
-from fallowmere.serving.memory_tables import read_memory_batches
+from fallowmere.serving.memory_tables import convert_stream, list_names, read_memory_batches
+from fallowmere.serving.reasons import Reason, match_own_names
 from fallowmere.serving.scorer import Scorer
 
 _logger = logging.getLogger(__name__)
 
 
-class ScoredRows(NamedTuple):
+@dataclass(frozen=True)
+class ScoredRows:
     """The fraud probability of each row, and the one model that computed them all.
+
+    It unpacks as `scores, version`.
 
     Attributes:
         version: For an export of `client --follow`, the name of its directory: the version's number, a hyphen
             and a digest. For any other, its `Export.digest`.
+        threshold: That of the export, if the bank has set an alert rate.
+        reasons: Those of each row, the strongest first, if they were asked for.
     """
 
     scores: Vector
     version: str
+    threshold: float | None = None
+    reasons: list[list[Reason]] | None = None
+
+    def __getitem__(self, index: int) -> Any:
+        return tuple(self)[index]
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter((self.scores, self.version))
+
+    @property
+    def alerts(self) -> NDArray[np.bool_]:
+        """Whether each score reaches `threshold`. Raises `InputError` if the export has none."""
+        if self.threshold is None:
+            raise InputError(
+                "this export has no threshold; pass --alert-rate to `export` or `client --follow`"
+            )
+        return self.scores >= self.threshold
 
     @property
     def version_number(self) -> int | None:
@@ -49,16 +75,27 @@ class ExportScorer:
         self._signature = self._read_signature()
         self._loaded = self._load_export()
 
-    def score_rows(self, table: Any) -> ScoredRows:
+    def score_rows(self, table: Any, reason_count: int = 0) -> ScoredRows:
         """Score an Arrow table, a DataFrame or a dict of columns, as `predict` scores a Parquet file.
+
+        With `reason_count`, each row gets up to that many reasons, at the cost of one score for each column.
 
         Raises:
             InputError: `table` lacks a feature column, or has a value that its column does not allow.
         """
         self._follow_export()
         export, scorer, version = self._loaded
-        parts = map(scorer.score_batch, read_memory_batches(table, export.model.header.schema))
-        return ScoredRows(np.concatenate([np.empty(0, np.float32), *parts]), version)
+        if not isinstance(reason_count, int | np.integer) or reason_count < 0:
+            raise InputError(f"reason_count must be a whole number from 0, not {reason_count!r}")
+        schema, table = export.model.header.schema, convert_stream(table)
+        batches = list(read_memory_batches(table, schema))
+        scores = np.concatenate([np.empty(0, np.float32), *map(scorer.score_batch, batches)])
+        if not reason_count:
+            return ScoredRows(scores, version, export.threshold)
+        names, reasons = match_own_names(schema, list_names(table)), []
+        for batch in batches:
+            reasons += scorer.find_reasons(batch, np.ones(len(batch.columns), bool), names, reason_count)
+        return ScoredRows(scores, version, export.threshold, reasons)
 
     def _follow_export(self) -> None:
         """Load a changed file once. If it is unusable, the previous model stays in use."""

@@ -1,12 +1,14 @@
 """Scores a table with an exported model."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 
+from fallowmere.bilevel.problem import Vector
 from fallowmere.data.categories import is_uuid_type
 from fallowmere.data.columns import ColumnError, get_scalar_column
 from fallowmere.data.disagreements import find_disagreements
@@ -14,9 +16,10 @@ from fallowmere.data.output_paths import check_output_path
 from fallowmere.data.reader import SCORE_COLUMN, SCORE_FIELD, write_batches
 from fallowmere.data.reservoir import Reservoir
 from fallowmere.data.snapshot import TableSnapshot
-from fallowmere.data.tables import Batch, read_batches
+from fallowmere.data.tables import Batch, list_column_names, read_batches
 from fallowmere.data.watcher import read_complete_table, watch_table
 from fallowmere.errors import InputError
+from fallowmere.serving.reasons import match_own_names
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
 
@@ -29,21 +32,76 @@ class PredictionReport:
     disagreements: dict[str, str]
 
 
+@dataclass(frozen=True)
+class AlertColumns:
+    """The columns that follow the score.
+
+    Attributes:
+        threshold: If given, `alert` says whether the score reaches it.
+        reason_count: The number of `reason_N`, `reason_N_value` and `reason_N_effect`.
+        min_reason_score: These are null in a row with a lower score.
+    """
+
+    threshold: float | None = None
+    reason_count: int = 0
+    min_reason_score: float = 0.0
+
+    def list_fields(self) -> list[pa.Field]:
+        """Return the names and the types."""
+        types = {"": pa.string(), "_value": pa.string(), "_effect": pa.float32()}
+        return [pa.field("alert", pa.bool_())] * (self.threshold is not None) + [
+            pa.field(f"reason_{rank}{suffix}", field_type)
+            for rank in range(1, self.reason_count + 1)
+            for suffix, field_type in types.items()
+        ]
+
+    def compute_columns(
+        self, scorer: Scorer, batch: Batch, scores: Vector, names: Mapping[str, str]
+    ) -> list[Any]:
+        """Return the values of `list_fields` for `batch`."""
+        columns: list[Any] = [] if self.threshold is None else [scores >= self.threshold]
+        if self.reason_count:
+            rows = scorer.find_reasons(batch, scores >= self.min_reason_score, names, self.reason_count)
+            for rank in range(self.reason_count):
+                reasons = [row[rank] if rank < len(row) else None for row in rows]
+                columns += [
+                    [reason and reason.column for reason in reasons],
+                    [
+                        None if reason is None or reason.value is None else str(reason.value)
+                        for reason in reasons
+                    ],
+                    [reason and reason.effect for reason in reasons],
+                ]
+        return columns
+
+
 def predict_table(
-    model: SharedModel, table_path: Path, output_path: Path, key_names: Sequence[str] = ()
+    model: SharedModel,
+    table_path: Path,
+    output_path: Path,
+    key_names: Sequence[str] = (),
+    alerts: AlertColumns | None = None,
 ) -> PredictionReport:
     """Write the columns `key_names` and the score of each row of a table, in order and in bounded memory."""
     check_output_path(output_path, [table_path])
-    if SCORE_COLUMN in key_names or len(set(key_names)) < len(key_names):
+    alerts = alerts or AlertColumns()
+    output_names = [SCORE_COLUMN, *(field.name for field in alerts.list_fields())]
+    if len({*key_names, *output_names}) < len(key_names) + len(output_names):
         raise InputError(
-            f"the key columns {list(key_names)} must differ from each other and from {SCORE_COLUMN!r}"
+            f"the key columns {list(key_names)} must differ from each other and from "
+            + ", ".join(map(repr, output_names))
         )
-    write_scores = partial(_write_scores, model, Scorer(model), output_path, key_names)
+    write_scores = partial(_write_scores, model, Scorer(model), output_path, key_names, alerts)
     return read_complete_table(watch_table(table_path), write_scores)
 
 
 def _write_scores(
-    model: SharedModel, scorer: Scorer, output_path: Path, key_names: Sequence[str], table: TableSnapshot
+    model: SharedModel,
+    scorer: Scorer,
+    output_path: Path,
+    key_names: Sequence[str],
+    alerts: AlertColumns,
+    table: TableSnapshot,
 ) -> PredictionReport:
     schema = model.header.schema
     column_names = list(dict.fromkeys([*schema.feature_columns, *key_names]))
@@ -53,6 +111,7 @@ def _write_scores(
         for name in key_names
     ]
     reservoir = Reservoir(schema)
+    names = match_own_names(schema, list_column_names(table, schema)) if alerts.reason_count else {}
 
     def iterate_columns() -> Iterator[list[pa.Array]]:
         for batch in read_batches(table, column_names, schema=schema):
@@ -60,10 +119,15 @@ def _write_scores(
             features = replace(batch, columns=batch.columns.select(schema.feature_columns))
             scores = scorer.score_batch(features)
             reservoir.add_batch(features)
-            yield [*(_convert_key(batch, field) for field in key_fields), scores]
+            yield [
+                *(_convert_key(batch, field) for field in key_fields),
+                scores,
+                *alerts.compute_columns(scorer, features, scores, names),
+            ]
 
     output_path.parent.mkdir(parents=True, exist_ok=True)
-    row_count = write_batches(output_path, pa.schema([*key_fields, SCORE_FIELD]), iterate_columns())
+    output_schema = pa.schema([*key_fields, SCORE_FIELD, *alerts.list_fields()])
+    row_count = write_batches(output_path, output_schema, iterate_columns())
     return PredictionReport(row_count, find_disagreements(reservoir.records, schema, model.scaling))
 
 

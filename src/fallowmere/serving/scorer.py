@@ -1,14 +1,17 @@
 """Scores the batches of a table with a stored model."""
 
 import logging
+from collections.abc import Iterator, Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
 from fallowmere.data.columns import encode_categories
 from fallowmere.data.reader import encode_batch, split_records
-from fallowmere.data.rows import Spelling
+from fallowmere.data.rows import Rows, Spelling
 from fallowmere.data.tables import Batch
+from fallowmere.serving.reasons import Reason, compute_effects, select_reasons
 from fallowmere.training.blobs import SharedModel
 
 _KEPT_SPELLING = (
@@ -34,13 +37,37 @@ class Scorer:
 
     def score_batch(self, batch: Batch) -> Vector:
         """Return the score of each row of the nonempty `batch`."""
-        model, schema = self._model, self._model.header.schema
-        records = encode_batch(batch, schema, model.scaling.has_version_one_spellings)
-        parts = split_records(records, schema, model.scaling)
+        parts = self._encode_rows(batch)
         for name in sorted(self._unreported_names):
             self._report_changed_spelling(batch, name)
-        scores = [self._architecture.score(model.parameters, rows) for rows in parts]
-        return np.concatenate(scores, dtype=np.float32)
+        return np.concatenate(list(map(self._score_rows, parts)), dtype=np.float32)
+
+    def find_reasons(
+        self, batch: Batch, is_selected: NDArray[np.bool_], names: Mapping[str, str], reason_count: int
+    ) -> list[list[Reason]]:
+        """Return `select_reasons` for each row of `batch` that `is_selected`, and none for the others."""
+        reasons: list[list[Reason]] = [[] for _ in is_selected]
+        if len(indices := np.flatnonzero(is_selected)):
+            selected, schema, scaling = (
+                batch.take_rows(indices),
+                self._model.header.schema,
+                self._model.scaling,
+            )
+            parts = (
+                compute_effects(rows, schema, scaling, self._score_rows)
+                for rows in self._encode_rows(selected)
+            )
+            found = select_reasons(np.concatenate(list(parts)), selected, names, reason_count)
+            for index, row_reasons in zip(indices.tolist(), found, strict=True):
+                reasons[index] = row_reasons
+        return reasons
+
+    def _encode_rows(self, batch: Batch) -> Iterator[Rows]:
+        schema, scaling = self._model.header.schema, self._model.scaling
+        return split_records(encode_batch(batch, schema, scaling.has_version_one_spellings), schema, scaling)
+
+    def _score_rows(self, rows: Rows) -> Vector:
+        return self._architecture.score(self._model.parameters, rows)
 
     def _report_changed_spelling(self, batch: Batch, name: str) -> None:
         """Warn if format version 1 gave a value of the column `name` another text than later versions."""

@@ -1,0 +1,138 @@
+"""Thresholds for a budget of alerts (journal/alerts.md). A row is an alert if its score reaches one."""
+
+import logging
+import math
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fallowmere.bilevel.problem import Vector
+from fallowmere.data.layout import TEST
+from fallowmere.data.reader import SCORING_ROW_COUNT, iterate_rows
+from fallowmere.data.rows import Rows
+from fallowmere.data.snapshot import TableChangedError, TableSnapshot
+from fallowmere.data.watcher import read_complete_table, watch_bank_table
+from fallowmere.errors import InputError
+from fallowmere.serving.local_bank import LocalBank
+from fallowmere.serving.paired_bootstrap import Labels, Scores
+from fallowmere.training.blobs import SharedModel
+
+THRESHOLD_KEY, ALERT_RATE_KEY = "threshold", "alert_rate"
+MAX_THRESHOLD_ROW_COUNT = 1_000_000
+# The rate that a threshold gives new rows has a relative error of about 1 / sqrt(alerts): 14% at this count.
+MIN_ALERT_COUNT = 50
+
+_logger = logging.getLogger(__name__)
+
+
+class OperatingPoint(msgspec.Struct, frozen=True, kw_only=True):
+    """What the alerts of the model `name` are on labelled rows. A figure that they do not define is None.
+
+    Attributes:
+        alert_rate: The share of all rows that are alerts.
+        recall_by_amount: The share of the frauds' total amount that is in alerts.
+    """
+
+    name: str
+    threshold: float
+    alert_count: int
+    alert_rate: float
+    alerts_per_day: float | None
+    false_positive_rate: float | None
+    precision: float | None
+    recall: float | None
+    recall_by_amount: float | None
+
+
+def find_threshold(scores: Scores, rate: float, is_counted: Labels | None = None) -> float:
+    """Return the threshold with the most alerts among which at most `rate` of the counted rows are.
+
+    Tied rows are all alerts or none. The threshold is halfway between two of the nonempty `scores`, so that
+    the rounding errors of another runtime move no row across it.
+    """
+    counted = scores if is_counted is None else scores[is_counted]
+    # The tolerance keeps 0.29 * 100 from being rounded down to 28.
+    index = len(counted) - 1 - math.floor(rate * len(counted) * (1 + 1e-12))
+    if index < 0:
+        return float(scores.min())
+    highest_passed = np.partition(counted, index)[index]
+    lowest_alert = scores[scores > highest_passed].min(initial=np.inf)
+    halfway = highest_passed / 2 + lowest_alert / 2 if np.isfinite(lowest_alert) else highest_passed
+    return float(max(halfway, np.nextafter(highest_passed, np.inf, dtype=scores.dtype)))
+
+
+def describe_alerts(
+    name: str,
+    scores: Scores,
+    labels: Labels,
+    threshold: float,
+    amounts: NDArray[np.float64] | None = None,
+    rows_per_day: float | None = None,
+) -> OperatingPoint:
+    """Return the figures of `threshold`. An amount counts by its magnitude, and a null as 0."""
+    is_alert = scores >= threshold
+
+    def compute_mean(values: Labels, weights: NDArray[np.float64] | None = None) -> float | None:
+        is_defined = len(values) and (weights is None or weights.any())
+        return float(np.average(values, weights=weights)) if is_defined else None
+
+    alert_rate = float(is_alert.mean())
+    weights = None if amounts is None else np.abs(np.nan_to_num(amounts[labels], posinf=0, neginf=0))
+    return OperatingPoint(
+        name=name,
+        threshold=threshold,
+        alert_count=int(is_alert.sum()),
+        alert_rate=alert_rate,
+        alerts_per_day=None if rows_per_day is None else alert_rate * rows_per_day,
+        false_positive_rate=compute_mean(is_alert[~labels]),
+        precision=compute_mean(labels[is_alert]),
+        recall=compute_mean(is_alert[labels]),
+        recall_by_amount=None if weights is None else compute_mean(is_alert[labels], weights),
+    )
+
+
+def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> float:
+    """Return the threshold at which `alert_rate` of the bank's rows are alerts of its own `model`.
+
+    The rows are those of the test table, on which nothing is fitted. If it is too small, they are a sample of
+    the training table.
+    """
+    architecture = model.restore_architecture()
+
+    def score_rows(rows: Rows) -> Vector:
+        return architecture.score(model.parameters, rows)
+
+    scores = _score_test_table(model, bank, score_rows)
+    if alert_rate * len(scores) < MIN_ALERT_COUNT:
+        train = bank.open_data(model).train
+        records = train.cache.read_records(MAX_THRESHOLD_ROW_COUNT)
+        if len(records) > len(scores):
+            parts = np.array_split(records, math.ceil(len(records) / SCORING_ROW_COUNT))
+            scores = np.concatenate(
+                [score_rows(train.transform_records(part)) for part in parts], dtype=np.float32
+            )
+    if not len(scores):
+        raise InputError(f"alert_rate needs rows, but {bank.data_directory} has no test or training rows")
+    if alert_rate * len(scores) < MIN_ALERT_COUNT:
+        _logger.warning(
+            "the threshold for alert_rate %g rests on %d alerts among %d rows, so it is imprecise. "
+            "Give the bank a test table with at least %d recent transactions",
+            *(alert_rate, alert_rate * len(scores), len(scores), math.ceil(MIN_ALERT_COUNT / alert_rate)),
+        )
+    return find_threshold(scores, alert_rate)
+
+
+def _score_test_table(model: SharedModel, bank: LocalBank, score_rows: Callable[[Rows], Vector]) -> Vector:
+    def score_table(table: TableSnapshot) -> Vector:
+        parts = iterate_rows(table, model.header.schema, model.scaling) if table.files else ()
+        return np.concatenate([np.empty(0), *map(score_rows, parts)], dtype=np.float32)
+
+    watcher = watch_bank_table(bank.data_directory, TEST, is_presumed_complete=True)
+    try:
+        return read_complete_table(watcher, score_table)
+    except (InputError, TableChangedError) as error:
+        # An optional table must not keep a bank from getting a new version.
+        _logger.warning("the threshold is taken from the training table: %s", error)
+        return np.empty(0, np.float32)
