@@ -1,0 +1,64 @@
+"""What a bank checks before it masks, and what it sends again."""
+
+import signal
+import sys
+from types import SimpleNamespace
+
+import pytest
+
+from fallowmere.client.approvals import Approvals
+from fallowmere.client.bank_run import get_provisioned_run
+from fallowmere.client.storage import read_progress
+from fallowmere.client.uploads import UploadBuilder
+from fallowmere.config import load_node
+from fallowmere.errors import InputError
+from fallowmere.masking.keys import decode_envelope
+from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.stages.states import TrainingState
+from tests.client.following import ROUND_COUNT, start_following
+from tests.support.bundles import create_run
+from tests.support.records import create_record
+
+
+async def test_restarted_bank_sends_the_stored_upload_and_its_envelope(tmp_path):
+    async with start_following(tmp_path, absent_banks=("bank-b",), quorum=2) as deployment:
+        deployment.program = (sys.executable, "-m", "tests.client.pausing_command")
+        deployment.start_banks("bank-b")
+        await deployment.wait_until(
+            lambda: len(deployment.list_events("bank-b", "payload_computed")) == ROUND_COUNT
+        )
+        state_directory = deployment.get_state_directory("bank-b")
+        await deployment.wait_until(lambda: read_progress(state_directory).pending)
+        await deployment.stop_process("bank-b", signal.SIGKILL)
+        pending = read_progress(state_directory).pending
+        (deployment.get_bundle("bank-b") / "resume").touch()
+        deployment.start_banks("bank-b")
+        await deployment.wait_for_version(1)
+        assert len(deployment.list_events("bank-b", "payload_computed")) == ROUND_COUNT
+        records = deployment.list_commits()
+    assert records[ROUND_COUNT - 1].layout.is_masked
+    assert records[ROUND_COUNT].includes("bank-b", pending.digest)
+    assert decode_envelope(pending.envelope).envelope.min_bank_count == 2
+
+
+async def test_bank_masks_only_for_its_pinned_key_holders(tmp_path):
+    def pin_key(deployment, public_key=64 * "1"):
+        (deployment.get_bundle("bank-a") / "pinned-keys.toml").write_text(f'coordinator-0 = "{public_key}"\n')
+
+    async with start_following(tmp_path, ("bank-a",), prepare=pin_key) as deployment:
+        await deployment.wait_until(lambda: deployment.list_events("bank-a", "run_failed"))
+        assert "is not the pinned one" in (await deployment.read_bank_status("bank-a"))["runs"][0]["failure"]
+        assert not deployment.list_events("bank-a", "payload_computed")
+        pin_key(deployment, deployment.list_events("coordinator-0", "masking_key_loaded")[0]["public_key"])
+        await deployment.wait_for_version(1)
+
+
+def test_bank_computes_nothing_for_a_plain_round_that_it_has_not_approved(tmp_path):
+    provision(create_run(), tmp_path)
+    run = get_provisioned_run(load_node(get_bundle_directory(tmp_path, "bank-a")))
+    # The spec of a later run has said that every stage is masked.
+    policy = Approvals(run.node).get_policy(16 * "a", "default")
+    record = create_record(None, 1, "state")
+    view = SimpleNamespace(header=SimpleNamespace(layout=record.layout), stage=TrainingState())
+    with pytest.raises(InputError, match=r"round 1 of run \w+ is not masked, .* its stage 'training'"):
+        UploadBuilder(run, None, lambda: policy).compute_upload(view, record, None, 0, 1.0, False)
