@@ -92,3 +92,7 @@ All runs have the same initial state, so only the run's id keeps a payload for r
 
 Two planted bugs needed help. A grant that admits another run's upload went unseen in 300 schedules, because the greedy bank had always used its grant before it tried that; it now tries it first.
 A leader that ignores the stored seal showed first in schedule 44 under mixed faults, and shows in 3 of 20 of the profile `masked_failover`.
+Three older ones needed up to 194 mixed schedules, a number that any change of timing draws anew. They now have the profiles `restored_bank` (11 of 30 schedules) and `tight_budget` (1 of 16 each).
+
+The check that every masked round gets a sum was first unconditional. It now allows the two skips of the design: after a recovery that changes the history id, and while a holder has no key in the round.
+The second occurred in 5 of 1,300 schedules, always in round 1: one replica had not announced its key yet, and another failed. A plain round would have been merged there.

@@ -78,3 +78,16 @@ has a delay, so nobody waits. Seconds to useful were 48, 38 and 61 before, and 4
 
 An independent check found no broken promise, and two faults that are fixed. A cohort of 1,024 with dropout and a top-up could seal 2,744 contributions, more than a sum holds. The wait for new banks also
 delayed top-ups, which aborted an attempt with a 3 s timeout.
+
+## Cohorts of a large consortium
+
+With 5,000 banks, a cohort of 60 merges 1,850 of them in 150 rounds. A shorter tenure would break the drift correction and the stopping rule, which compare a bank's consecutive rounds.
+The default cohort is therefore a twentieth of over 1,200 banks. These are the banks merged after 100 and 150 rounds, by `CohortPlanner` alone with groups (one seed):
+
+| banks | cohort | no dropout | 30% dropout |
+| --- | --- | --- | --- |
+| 5,000 | 60 | 1,248, 1,850 | 2,159, 3,233 |
+| 5,000 | 250 | 5,000, 5,000 | 4,958, 5,000 |
+| 10,000 | 500 | 10,000, 10,000 | 9,907, 9,996 |
+
+A run of under 96 rounds still leaves banks out. The duration and the quality of rounds with these cohorts were not measured here.

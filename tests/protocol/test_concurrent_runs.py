@@ -279,3 +279,11 @@ def test_run_whose_sums_always_fail_neither_ends_the_epoch_nor_suspends_every_ag
     script.pause_run()
     fail_sums(300, [])
     assert script.resignations
+
+
+def test_exception_in_the_decisions_of_one_run_fails_only_that_run(monkeypatch):
+    script = start_round()
+    add_run(script, "other", "def")
+    monkeypatch.setattr(script.leader.machines["other"].cohorts, "select_first_banks", lambda *_: 1 / 0)
+    assert script.run_round() == "abc"
+    assert "ZeroDivisionError" in script.failures["other"]

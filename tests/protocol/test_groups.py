@@ -8,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.codec.mask_plan import MaskPlan
+from fallowmere.protocol.cohorts import CohortPlanner
 from fallowmere.protocol.groups import GroupSelector, assign_groups, choose_group_size, split_groups
 from fallowmere.protocol.selection import Selector
+from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
 from tests.protocol.script import LAYOUT, RUN, STEP_SECONDS, Script
 
 GROUPED_LAYOUT = replace(LAYOUT, masking=MaskPlan((), (), max_contributor_count=60))
@@ -121,3 +123,12 @@ def test_groups_cost_no_contributions_and_no_time_at_30_percent_dropout():
         results.append((sum(len(run_round(script, 0.3, rng)) for _ in range(60)), script.now))
     (plain_count, plain_seconds), (grouped_count, grouped_seconds) = results
     assert grouped_count >= 0.95 * plain_count and grouped_seconds <= 1.05 * plain_seconds
+
+
+def test_default_cohort_merges_each_of_5000_banks_within_100_rounds():
+    banks, rng, merged = list_banks(5000), random.Random(0), set()
+    policy = resolve_policy(RoundSettings(), BudgetSettings(), job="job", bank_count=len(banks))
+    planner = CohortPlanner(policy, rng, (), assign_groups((), banks, 12, rng))
+    for round_number in range(1, 101):
+        merged.update(planner.select_first_banks(round_number, lambda bank: True))
+    assert merged == set(banks)

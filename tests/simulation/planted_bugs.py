@@ -75,7 +75,9 @@ PLANTED_BUGS = {
         "budget", Mutation(f"{_AGGREGATOR}.admit_upload", "self._grants.pop(bank)", "self._grants[bank]")
     ),
     "repeated_directive_renews_grant": PlantedBug(
-        "budget", Mutation(f"{_AGGREGATOR}.receive_directive", "grant.sequence > previous.sequence", "True")
+        "budget",
+        Mutation(f"{_AGGREGATOR}.receive_directive", "grant.sequence > previous.sequence", "True"),
+        profile="tight_budget",
     ),
     "open_grants_are_not_charged": PlantedBug(
         "budget", Mutation(f"{_LEDGER}.get_usage", " + self._reserved[bank]", "")
@@ -85,7 +87,7 @@ PLANTED_BUGS = {
         Mutation(f"{_LEADER}.__init__", "budget, entries)", "budget, list(entries)[-1:])"),
     ),
     "ledger_time_follows_local_clock": PlantedBug(
-        "budget", Mutation(f"{_SCHEDULER}.__init__", "ledger.time - now", "0.0")
+        "budget", Mutation(f"{_SCHEDULER}.__init__", "ledger.time - now", "0.0"), profile="tight_budget"
     ),
     "charges_expire_early": PlantedBug(
         "budget",
@@ -122,6 +124,7 @@ PLANTED_BUGS = {
     "catch_up_ignores_a_held_payload": PlantedBug(
         "at_most_once",
         Mutation("fallowmere.protocol.run_exchange:get_bank_run_state", "if grant.bank == bank", "if False"),
+        profile="restored_bank",
     ),
     "revoked_contribution_is_merged": PlantedBug(
         "revocation", Mutation(_PARTICIPATION, "], revoked_serials)", "], frozenset())")

@@ -231,6 +231,37 @@ def draw_masked_failover_scenario(rng):
     return replace(scenario, policy=policy, layout=MASKED_LAYOUT, step_fault_rate=0.2, merge_seconds=0.1)
 
 
+def draw_restored_bank_scenario(rng):
+    """Banks lose a payload that an isolated aggregator holds, in rounds that need all of them."""
+    scenario = _draw_calm_scenario(rng)
+    count = scenario.policy.bank_count
+    policy = structs.replace(scenario.policy, round_count=3, cohort_size=count, quorum=count)
+    return replace(
+        scenario,
+        policy=policy,
+        fault_kinds=("restore_client", "isolate_aggregator"),
+        step_fault_rate=0.1,
+        replica_count=1,
+    )
+
+
+def draw_tight_budget_scenario(rng):
+    """Leaders with different clocks follow each other while a greedy bank is at its limit."""
+    scenario = draw_failover_scenario(rng)
+    budget_bytes = int(2.3 * scenario.layout.payload_size)
+    count = scenario.policy.bank_count + 1
+    policy = structs.replace(
+        scenario.policy,
+        bank_count=count,
+        cohort_size=count,
+        round_count=4,
+        budget_bytes=budget_bytes,
+        window_seconds=8.0,
+        timeout_seconds=2.0,
+    )
+    return replace(scenario, policy=policy, greedy_banks=("greedy-0",))
+
+
 def _draw_calm_scenario(rng):
     bank_count = rng.randint(3, 8)
     quorum = rng.randint(2, bank_count)

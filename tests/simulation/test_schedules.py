@@ -1,23 +1,35 @@
 """A seeded subset of `python -m benchmarks.protocol_simulation`, which also replays a single seed."""
 
 from collections import Counter
+from functools import cache
+
+import pytest
 
 from fallowmere.failpoints import RoundPhase
 from tests.simulation.scenario import FAULT_KINDS
 from tests.simulation.world import run_schedule
 
-
-def run_schedules(profile, schedule_count):
-    coverage = Counter()
-    for seed in range(schedule_count):
-        result = run_schedule(seed, profile)
-        assert result.violations == {}, f"seed {seed}"
-        coverage += result.history.coverage
-    return coverage
+MIXED_SCHEDULE_COUNT = 200
 
 
-def test_promises_and_liveness_hold_under_mixed_faults():
-    coverage = run_schedules("mixed", 200)
+@cache
+def check_schedule(profile, seed):
+    """Return the coverage of a schedule that has no violation."""
+    result = run_schedule(seed, profile)
+    assert result.violations == {}, f"seed {seed}"
+    return result.history.coverage
+
+
+def run_schedules(profile, schedule_count, first_seed=0):
+    return sum((check_schedule(profile, first_seed + index) for index in range(schedule_count)), Counter())
+
+
+@pytest.mark.parametrize("first_seed", range(0, MIXED_SCHEDULE_COUNT, 50))
+def test_promises_and_liveness_hold_under_mixed_faults(first_seed):
+    assert run_schedules("mixed", 50, first_seed)["round_merged"] > 0
+
+
+def test_mixed_faults_reach_every_rare_path():
     expected_paths = {
         *(f"fault:{kind}" for kind in FAULT_KINDS),
         *(f"{fault}_at:{phase}" for fault in ("crash", "pause") for phase in RoundPhase),
@@ -26,7 +38,16 @@ def test_promises_and_liveness_hold_under_mixed_faults():
         *("failed_sum", "pruned_entry"),
         *("abstention", "duplicate", "lost_leadership", "missed", "pulled_sum", "refusal:stale"),
     }
-    assert expected_paths <= coverage.keys()
+    for seed in range(MIXED_SCHEDULE_COUNT):
+        expected_paths -= (+check_schedule("mixed", seed)).keys()
+        if not expected_paths:
+            break
+    assert expected_paths == set()
+
+
+@pytest.mark.parametrize("profile", ["restored_bank", "tight_budget"])
+def test_schedules_that_reveal_planted_bugs_hold_without_them(profile):
+    assert run_schedules(profile, 10)["round_merged"] > 0
 
 
 def test_concurrent_runs_stay_apart_under_one_budget():

@@ -33,7 +33,9 @@ from tests.simulation.scenario import (
     draw_masked_failover_scenario,
     draw_masked_scenario,
     draw_mixed_scenario,
+    draw_restored_bank_scenario,
     draw_revocation_scenario,
+    draw_tight_budget_scenario,
 )
 from tests.simulation.virtual_loop import run_virtually
 
@@ -45,6 +47,8 @@ PROFILES = {
     "failover": (draw_failover_scenario, {"single_upload": checks.check_single_upload}),
     "masked_failover": (draw_masked_failover_scenario, {"single_upload": checks.check_single_upload}),
     "aggregator_loss": (draw_aggregator_loss_scenario, {"no_abort": checks.check_no_abort}),
+    "restored_bank": (draw_restored_bank_scenario, {}),
+    "tight_budget": (draw_tight_budget_scenario, {}),
     "revocation": (draw_revocation_scenario, {}),
 }
 _PATCHED_MODULES = (

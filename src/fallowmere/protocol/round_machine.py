@@ -141,6 +141,16 @@ class RoundMachine:
 
     def advance(self, now: float) -> None:
         """Add what this run must do at `now` to the scheduler's outbox."""
+        write = self._scheduler.pending_write
+        try:
+            self._advance_round(now)
+        except Exception as error:
+            # Otherwise the same state would end each leader in turn. A begun merge or write cannot be undone.
+            if self.phase is Phase.MERGING or self._scheduler.pending_write is not write:
+                raise
+            self._fail_run(f"the leader cannot schedule round {self.round}: {error!r}")
+
+    def _advance_round(self, now: float) -> None:
         if self.phase is Phase.SUMMING and (
             cause := self.sums.check_sums(self.open_round.is_sum_pushed, now)
         ):
@@ -208,15 +218,19 @@ class RoundMachine:
         self.open_round = self._arbiter.rounds[self.run] = state
         ledger = self._scheduler.ledger
         if self.phase is Phase.COLLECTING and state.upload_bytes > ledger.max_reservable_bytes:
-            self.phase = Phase.FAILED
-            cause = (
+            self._fail_run(
                 f"budget.limit_bytes is {ledger.budget.get_limit()}, which leaves "
                 f"{ledger.max_reservable_bytes} bytes for uploads, but one upload for round {state.number} "
                 f"needs {state.upload_bytes}; raise the limit"
             )
-            self._outbox.actions.append(RunFailure(self.run, cause))
         state.is_over = self.phase is not Phase.COLLECTING
         self._outbox.actions.append(SendDirectives())
+
+    def _fail_run(self, cause: str) -> None:
+        if self.phase is Phase.SUMMING:
+            self._unseal_round(cause)
+        self.phase, self.open_round.is_over = Phase.FAILED, True
+        self._outbox.actions.append(RunFailure(self.run, cause))
 
     def _is_final(self, record: CommitRecord) -> bool:
         return record.model is not None and self.policy.is_final_round(record.round, record.metrics)
