@@ -145,3 +145,10 @@ def test_manual_lists_every_setting_with_its_default():
 def test_example_in_the_manual_loads(tmp_path):
     example = (DOCS_DIRECTORY / "operations.md").read_text().split("```toml\n")[1].split("```")[0]
     assert len(load_text(tmp_path, example).leaf_aggregators) == 2
+
+
+def test_banks_beyond_the_limit_are_refused():
+    names = tuple(f"bank-{index}" for index in range(20_001))
+    assert len(create_run(banks=names[1:]).banks) == 20_000
+    with pytest.raises(InputError, match="20001 banks; the limit is 20000"):
+        create_run(banks=names)

@@ -57,3 +57,12 @@ def test_optional_fields_are_encoded_only_if_they_are_set(tmp_path):
 def test_invalid_schema_names_the_cause(tmp_path, text, cause):
     with pytest.raises(InputError, match=f"schema.json.*{cause}"):
         load_text(tmp_path, text)
+
+
+def test_columns_beyond_the_limit_are_refused(tmp_path):
+    names = [f"n{index}" for index in range(9_998)]
+    assert (
+        len(load_text(tmp_path, json.dumps(FIELDS | {"numeric": names, "optional": names})).numeric) == 9_998
+    )
+    with pytest.raises(InputError, match="list 10001 columns; the limit is 10000"):
+        load_text(tmp_path, json.dumps(FIELDS | {"numeric": [*names, "a"]}))

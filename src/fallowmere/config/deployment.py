@@ -15,6 +15,8 @@ from fallowmere.protocol.settings import BudgetSettings, RetentionSettings
 RUN_FILE_NAME = "run.toml"
 OPERATOR_NAME = "operator"
 MAX_BANK_NAME_BYTES = 200
+# Twice the largest consortium that has been measured.
+MAX_BANK_COUNT = 20_000
 
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")
 _CONTROL_CATEGORIES = frozenset({"Cc", "Cs", "Zl", "Zp"})
@@ -88,6 +90,8 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True):
             )
         if not self.aggregators:
             raise InputError("there must be at least one aggregator")
+        if len(self.banks) > MAX_BANK_COUNT:
+            raise InputError(f"banks lists {len(self.banks)} banks; the limit is {MAX_BANK_COUNT}")
         for name in self.banks:
             validate_bank_name(name)
         names = [OPERATOR_NAME, *self.banks, *(server.name for server in self.servers)]

@@ -12,6 +12,8 @@ import msgspec
 from fallowmere.errors import InputError
 
 SCHEMA_FILE_NAME = "schema.json"
+# Round 1 uploads about 3 kB for each numeric column, so more would not fit the default budget.
+MAX_FEATURE_COUNT = 10_000
 
 
 def normalize_column_name(name: str) -> str:
@@ -45,6 +47,10 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     optional: tuple[str, ...] | None = None
 
     def __post_init__(self) -> None:
+        if (feature_count := len(self.numeric) + len(self.categorical)) > MAX_FEATURE_COUNT:
+            raise ValueError(
+                f"numeric and categorical list {feature_count} columns; the limit is {MAX_FEATURE_COUNT}"
+            )
         categorical = [name for name in self.categorical if name != self.source]
         if self.segment not in categorical:
             categorical.append(self.segment)
@@ -59,11 +65,12 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
                 raise ValueError(f"{name!r} and {other!r} are two spellings of one column")
         self._check_metadata_columns()
         msgspec.structs.force_setattr(self, "optional", self.optional or None)
-        if unknown := [name for name in self.optional or () if name not in self.feature_columns]:
+        features = set(self.feature_columns)
+        if unknown := [name for name in self.optional or () if name not in features]:
             raise ValueError(
                 f"optional lists {unknown}, but only numeric and categorical columns can be absent"
             )
-        if self.optional and set(self.optional) == set(self.feature_columns):
+        if self.optional and set(self.optional) == features:
             raise ValueError("optional lists every feature, so any file would be a valid table")
 
     def _check_metadata_columns(self) -> None:
