@@ -4,6 +4,7 @@
 
 The many banks use real certificates. They join, refuse the run and wait for their charges. After a failure
 they try the next aggregator within a second. Each aggregator should have a core, and so should its banks.
+With fewer cores, lower --concurrency: otherwise the banks time out while they wait for each other.
 """
 
 import asyncio
@@ -42,12 +43,12 @@ _decoder = msgspec.msgpack.Decoder(Response)
 _processes = multiprocessing.get_context("spawn")
 
 
-async def hold_connection(session, urls, run, counts):
+async def hold_connection(session, urls, run, counts, attempts):
     """Stay joined at one of `urls`. `counts` has the joined banks and the failed attempts of this process."""
     for attempt in count():
         is_joined = False
         with suppress(*CONNECTION_ERRORS):
-            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            async with attempts, asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 socket = await session.ws_connect(urls[attempt % len(urls)])
             await send_frame(socket, Join())
             await send_frame(socket, RefuseRun(run, "awaiting_approval", "benchmark"))
@@ -60,17 +61,20 @@ async def hold_connection(session, urls, run, counts):
         await asyncio.sleep(random.random())
 
 
-def run_banks(output_directory, names, urls, run, counts, barrier):
+def run_banks(output_directory, names, urls, run, counts, barrier, concurrency):
     """Connect `names` to the first of `urls` once all processes have passed `barrier`."""
 
     async def hold_connections():
         all_credentials = (get_member_credentials(output_directory, name) for name in names)
         timeout = aiohttp.ClientTimeout()
         sessions = [create_session(item, Role.AGGREGATOR, timeout=timeout) for item in all_credentials]
+        attempts = asyncio.Semaphore(concurrency)
         barrier.wait()
         await asyncio.gather(
             *(
-                hold_connection(session, [urls[0], *random.sample(urls[1:], len(urls) - 1)], run, counts)
+                hold_connection(
+                    session, [urls[0], *random.sample(urls[1:], len(urls) - 1)], run, counts, attempts
+                )
                 for session in sessions
             )
         )
@@ -163,7 +167,7 @@ async def start_cluster(deployment, names, aggregator_count):
     await deployment.wait_until(lambda: len(deployment.list_events(COORDINATOR, "round_committed")) > 5)
 
 
-async def measure_storms(deployment, stack, bank_count, aggregator_count):
+async def measure_storms(deployment, stack, bank_count, aggregator_count, concurrency):
     names = [f"idle-{index}" for index in range(bank_count)]
     await start_cluster(deployment, names, aggregator_count)
     aggregators, run = deployment.aggregators, deployment.list_commits()[0].spec_id
@@ -174,7 +178,7 @@ async def measure_storms(deployment, stack, bank_count, aggregator_count):
     all_counts = [_processes.RawArray("q", 2) for _ in aggregators]
     for index, counts in enumerate(all_counts):
         shard, ranked_urls = names[index::aggregator_count], urls[index:] + urls[:index]
-        arguments = deployment.output_directory, shard, ranked_urls, run, counts, barrier
+        arguments = deployment.output_directory, shard, ranked_urls, run, counts, barrier, concurrency
         (process := _processes.Process(target=run_banks, args=arguments)).start()
         stack.callback(process.kill)
     await asyncio.to_thread(barrier.wait)
@@ -186,18 +190,23 @@ async def measure_storms(deployment, stack, bank_count, aggregator_count):
         yield "failover", await measure_phase(deployment, survivors, all_counts, bank_count, min_seconds=2)
 
 
-async def run_benchmark(bank_count, aggregator_count):
+async def run_benchmark(bank_count, aggregator_count, concurrency):
     with tempfile.TemporaryDirectory() as directory, ProxiedDeployment(Path(directory), 1) as deployment:
         async with AsyncExitStack() as stack:
-            async for phase, figures in measure_storms(deployment, stack, bank_count, aggregator_count):
+            async for phase, figures in measure_storms(
+                deployment, stack, bank_count, aggregator_count, concurrency
+            ):
                 click.echo(json.dumps({"phase": phase} | figures))
 
 
 @click.command(help=__doc__)
 @click.option("--banks", "bank_count", default=10_000)
 @click.option("--aggregators", "aggregator_count", default=3)
-def main(bank_count, aggregator_count):
-    asyncio.run(run_benchmark(bank_count, aggregator_count))
+@click.option(
+    "--concurrency", default=10_000, help="The connections that one process of banks sets up at once."
+)
+def main(bank_count, aggregator_count, concurrency):
+    asyncio.run(run_benchmark(bank_count, aggregator_count, concurrency))
 
 
 if __name__ == "__main__":
