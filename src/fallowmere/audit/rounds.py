@@ -8,7 +8,12 @@ from fallowmere.audit.report import Findings
 from fallowmere.audit.settings_history import SettingsHistory
 from fallowmere.config import RunConfig
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.settings import apply_version_one_cohort, resolve_cohort
+from fallowmere.protocol.settings import (
+    FIXED_COHORT_FORMAT_VERSION,
+    apply_fixed_cohort,
+    apply_version_one_cohort,
+    resolve_cohort,
+)
 
 
 def check_contribution_lists(
@@ -40,6 +45,8 @@ def check_quorum(
         settings, configured_count = run.rounds, history.get_bank_count(record.round, len(run.banks))
         if 1 in (records[0].format_version, record.format_version):
             settings = apply_version_one_cohort(settings, configured_count)
+        elif records[0].format_version <= FIXED_COHORT_FORMAT_VERSION:
+            settings = apply_fixed_cohort(settings, configured_count)
         quorum = settings.quorum or resolve_cohort(settings, configured_count)[1]
         findings.checked["merged rounds"] += 1
         if records[record.round - 1].layout.is_masked and record.is_skipped and not record.contributions:
