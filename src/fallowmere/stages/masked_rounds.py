@@ -23,7 +23,7 @@ from fallowmere.stages.states import StageState, TreeState
 
 OVERFLOW_METRIC = "masked_sum_overflowed"
 # A split's gain depends on small differences of large sums.
-_TREE_PRECISION_BITS = 8
+_TREE_PRECISION_BITS = 12
 _ROW_SCORES_PREFIX = "masking/row_scores/"
 # The tables send a half, a quarter and so on of their usual rows until this many uploads fit the budget.
 _MIN_UPLOAD_COUNT, _MAX_HALVING_COUNT = 3, 6
