@@ -269,3 +269,22 @@ def test_aggregators_that_are_ahead_of_the_leader_show_lost_rounds():
     for round_number, expected in ((40, "no aggregator"), (45, "lost rounds")):
         servers = [coordinator, replace(aggregator, is_healthy=False, round=round_number)]
         assert expected in assess_progress(create_observation(leader, servers=servers)).headline
+
+
+@pytest.mark.parametrize(
+    ("later_metrics", "is_measured"), [({"evaluation_rounds_left": 9}, True), ({}, False)]
+)
+def test_figures_of_the_network_outlast_the_rounds_of_the_trees(later_metrics, is_measured):
+    figures = {"held_out_average_precision": 0.3, "held_out_recall": 0.5, "held_out_bank_count": 40}
+    last = {"has_parent": 0, "share": 1, "bank_count": 20, "min_fraud_count": 18, "tree_weight": 0.25}
+    metrics = {
+        29: figures,
+        30: figures | later_metrics,
+        140: {f"evaluation_{key}": item for key, item in last.items()},
+    }
+    history = create_history(
+        140, get_metrics=lambda number: metrics.get(number, later_metrics if number > 30 else {})
+    )
+    quality = assess_run(round_count=140, history=history).quality
+    assert (quality.measurement is not None) == is_measured
+    assert "shared trees have a weight of 25%" in quality.explanation

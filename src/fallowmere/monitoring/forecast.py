@@ -15,7 +15,7 @@ MAX_EVALUATION_ROUND_COUNT = 4
 
 
 def get_round_limit(observation: Observation) -> int:
-    """Return the latest round with which the run can end."""
+    """Return the latest round with which the network's training and evaluation, or then the trees, end."""
     if observation.run.rounds.count:
         return observation.run.rounds.count
     history = observation.history

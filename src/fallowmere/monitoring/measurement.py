@@ -12,6 +12,7 @@ from fallowmere.bilevel.default.monitor import DECAY, REFERENCE_FRAUD_RATE
 from fallowmere.intervals import Interval, compute_count_interval, compute_share_interval
 from fallowmere.monitoring.history import History
 from fallowmere.monitoring.observation import Observation
+from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC
 from fallowmere.training.quality import MAX_FALSE_POSITIVE_RATE, BankQuality
 
 PRECISION_METRIC = "held_out_average_precision"
@@ -167,7 +168,10 @@ def _predict_random_scores(bank: BankQuality) -> _RandomScores:
 
 def _measure_rounds(history: History) -> Measurement | None:
     rounds, precisions = history.list_metric(PRECISION_METRIC)
-    if not rounds or rounds[-1] < history.committed_rounds - RECENT_ROUND_COUNT:
+    # The evaluation and the trees leave the network's training, and do not measure these figures.
+    later_points = history.rounds[rounds[-1] : -1] if rounds else []
+    training_count = sum(EVALUATION_ROUNDS_METRIC not in point.metrics for point in later_points)
+    if not rounds or training_count > RECENT_ROUND_COUNT:
         return None
     precision, recall = precisions[-1], history.find_metric(RECALL_METRIC)
     rounds, bank_counts = history.list_metric(BANK_COUNT_METRIC)

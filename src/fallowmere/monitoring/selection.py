@@ -19,6 +19,7 @@ class Selection(msgspec.Struct, frozen=True):
         gain: The fall in loss from the reference, in nats for each fraud label. It and its 95% interval are
             None if there were too few frauds.
         fraud_count: At least this many fraud labels were compared.
+        tree_weight: The weight of the shared trees beside that network, if the run has grown any.
     """
 
     has_parent: bool
@@ -27,6 +28,7 @@ class Selection(msgspec.Struct, frozen=True):
     gain_interval: Interval | None
     fraud_count: int
     bank_count: int
+    tree_weight: float | None = None
 
 
 def find_selection(history: History) -> Selection | None:
@@ -42,6 +44,7 @@ def find_selection(history: History) -> Selection | None:
         None if gain is None else (metrics["evaluation_gain_low"], metrics["evaluation_gain_high"]),
         round(metrics["evaluation_min_fraud_count"]),
         round(metrics["evaluation_bank_count"]),
+        metrics.get("evaluation_tree_weight"),
     )
 
 
@@ -55,6 +58,8 @@ def describe_selection(selection: Selection) -> str:
         outcome = f"The run delivers {proposal}."
     else:
         outcome = f"The run delivers a blend with {selection.share:.0%} of {proposal}."
+    if selection.tree_weight is not None:
+        outcome += f" Beside that network, the shared trees have a weight of {selection.tree_weight:.0%}."
     labels = format_count(selection.fraud_count, "held-out fraud label")
     if selection.gain is None or selection.gain_interval is None:
         return f"With {labels}, there are too few to compare {proposal} with {reference}. {outcome}"
