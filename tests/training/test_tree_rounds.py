@@ -2,12 +2,20 @@
 
 from dataclasses import replace
 
+import msgspec
+import numpy as np
 import pytest
 
+from fallowmere.masking.fixed_point import encode_upload
+from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.masked_sum import add_encoded_uploads
+from fallowmere.masking.streams import KeyStream
 from fallowmere.stages import tree_schedule
 from fallowmere.stages.candidates import NEW_FOREST
+from fallowmere.stages.interface import RunState
+from fallowmere.stages.masked_rounds import mask_layout
 from fallowmere.stages.states import TreeState
+from fallowmere.stages.tree_arrays import HISTOGRAMS
 from fallowmere.stages.tree_schedule import TreeBudget
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings, compute_job_digest
@@ -77,6 +85,24 @@ def test_rounds_are_masked_and_replayed_with_changing_cohorts(start, simulator):
     assert count_trees(simulator) == 2 * (ROUND_COUNT - 9)
     assert not any(array.size for name, array in state.get_arrays().items() if name.startswith("trees/"))
     assert simulator.run_round(simulator.bank_ids[:3])["converged"]
+
+
+def test_histograms_fit_whatever_the_earlier_sums_were(simulator):
+    for _ in range(6):
+        simulator.run_round(simulator.bank_ids[-3:])
+    masking = msgspec.structs.replace(
+        simulator.state.header.masking, cohort_size=60, estimates={HISTOGRAMS: 0.01}
+    )
+    state = RunState(
+        simulator.round, simulator.state.get_arrays(), simulator.state.scaling, simulator.state.header.limits
+    )
+    layout = MaskedLayout(
+        mask_layout(simulator.result.layout, masking, state, simulator.schema, simulator.state.stage)
+    )
+    [segment] = layout.source.segments
+    values = np.full(segment.size, 0.5 * segment.norm_limit / segment.size**0.5, np.float32)
+    upload = encode_upload(layout, {HISTOGRAMS: values}, KeyStream(b"", "rounding"))
+    assert add_encoded_uploads(layout.source, [upload] * 120).is_usable
 
 
 @pytest.mark.parametrize(("applied_count", "expected_tree_count"), [(0, 0), (13, 4)])

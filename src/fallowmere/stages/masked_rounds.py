@@ -90,7 +90,9 @@ def mask_layout(
         contributor_count=masking.contributor_count or masking.cohort_size, cohort_size=masking.cohort_size
     )
     if isinstance(stage, TreeState):
-        settings = replace(settings, max_precision_bits=_TREE_PRECISION_BITS)
+        # The Hessians of all banks point the same way, and their limit changes from round to round.
+        size = 1 + max(segment.size for segment in layout.segments)
+        settings = replace(settings, max_precision_bits=_TREE_PRECISION_BITS, min_narrowed_size=size)
     for _ in range(1 + _MAX_HALVING_COUNT):
         masked = plan_layout(layout, state.round, settings, masking.estimates, scores).source
         if not usage or _MIN_UPLOAD_COUNT * masked.payload_size <= state.limits.budget_bytes:
