@@ -28,7 +28,7 @@ from fallowmere.masking.masked_sum import UploadSum, add_encoded_uploads
 from fallowmere.masking.streams import hash_fields
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.protocol.selection import Selector
-from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE
+from fallowmere.protocol.settings import get_default_cohort_size
 from fallowmere.training.aggregations import choose_aggregations
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
@@ -90,7 +90,7 @@ class Simulator:
             self.learner,
             round_count=round_count,
             masked_stages=[name for name, aggregation in aggregations.items() if aggregation == "masked"],
-            cohort_size=cohort_size or min(DEFAULT_COHORT_SIZE, len(self.bank_ids)),
+            cohort_size=cohort_size or min(get_default_cohort_size(len(self.bank_ids)), len(self.bank_ids)),
         )
         self._secret = hash_fields("simulator", settings.seed)
         self.category_key = category_key or CategoryKey.from_seed(settings.seed)
