@@ -8,7 +8,10 @@ import pytest
 
 from fallowmere.client.meter import read_meter
 from fallowmere.client.meter_files import COPY_DIRECTORY_NAME
+from fallowmere.config import load_node
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
+from fallowmere.replication.state_chain import read_state_chain
+from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from tests.support.deployment import Deployment
 from tests.support.tables import SCHEMA, create_table, write_bank
@@ -169,5 +172,8 @@ async def test_wiped_bank_is_not_counted_as_a_new_bank(deployment):
     commit_count = len(deployment.list_commits())
     start_bank(deployment, "bank-a")
     await deployment.wait_until(lambda: len(deployment.list_commits()) > commit_count + 3)
-    horizons = [commit.metrics["horizon"] for commit in deployment.list_commits()[2:]]
-    assert horizons[-1] == pytest.approx(horizons[0], rel=0.01)
+    # In masked rounds the horizon changes anyway, because each upload has a new factor in its count.
+    records, run = deployment.list_commits(), load_node(deployment.get_bundle("coordinator-0")).run
+    chain = read_state_chain(deployment.get_state_directory("coordinator-0"), records, records[-1].round)
+    arrays = ServerTrainer(run.training, run.schema).load_state(chain).get_arrays()
+    assert arrays["census/bank_count"].item() == len(BANKS)
