@@ -25,10 +25,19 @@ long as others. Slow banks are still merged less often than fast ones; otherwise
 ## Slow banks of a large consortium
 
 An extended round took at most a quarter of a cohort of slow banks. If a tenth of the banks are slow, each then had 30% of the others' turns (12 against 40
-in 400 scripted rounds of 80 banks). It now takes as many as give them equal turns, up to a cohort. That adds no wait, because the round waits for slow banks anyway.
+in 400 scripted rounds of 80 banks). It now takes as many as give them equal turns, in place of other banks and while those make the quorum. That adds no wait, because the round waits for slow banks anyway.
 The test is `test_slow_banks_of_a_large_consortium_get_as_many_turns_as_the_others`.
 
-This gains nothing on the simulated reference network. There, banks with a tenth of a CPU cut their rows until they need about *Q*, so few count as slow, and they
+My first version added them to the cohort. On a loaded machine many banks count as slow, and a run of 150 banks then merged up to 115 in a cohort of 60. With simulated noisy compute times
+(150 banks, 50 rounds, three seeds; the new versions with groups):
+
+| version | banks a round | in extended rounds | most | round, s |
+| --- | --- | --- | --- | --- |
+| A quarter of a cohort | 48 to 50 | 64 to 65 | 91 | 1.08 to 1.11 |
+| Equal turns, added | 60 to 63 | 106 to 115 | 133 | 1.07 to 1.13 |
+| Equal turns, in place of others | 55 to 57 | 82 to 86 | 95 | 1.07 to 1.12 |
+
+The first version gained nothing on the simulated reference network. There, banks with a tenth of a CPU cut their rows until they need about *Q*, so few count as slow, and they
 miss about half of their ordinary turns. They had 0.45 to 0.49 of the others' contributions with 600 banks, before and after, and 0.55 to 0.65 before and 0.55 to 0.68 after with 200 (three seeds).
 Awaiting them in every round would put nearly every round at their speed.
 

@@ -216,6 +216,7 @@ def test_slow_banks_of_a_large_consortium_get_as_many_turns_as_the_others():
         cohort = planner.select_first_banks(round_number, lambda bank: True)
         merged = [bank for bank in cohort if bank in banks or planner.get_wait_seconds(bank, round_number)]
         planner.observe_round(cohort, merged)
+        assert len(merged) <= 10 or round_number <= 80
         counts.update(merged if round_number > 80 else ())
     assert min(counts[bank] for bank in slow_banks) >= 0.8 * min(counts[bank] for bank in banks)
 

@@ -115,7 +115,14 @@ class CohortPlanner:
     def select_first_banks(self, round_number: int, is_available: Predicate) -> list[str]:
         """Return the banks with which round `round_number` starts."""
         is_ordinary = self._exclude_slow_banks(round_number, is_available)
-        banks = self._selector.select_cohort(self.selection_count, is_ordinary)
+        size = self.selection_count
+        if _is_extended_round(round_number) and not self._awaits_all_banks:
+            # Slow banks beyond a quarter of the cohort take the turns of others, so the sum gets no wider.
+            available_count = len(
+                list(islice(filter(is_available, self._slow_banks), self._extended_slow_count))
+            )
+            size -= max(available_count - self._max_slow_count, 0)
+        banks = self._selector.select_cohort(size, is_ordinary)
         if isinstance(self._selector, GroupSelector):
             banks += self._selector.extend_cohort(self._policy.quorum - len(banks), is_ordinary)
         slow_count = self._policy.quorum - len(banks)
@@ -203,10 +210,13 @@ class CohortPlanner:
 
     @property
     def _extended_slow_count(self) -> int:
-        """The slow banks of an extended round: as many as give each the same number of turns as any bank."""
+        """The slow banks of an extended round: enough for equal turns, while others can make the quorum."""
         size = self._policy.cohort_size
         turn_count = len(self._slow_banks) * EXTENDED_ROUND_INTERVAL * size / max(len(self._work_seconds), 1)
-        return max(min(math.ceil(turn_count), size), self._max_slow_count)
+        return max(
+            min(math.ceil(turn_count), self._max_slow_count + size - self._policy.quorum),
+            self._max_slow_count,
+        )
 
     @property
     def _ordinary_wait_seconds(self) -> float:
