@@ -30,8 +30,14 @@ completes its seal, so `cancel` waits only for a commit that is being written, a
 A failed run can be resumed, because the cause may be one host's missing module or memory. With no other run stored, an `InputError` still ends the
 process: banks without `--follow` exit with a failed run, and the released flow is to correct the bundle and restart.
 
-Counting the epochs in which a run made no progress would also catch a run that gets its leader killed. It was rejected: partitions and restarts look
-the same, and would fail healthy runs.
+A run can also kill the process, by native code or by its memory.
+
+| Option | Problem |
+| --- | --- |
+| Count the epochs in which the run made no progress | Partitions and restarts look the same, and fail healthy runs. |
+| Count the deaths during one of its steps | A new leader loads all runs at once, so two kills soon after a takeover blame them all. A replicated count also adds a write to each merge. |
+| Run every first step of an epoch in a child process | Doubles the load and the first merge of each failover, and forks a process with threads every time. |
+| Mark each step with a local file, and try a step that was cut short in a child (chosen) | Each coordinator dies once. No unrelated kill fails a run, and a step costs three system calls. |
 
 Two shared things had to be closed. `rounds.count` and `staleness_limit` had no upper bound, and a `Policy` that MessagePack cannot encode would
 have ended every link. And the limit on BLAS threads is global, so the first of two merges to end lifted it for the other.
@@ -75,4 +81,31 @@ its hashes, so new columns must come last.
 
 The base tables of a plain export already did most of this. Reusing them exposed a [bug](bugs/base-table-scale-lost.md).
 
-RESULTS
+Mean average precision of the network in the simulator, with 20 generated banks, generator seeds 0 to 2 and the masked codec. The parent lacks
+`network_risk_score` and `merchant_category`. Rounds are in parentheses.
+
+| Run | Seed 0 | Seed 1 | Seed 2 |
+| --- | --- | --- | --- |
+| Parent | 0.121 (45) | 0.082 (45) | 0.191 (43) |
+| Both columns added, from the parent | 0.163 (47) | **0.082** (45) | 0.217 (46) |
+| Both columns added, cold | 0.161 (46) | 0.093 (44) | 0.221 (45) |
+| New key, from the parent | 0.121 (49) | 0.082 (45) | 0.188 (47) |
+| Same key, from the parent | 0.121 (22) | 0.081 (21) | 0.191 (21) |
+
+On seed 1 the evaluation kept the parent, so the columns gained nothing. Neither change saves rounds, because the dense layers restart. What the
+parent gives is a candidate, and a comparison without which the run could not become current by itself.
+
+## What masking adds to a round
+
+`python -m benchmarks.cluster.round_time --banks 10 --rounds 24 --reference-network`, alternately at `b0f817b` (plain) and at `beaf347` (masked), on
+4 cores of a machine with a load average above 100. Medians of 20 rounds, in ms.
+
+| | `small`, plain | `small`, masked | `full`, plain | `full`, masked |
+| --- | --- | --- | --- | --- |
+| Last upload to the choice of contributions | 26, 26, 25 | 68, 65, 66 | 29, 26, 26 | 66, 61, 66 |
+| Merge; masked, with the seal and the release | 35, 44, 34 | 146, 145, 150 | 54, 49, 53 | 171, 140, 170 |
+| Last upload to commit | 126, 134, 120 | 288, 283, 284 | 172, 149, 149 | 322, 280, 329 |
+| Whole round | 622, 620, 498 | 798, 825, 785 | 790, 740, 731 | 1016, 764, 1069 |
+
+Masking adds 131 to 180 ms after the last upload, against a goal of 150 ms for the whole round. That is three more round trips among the
+coordinators: the last upload's check, the seal and the release. The whole rounds also differ by all other changes, and by CPU time on those 4 cores.

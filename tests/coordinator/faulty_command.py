@@ -1,5 +1,6 @@
 """Runs the `fallowmere` command with the faults that files in `hosts/faults` ask of the coordinators."""
 
+import asyncio
 import os
 import signal
 import sys
@@ -11,6 +12,8 @@ from fallowmere.cli.main import main
 from fallowmere.coordinator.run_store import RunStore
 from fallowmere.stages import tree_schedule
 from fallowmere.training.server import ServerTrainer
+
+SLOW_WRITE_SECONDS = 3.0
 
 
 def install_faults(directory):
@@ -26,6 +29,10 @@ def install_faults(directory):
     async def write_change_with_kills(self, change, write):
         async def write_with_kills(puts, deletes):
             kill_if_requested("before", puts)
+            if (directory / "slow").exists() and any(
+                b'"status":"paused"' in value for value in puts.values()
+            ):
+                await asyncio.sleep(SLOW_WRITE_SECONDS)
             result = await write(puts, deletes)
             kill_if_requested("after", puts)
             return result
@@ -35,6 +42,8 @@ def install_faults(directory):
     def merge_round_with_error(self, state, *arguments):
         if state.round == 1 and (directory / f"seed-{self._settings.seed}").exists():
             raise ZeroDivisionError("planted in the merge")
+        if state.round == 1 and (directory / f"crash-{self._settings.seed}").exists():
+            os.kill(os.getpid(), signal.SIGKILL)
         if state.round == 1 and (directory / f"hang-{self._settings.seed}").exists():
             (directory / "hanging").touch()
             while (directory / f"hang-{self._settings.seed}").exists():

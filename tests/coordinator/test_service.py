@@ -9,11 +9,13 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from fallowmere.api import NoLeaderError, Service
 from fallowmere.client.model_store import read_version
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import read_category_key
 from fallowmere.replication.state_chain import read_stored_blob
 from fallowmere.training.blobs import read_model_blob
+from tests.coordinator.faulty_command import SLOW_WRITE_SECONDS
 from tests.coordinator.service_deployment import ROUND_COUNT, start_service, wait_for_kill, write_fault
 from tests.support.deployment import run_command
 from tests.support.tables import SCHEMA
@@ -216,3 +218,35 @@ async def test_banks_score_with_the_network_while_the_trees_grow_and_a_hung_merg
         assert rounds == [record.round for record in deployment.list_rounds(run) if record.model]
         assert deployment.list_rounds(hung)[-1].round == 1
         await deployment.check_audit()
+
+
+async def test_pause_holds_although_its_request_timed_out_during_the_write(tmp_path):
+    async with start_service(tmp_path, coordinator_count=1) as deployment:
+        run = await deployment.submit(ENDLESS_ROUND_COUNT)
+        await deployment.wait_until(lambda: len(deployment.list_rounds(run)) > 2)
+        write_fault(deployment, "slow")
+        service = Service(deployment.output_directory / "bundles" / "operator", SLOW_WRITE_SECONDS / 2)
+        with pytest.raises(NoLeaderError):
+            await asyncio.to_thread(service.control_run, "pause", run)
+        await deployment.wait_for_service(lambda status: status.runs[-1].status == "paused")
+        entry = await deployment.call_service("control_run", "pause", run)
+        assert await deployment.wait_for_end(await deployment.submit()) == "finished"
+        assert deployment.list_rounds(run)[-1].round == entry.last_round
+
+
+async def test_run_that_kills_its_leader_fails_and_one_that_was_merging_at_a_kill_goes_on(tmp_path):
+    async with start_service(tmp_path, coordinator_count=1) as deployment:
+        hang_path = write_fault(deployment, "hang-12")
+        healthy = await deployment.submit(training={"seed": 12})
+        await deployment.wait_until(hang_path.with_name("hanging").exists)
+        write_fault(deployment, "crash-13")
+        crashing = await deployment.submit(training={"seed": 13})
+        name = await wait_for_kill(deployment)
+        hang_path.unlink()
+        deployment.start_process("coordinator", name)
+        assert [await deployment.wait_for_end(run) for run in (healthy, crashing)] == ["finished", "failed"]
+        assert "merge_round has ended a coordinator's process" in (await deployment.get_run(crashing)).failure
+        assert {event["exit_code"] for event in deployment.list_events(name, "step_tried")} == {
+            0,
+            -signal.SIGKILL,
+        }

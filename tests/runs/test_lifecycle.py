@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from fallowmere.errors import InputError
 from fallowmere.runs.lifecycle import MAX_FAILURE_LENGTH, control_run, fail_run
-from fallowmere.runs.state import MAX_CATALOG_ENDED_RUN_COUNT, create_catalog
+from fallowmere.runs.state import MAX_CATALOG_ENDED_RUN_COUNT, MAX_ENDED_RUN_COUNT, create_catalog
 from fallowmere.runs.status import RunEvent
 from fallowmere.runs.submissions import (
     MAX_MODEL_COUNT,
@@ -147,3 +147,14 @@ def test_revision_grows_when_the_clock_goes_back_and_after_a_restore():
     service.submit_run()
     revisions.append(service.state.revision)
     assert revisions == sorted(set(revisions))
+
+
+def test_parent_run_stays_listed_for_a_failed_run_that_may_be_resumed():
+    service = create_service_with_version()
+    service.finish_run(parent_run := service.submit_run())
+    for _ in range(MAX_ENDED_RUN_COUNT - 1):
+        service.finish_run(service.submit_run())
+    request = service.create_request(parent_run=parent_run)
+    service.apply_change(submit_run, request, service.now)
+    service.apply_change(fail_run, request.spec.id, "no memory", None, service.now)
+    assert parent_run in service.state.runs

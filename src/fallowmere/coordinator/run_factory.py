@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fallowmere.config import NodeConfig
 from fallowmere.coordinator.committer import Committer
+from fallowmere.coordinator.crash_guard import guard_trainer
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.coordinator.run_store import RunStore
 from fallowmere.coordinator.stored_run import StoredRunCheck, draw_stream
@@ -84,7 +85,7 @@ class RunFactory:
         self.stored_run = stored_run
         self._node = node
         self._replica = replica
-        self._provisioned_trainer = _create_trainer(resolve_stages(stored_run.spec), stored_run.policy)
+        self._provisioned_trainer = self._create_trainer(resolve_stages(stored_run.spec))
 
     def get_policy(self, spec: RunSpec) -> Policy:
         """Return the policy of `spec`. The provisioned run follows the `[rounds]` of the bundle."""
@@ -96,7 +97,7 @@ class RunFactory:
         """Return `spec` with its stages, or raise `InputError`, also about `parent_model`."""
         check_spec(spec, self._node.run.training.model)
         spec = await asyncio.to_thread(resolve_stages, spec)
-        await asyncio.to_thread(_create_trainer, spec, self.get_policy(spec))
+        await asyncio.to_thread(self._create_trainer, spec)
         if parent_model is not None:
             blob = await self._replica.get_blob(parent_model)
             blob = await asyncio.to_thread(adapt_parent, blob, spec.schema)
@@ -159,7 +160,7 @@ class RunFactory:
         if spec.id == self.stored_run.spec.id:
             self._provisioned_trainer.key_fingerprint = self.stored_run.committed_key_fingerprint
             return self._provisioned_trainer
-        return await asyncio.to_thread(_create_trainer, spec, self.get_policy(spec))
+        return await asyncio.to_thread(self._create_trainer, spec)
 
     async def _read_parent_spec(self, entry: RunEntry, state: ServiceState) -> RunSpec:
         if entry.parent_run is not None:
@@ -183,18 +184,18 @@ class RunFactory:
         chain = await self._replica.read_state_chain(entry.stream, spec.parent_round)
         return await asyncio.to_thread(lambda: trainer.export_model(trainer.load_state(chain)))
 
-
-def _create_trainer(spec: RunSpec, policy: Policy) -> ServerTrainer:
-    trainer = ServerTrainer(
-        spec.training,
-        spec.schema,
-        round_count=policy.round_count,
-        masked_stages=[stage.name for stage in spec.stages if stage.aggregation == "masked"],
-        cohort_size=policy.cohort_size,
-    )
-    trainer.conversion_budget_bytes = policy.budget_bytes
-    trainer.key_fingerprint = spec.key_fingerprint
-    return trainer
+    def _create_trainer(self, spec: RunSpec) -> ServerTrainer:
+        policy = self.get_policy(spec)
+        trainer = ServerTrainer(
+            spec.training,
+            spec.schema,
+            round_count=policy.round_count,
+            masked_stages=[stage.name for stage in spec.stages if stage.aggregation == "masked"],
+            cohort_size=policy.cohort_size,
+        )
+        trainer.conversion_budget_bytes = policy.budget_bytes
+        trainer.key_fingerprint = spec.key_fingerprint
+        return guard_trainer(trainer, self._node.state_directory, spec.id)
 
 
 def _compute_export_digest(spec: RunSpec, blob: Buffer) -> str:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -63,6 +63,14 @@ async def find_spec_text(replica: Replica, digest: str) -> bytes | None:
     return next(iter((await replica.read_prefix(f"{_PREFIX}specs/{digest}")).values()), None)
 
 
+async def run_to_completion(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+    """Return the result of `coroutine`, which goes on if the caller is cancelled."""
+    task = asyncio.create_task(coroutine)
+    # Marks the exception as retrieved if the caller has gone.
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return await asyncio.shield(task)
+
+
 class RunStore:
     """The state during one epoch. Changes apply one at a time, and `state` shows only durable ones.
 
@@ -95,10 +103,7 @@ class RunStore:
         self, change: Change, write: Callable[[dict[str, bytes], list[str]], Awaitable[_Result]]
     ) -> _Result:
         """Have `write` store the puts and deletes of `change`. It goes on if the caller is cancelled."""
-        task = asyncio.create_task(self._apply_change(change, write))
-        # Marks the exception as retrieved if the caller has gone.
-        task.add_done_callback(lambda _: task.cancelled() or task.exception())
-        return await asyncio.shield(task)
+        return await run_to_completion(self._apply_change(change, write))
 
     async def _apply_change(
         self, change: Change, write: Callable[[dict[str, bytes], list[str]], Awaitable[_Result]]

@@ -15,7 +15,7 @@ from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.coordinator.rounds import RecordSigner, RoundDriver
 from fallowmere.coordinator.run_factory import EpochResources, RunFactory
 from fallowmere.coordinator.run_index import RunIndex
-from fallowmere.coordinator.run_store import RunStore
+from fallowmere.coordinator.run_store import RunStore, run_to_completion
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 from fallowmere.protocol.records import CommitRecord
@@ -132,10 +132,21 @@ class RunService:
     async def apply_event(self, run: str, event: RunEvent) -> None:
         """Pause, resume, extend or cancel `run`. No round is committed after a pause or a cancel returns."""
         control_run(self.store.state, run, event, None, 0.0)
+        is_stop = event in (RunEvent.PAUSE, RunEvent.CANCEL)
+        if is_stop and self.runner is not None:
+            # A cancelled run never completes its seal, so a merge that does not return cannot hold it up.
+            wait_for_run = (
+                self.runner.wait_for_merge if event is RunEvent.PAUSE else self.runner.wait_for_commit
+            )
+            await wait_for_run(run)
+        # From here on the caller's cancellation changes nothing: the run must not start during the write.
         self._stopped_runs[run] += 1
+        if is_stop:
+            self._stop_run(run)
+        await run_to_completion(self._store_event(run, event))
+
+    async def _store_event(self, run: str, event: RunEvent) -> None:
         try:
-            if event in (RunEvent.PAUSE, RunEvent.CANCEL):
-                await self._stop_run(run, event)
             await self.store.update_state(
                 lambda state: control_run(state, run, event, self._find_head_round(state, run), time.time())
             )
@@ -225,12 +236,7 @@ class RunService:
         task = self._tasks[entry.id] = group.create_task(self._supervise_run(entry.id))
         task.add_done_callback(forget_task)
 
-    async def _stop_run(self, run: str, event: RunEvent) -> None:
-        if self.runner is not None:
-            # A cancelled run never completes its seal, so a merge that does not return cannot hold it up.
-            await (self.runner.wait_for_merge if event is RunEvent.PAUSE else self.runner.wait_for_commit)(
-                run
-            )
+    def _stop_run(self, run: str) -> None:
         if run in self._tasks and self.store.state.runs[run].status is RunStatus.RUNNING:
             self._tasks[run].cancel()
             if self.runner is not None:

@@ -95,7 +95,8 @@ def list_versions_without_spec(state: ServiceState) -> list[ModelVersion]:
 
 def complete_change(previous: ServiceState, state: ServiceState, now: float) -> ServiceState:
     """Return `state` within its limits, with a new revision if its catalog is not that of `previous`."""
-    needed_ids = {entry.parent_run for entry in state.runs.values() if not entry.status.has_ended}
+    # A run reads its parent for round 0, which may also follow a failure and a resume.
+    needed_ids = {entry.parent_run for entry in state.runs.values() if entry.stream is None}
     # The provisioned run stays, because each coordinator compares it with its bundle.
     runs = {
         entry.id: entry
