@@ -100,8 +100,9 @@ async def test_bad_upload_is_attributed_and_subtracted(open_round, unused_banks,
 
     assert await bank.upload_payload(create_upload(open_round)) == Receipt(is_duplicate=False)
     await deployment.wait_until(lambda: list_events("upload_rejected"), poll_seconds=0.05)
+    second_upload = bank.create_upload(open_round.parent, seed=10**6)
     # Until its aggregator has the verdict, the second payload conflicts with the first.
-    while (reason := await get_reason(bank.upload_payload(open_round.upload))) is Reason.CONFLICT:
+    while (reason := await get_reason(bank.upload_payload(second_upload))) is Reason.CONFLICT:
         pass
     assert reason is Reason.REJECTED
     await open_round.replace_bank(next(unused_banks))
