@@ -44,6 +44,11 @@ class RunLayout:
         return self.path / ".locks"
 
     @property
+    def witnesses_directory(self) -> Path:
+        """The coordinators' witness files, while no process runs."""
+        return self.path / ".witnesses"
+
+    @property
     def faults_directory(self) -> Path:
         """The records of injected faults and of proxied traffic."""
         return self.path / "faults"

@@ -23,10 +23,7 @@ REPLICAS = [f"coordinators/coordinator-{number}" for number in (1, 2, 3)]
 
 @pytest.fixture(scope="module")
 def original_run(data_directory, tmp_path_factory):
-    """A run whose leader was killed between commit and publication, and which was then resumed.
-
-    A final round prepares no masks for a successor, so round 4 is skipped without contributions.
-    """
+    """A run whose leader was killed between commit and publication, and which was then resumed."""
     directory = tmp_path_factory.mktemp("run")
     settings = api.SimulationSettings(
         training=api.TrainingSettings(local_steps=1),
@@ -106,7 +103,7 @@ def test_intact_run_is_recomputed_in_full(run):
     promises = {entry["promise"]: entry for entry in report["promises"]}
     assert len(promises) == 5
     assert promises["at_most_once"]["checked"]["recomputed rounds"] == ROUND_COUNT
-    assert promises["at_most_once"]["checked"]["contributions"] == 3 * (ROUND_COUNT - 1)
+    assert promises["at_most_once"]["checked"]["contributions"] == 3 * ROUND_COUNT
     assert not any(entry["gaps"] for entry in promises.values())
 
 

@@ -20,12 +20,12 @@ from fallowmere.cluster.replicas import wait_until_serving
 from fallowmere.cluster.run_directory import Manifest, RunDirectory
 from fallowmere.cluster.supervisor import NodeSupervisor
 from fallowmere.cluster.tasks import NodeTask, PrepareTask
+from fallowmere.cluster.witnesses import keep_witnesses
 from fallowmere.concurrency import count_cores, open_task_group
 from fallowmere.config import RunConfig
 from fallowmere.plurals import format_count
 from fallowmere.provisioning.authority import list_members
 from fallowmere.provisioning.provision import provision
-from fallowmere.replication.witness import get_witness_path
 from fallowmere.transport.identity import Role
 
 POLL_INTERVAL_SECONDS = 0.05
@@ -77,16 +77,17 @@ class Launcher:
     async def run_cluster(self) -> LaunchResult:
         """Check the data, then train. However this ends, no process is left."""
         arguments = [str(self._directory.path)]
-        async with (
-            start_fork_server(
-                "fallowmere.cluster.children", arguments, self._directory.log_directory
-            ) as spawner,
-            open_task_group() as group,
-        ):
-            dispatcher = group.create_task(spawner.dispatch_replies())
-            await self._prepare_nodes(spawner)
-            result = await self._run_nodes(spawner)
-            dispatcher.cancel()
+        with keep_witnesses(self._directory, (server.name for server in self._run.coordinators)):
+            async with (
+                start_fork_server(
+                    "fallowmere.cluster.children", arguments, self._directory.log_directory
+                ) as spawner,
+                open_task_group() as group,
+            ):
+                dispatcher = group.create_task(spawner.dispatch_replies())
+                await self._prepare_nodes(spawner)
+                result = await self._run_nodes(spawner)
+                dispatcher.cancel()
         return result
 
     async def _prepare_nodes(self, spawner: ProcessSpawner) -> None:
@@ -119,9 +120,6 @@ class Launcher:
             for name, role in self._roles.items()
         }
         async with AsyncExitStack() as stack:
-            for coordinator in run.coordinators:
-                witness_path = get_witness_path(nodes[coordinator.name].state_directory)
-                stack.callback(witness_path.unlink, missing_ok=True)
             harness = None
             if self._schedule is not None:
                 harness = await stack.enter_async_context(
