@@ -19,7 +19,6 @@ from fallowmere.masking.envelopes import Masker, RoundContext, hash_challenge
 from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.masking.planning import PlanSettings, plan_layout
 from fallowmere.masking.release import CaughtUp, ReleaseRule, RoundStored
-from fallowmere.masking.replay import ReleaseRecord, find_second_releases
 from fallowmere.masking.sealing import (
     MergeTotal,
     Phase,
@@ -32,6 +31,7 @@ from fallowmere.masking.sealing import (
     WriteSeal,
 )
 from fallowmere.masking.seals import Release, ReleaseRequest, RoundSecret, Seal
+from tests.masking.replay import ReleaseRecord, find_second_releases
 
 BANKS, QUORUM = "abcde", 3
 LAYOUT = plan_layout(

@@ -10,7 +10,6 @@ from fallowmere.codec.layout import PayloadError
 from fallowmere.masking.envelopes import RoundContext, hash_challenge
 from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.masking.release import CaughtUp, ReleaseRule, RoundStored
-from fallowmere.masking.replay import replay_sum
 from fallowmere.masking.sealing import (
     ReleaseTimedOut,
     SealAcknowledged,
@@ -26,6 +25,7 @@ from fallowmere.masking.seals import (
     RoundSecret,
     Seal,
 )
+from tests.masking.replay import replay_sum
 from tests.masking.schedules import BANK_KEYS, LAYOUT, QUORUM, REPLICA_KEYS, World, mask_indicator
 from tests.masking.uploads import create_layout, create_upload
 from tests.support.mutation import Mutation

@@ -1,4 +1,4 @@
-"""The audit's part: recomputes a round's sum, bit for bit, without any key and without any single update."""
+"""Checks the releases of a test: one for each round, and enough to recompute its sum without any key."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
