@@ -81,6 +81,7 @@ def test_invalid_submission_is_refused(fields, expected_message):
     [
         ({"training": TrainingSettings(model="absent:create")}, "loads only the built-in models"),
         ({"training": TrainingSettings(warm_start="model.safetensors")}, "a path on one machine"),
+        ({"training": TrainingSettings(local_steps=10**30)}, "the limit is 1000"),
         ({"parent_model": "a" * 64}, "the spec sets parent_model"),
         ({"schema": replace(SCHEMA, numeric=("x" * 300_000,))}, "the limit is 262144"),
     ],

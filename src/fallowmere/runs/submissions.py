@@ -16,6 +16,8 @@ MAX_SCHEDULE_COUNT = 16
 MAX_MODEL_COUNT = 32
 # Each replica keeps the specs of all listed runs in memory. 1,000 columns with long names take 200 kB.
 MAX_SUBMITTED_SPEC_BYTES = 256 << 10
+# A bank cannot interrupt a computation, so an endless one would take a core from every other run.
+MAX_LOCAL_STEP_COUNT = 1000
 
 _RESOLVED_FIELDS = ("parent_digest", "parent_model", "baseline_model", "parent_run", "parent_round")
 
@@ -48,6 +50,8 @@ def check_spec(spec: RunSpec, provisioned_model: str) -> None:
             f"training.model is {spec.training.model!r}, but a coordinator loads only the built-in models "
             f"and the one in its bundle: {', '.join(sorted(allowed))}"
         )
+    if (step_count := spec.training.local_step_count) > MAX_LOCAL_STEP_COUNT:
+        raise InputError(f"training.local_steps is {step_count}; the limit is {MAX_LOCAL_STEP_COUNT}")
     if spec.training.warm_start is not None:
         raise InputError("training.warm_start is a path on one machine; name a version as the parent instead")
     if names := [name for name in _RESOLVED_FIELDS if getattr(spec, name) is not None]:
