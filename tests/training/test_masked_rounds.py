@@ -100,6 +100,13 @@ def test_repeated_census_does_not_sum_the_histograms_again(create_masked):
     np.testing.assert_array_equal(simulator.state.scaling["center"], center)
 
 
+def test_simulator_is_reproducible_from_its_seed(create_masked):
+    first, second = create_masked(), create_masked()
+    for simulator in (first, second) * 3:
+        simulator.run_round(simulator.draw_cohort(3))
+    assert first.result.state == second.result.state
+
+
 def test_batches_follow_from_a_new_secret(create_masked):
     simulator = create_masked()
     simulator.run_round(simulator.bank_ids)
