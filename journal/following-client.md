@@ -17,7 +17,7 @@ budget, decide by itself what it runs, and always have the current model, for a 
 | decision | rejected | why |
 | --- | --- | --- |
 | A task for each run | One loop over all notices | A catalog or a `Finished` would wait for another run's computation. |
-| Workers are threads of one process | A process for each run | Each costs 180 MB and 2 s of imports, which is the whole time allowed for a join. The price: a custom model that crashes the interpreter ends all runs until the restart. |
+| Built-in models compute in threads, and each custom one in a process | A process for each run; threads for all | A process costs 180 MB and 2 s of imports, which is the whole time allowed for a join. In a thread, a custom model's crash ended all runs, and its hang could not be ended. |
 | The bundle's run stays in the state directory; others are in `runs/ID` | Moving it there too | A move needs a migration that survives a kill at each step, and changes documented paths. |
 | A cache directory for each schema | One directory that keeps the newest cache of three other schemas | An indexer deletes what it does not know to be in use, and two now run at once. |
 | The head is fitted in a child process of low priority | A thread | `use_complete_index` holds the indexer's lock for the whole fit, so rounds with that schema would stop. The child costs 2 to 4 s for a small model, and may index a changed table a second time. |
@@ -29,7 +29,9 @@ budget, decide by itself what it runs, and always have the current model, for a 
 
 - **A stuck computation.** A bank has one open assignment, so a thread that never returns stopped all runs. After the lifetime of its grant, when its payload would be stale anyway, the bank declines,
   and refuses that run until the thread ends. With other runs, it also does so 10 s after the round's `Cancellation`. Declining at once and staying enrolled was rejected: a slow bank's
-  computations would pile up. If every bank hangs, nothing cancels the round, and the other runs wait once for the lifetime of a grant, 6 minutes by default, or until the operator pauses that run.
+  computations would pile up. If every bank hangs, nothing cancels the round, and the other runs waited for 6 minutes. So a custom model's process is killed after it has
+  kept other runs waiting for 15 s. The limit doubles with each timeout, so a model that is merely slow gets through, and the pause after it leaves the others five sixths of the bank. Built-in models have no such
+  limit: on an overloaded machine it would discard honest work.
 - **A run that breaks the connection.** An invalid notice ends the channel, which all runs share. After three in a row, the run fails instead.
 - **Error messages stay at the bank.** They quote cells and paths. The leader gets the step and the type of the error.
 

@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 from msgspec.structs import replace
 
 from fallowmere.client.storage import read_progress
@@ -9,21 +10,48 @@ from tests.client.following import start_following
 from tests.support.deployment import run_command
 from tests.support.tables import SCHEMA
 
-# Its import leaves a file for each process. In a client, it fails while the file `broken` exists.
+# At a bank, its import leaves the file `imported`, and it runs the statement in `load.py` when it is created,
+# and that in `compute.py` for each round.
 CUSTOM_MODEL = """
-import sys
+import os, sys, time
 from pathlib import Path
 
-Path(__file__).with_name(f"imported-by-{Path(sys.argv[2]).name}" if len(sys.argv) > 2 else "export").touch()
+from fallowmere.models.fraud import create_fraud_model
+from fallowmere.training.client import ClientTrainer
+
+IS_AT_BANK = "client" in sys.argv or sys.argv[0].endswith("trainer_process.py")
+
+
+def run_statement(name):
+    if IS_AT_BANK and (path := Path(__file__).with_name(name)).exists():
+        exec(path.read_text())
+
+
+def open_bank(*arguments, open_bank=ClientTrainer.open_bank):
+    run_statement("compute.py")
+    return open_bank(*arguments)
 
 
 def create_model(schema):
-    from fallowmere.models.fraud import create_fraud_model
-
-    if "client" in sys.argv and Path(__file__).with_name("broken").exists():
-        sys.exit("a secret value")
+    run_statement("load.py")
     return create_fraud_model("small", schema)
+
+
+if IS_AT_BANK:
+    Path(__file__).with_name("imported").touch()
+    ClientTrainer.open_bank = open_bank
 """
+# The servers import only a model that their own bundle names.
+MODEL = "bank_model:create_model"
+
+
+@pytest.fixture
+def code_directory(tmp_path, monkeypatch):
+    (directory := tmp_path / "code").mkdir()
+    (directory / "bank_model.py").write_text(CUSTOM_MODEL)
+    monkeypatch.syspath_prepend(directory)
+    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
+    return directory
 
 
 async def test_run_with_another_column_waits_until_the_bank_approves_it(tmp_path):
@@ -58,16 +86,26 @@ async def test_run_with_another_column_waits_until_the_bank_approves_it(tmp_path
             assert len(deployment.list_events(bank, "process_started")) == 1
 
 
-async def test_custom_model_is_imported_only_after_approval_and_its_failure_stops_no_other_run(
-    tmp_path, monkeypatch
+@pytest.mark.parametrize(
+    ("statement", "cause"),
+    [("os._exit(139)", "ended with exit code 139"), ("time.sleep(1e6)", "takes more than")],
+)
+async def test_custom_model_that_crashes_or_hangs_at_every_bank_stops_no_other_run(
+    tmp_path, code_directory, statement, cause
 ):
-    (directory := tmp_path / "code").mkdir()
-    (directory / "bank_model.py").write_text(CUSTOM_MODEL)
-    (directory / "broken").touch()
-    monkeypatch.syspath_prepend(directory)
-    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
-    # The servers import only a model that their own bundle names.
-    model = "bank_model:create_model"
+    (code_directory / "compute.py").write_text(f"Path(__file__).with_name('computing').touch(); {statement}")
+    # The lifetime of a grant does not end the computation.
+    async with start_following(tmp_path, ("bank-a",), model=MODEL, timeout_seconds=10_000) as deployment:
+        await deployment.wait_until((code_directory / "computing").exists)
+        await deployment.submit_run("built-in")
+        await deployment.wait_for_version(1, name="built-in")
+        assert cause in deployment.list_events("bank-a", "run_failed")[0]["cause"]
+        assert await deployment.stop_process("bank-a") == 0
+
+
+async def test_custom_model_is_imported_only_after_approval_and_is_tried_again(tmp_path, code_directory):
+    directory, model = code_directory, MODEL
+    (directory / "load.py").write_text("sys.exit('a secret value')")
 
     def withhold_approval(deployment):
         with (deployment.get_bundle("bank-a") / "node.toml").open("a") as file:
@@ -76,16 +114,18 @@ async def test_custom_model_is_imported_only_after_approval_and_its_failure_stop
     async with start_following(tmp_path, ("bank-a",), prepare=withhold_approval, model=model) as deployment:
         run = (await deployment.call_service("list_runs")).runs[0].id
         await deployment.wait_for_operator_status(run, f"it uses the model '{model}'")
-        assert not (directory / "imported-by-bank-a").exists()
+        assert not (directory / "imported").exists()
 
         assert (await run_command("approve", deployment.get_bundle("bank-a"), run))[0] == 0
-        output = await deployment.wait_for_operator_status(run, "SystemExit while it loaded the model")
+        output = await deployment.wait_for_operator_status(
+            run, "TrainerProcessError while it loaded the model"
+        )
         assert "secret" not in output
         assert "a secret value" in (await deployment.read_bank_status("bank-a"))["runs"][0]["failure"]
         await deployment.submit_run("built-in")
         await deployment.wait_for_version(1, name="built-in")
 
-        (directory / "broken").unlink()
+        (directory / "load.py").unlink()
         await deployment.wait_for_version(1)
         assert (await deployment.read_bank_status("bank-a"))["runs"][0]["failure"] is None
 

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -18,6 +19,7 @@ from fallowmere.client.own_run import back_up_category_key
 from fallowmere.client.process import open_bank_state
 from fallowmere.client.retention import delete_unused_files
 from fallowmere.client.session import Session, open_session
+from fallowmere.client.trainer_process import open_trainer
 from fallowmere.client.uploads import UploadBuilder
 from fallowmere.client.versions import VersionInstaller
 from fallowmere.client.worker import ComputationTimeoutError, RunUnavailableError, Worker
@@ -29,19 +31,21 @@ from fallowmere.events import log_event
 from fallowmere.files import lock_directory
 from fallowmere.memory import trim_heap, tune_client_memory
 from fallowmere.protocol.bank_messages import MAX_DETAIL_LENGTH, RefusalCause, RefuseRun
+from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.catalog import Catalog, CatalogRun, CatalogVersion
 from fallowmere.runs.status import RunStatus
-from fallowmere.training.warmup import load_codec_kernels
 from fallowmere.transport.backoff import Backoff
 
 EXPORT_LOCK_FILE_NAME = "export.lock"
 APPROVAL_POLL_SECONDS = 0.5
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 2.0, 120.0
+# A custom model may keep the other runs waiting for this long, and after each timeout for twice as long.
+FIRST_SHARED_SECONDS = 15.0
+# It then pauses for this multiple of the time that it took, which leaves the others most of the bank.
+TIMEOUT_PAUSE_FACTOR = 5
 # The catalog follows a run's last notice within this time, unless the run goes on.
 CATALOG_DELAY_SECONDS = 10.0
 
-# A custom model may raise anything.
-_RUN_ERRORS = (Exception, SystemExit)
 _Job = Callable[[], Coroutine[Any, Any, object]]
 
 _logger = logging.getLogger(__name__)
@@ -207,46 +211,64 @@ class Follower:
 
     async def _follow_run(self, run: BankRun) -> None:
         backoff, has_ended = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS), partial(self._has_ended, run.id)
+        is_builtin = run.spec.training.model in BUILTIN_MODELS
+        max_shared_seconds = math.inf if is_builtin else FIRST_SHARED_SECONDS
         while not has_ended():
             steps: list[str] = []
             try:
-                await self._take_part(run, steps.append)
+                await self._take_part(run, steps.append, max_shared_seconds)
                 await self._session.changes.wait_until(has_ended, CATALOG_DELAY_SECONDS)
             except RunUnavailableError:
                 await self._session.changes.wait_until(has_ended, backoff.draw_delay())
             except ComputationTimeoutError as error:
                 self._state_file.set_run_failure(run.id, error)
-                # A thread cannot be stopped, and its successors must not pile up.
-                await self._refuse_until(run.id, str(error), error.computation)
-            except _RUN_ERRORS as error:
+                # A thread cannot be stopped, and its successors must not pile up. A process has been killed.
+                retry = (
+                    error.computation if is_builtin else asyncio.sleep(TIMEOUT_PAUSE_FACTOR * error.seconds)
+                )
+                await self._refuse_until(run.id, str(error), retry)
+                max_shared_seconds *= 2
+            except Exception as error:
                 self._state_file.set_run_failure(run.id, error)
                 detail = f"{type(error).__name__} while it {steps[-1]}; the bank's log has the cause"
                 await self._refuse_until(run.id, detail, backoff.wait())
             trim_heap()
 
-    async def _take_part(self, run: BankRun, begin_step: Callable[[str], None]) -> None:
+    async def _take_part(
+        self, run: BankRun, begin_step: Callable[[str], None], max_shared_seconds: float
+    ) -> None:
         begin_step("read its stored state")
         back_up_category_key(self._node)
         progress = run.load_progress()
-        async with self._indexers.use_indexer(run) as indexer:
+        async with AsyncExitStack() as stack:
+            indexer = await stack.enter_async_context(self._indexers.use_indexer(run))
             begin_step("loaded the model")
-            trainer = await asyncio.to_thread(run.create_trainer, indexer.get_index)
-            await asyncio.to_thread(load_codec_kernels, run.spec.training)
+            trainer = await stack.enter_async_context(open_trainer(run, indexer.get_index))
             begin_step("indexed its tables")
             await asyncio.to_thread(indexer.get_newest_index)
             begin_step("took part in a round")
             self._state_file.set_run_failure(run.id, None)
             log_event("run_joined", run=run.id, name=run.spec.name)
-            column_check = ColumnCheck(indexer.get_index, self._node.load_category_key())
-            uploads = UploadBuilder(run, trainer, partial(self._approvals.get_policy, run.spec))
-            worker = Worker(run, self._session, progress, uploads, column_check, is_isolated=True)
+            worker = Worker(
+                run,
+                self._session,
+                progress,
+                UploadBuilder(run, trainer, partial(self._approvals.get_policy, run.spec)),
+                ColumnCheck(indexer.get_index, self._node.load_category_key()),
+                is_isolated=True,
+                max_shared_seconds=max_shared_seconds,
+            )
             await worker.run_rounds()
         log_event("run_finished", run=run.id, round=worker.progress.highest_round)
 
     async def _follow_version(self, run: BankRun, version: CatalogVersion) -> NoReturn:
         name, backoff = run.spec.name, Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
         store = ModelStore(self._node.get_models_directory(), name)
-        installer = VersionInstaller(run, version, self._session, store, self._export_lock_path)
+        lock_path = self._export_lock_path
+        if run.spec.training.model not in BUILTIN_MODELS:
+            # Its fit may hang.
+            lock_path = lock_path.with_name(f"{lock_path.name}.{name}")
+        installer = VersionInstaller(run, version, self._session, store, lock_path)
         while True:
             try:
                 if not await installer.restore_version():

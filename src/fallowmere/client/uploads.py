@@ -7,6 +7,7 @@ from typing import NamedTuple
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fallowmere.client.bank_run import BankRun
+from fallowmere.client.trainer_process import TrainerProcess
 from fallowmere.codec.payload import is_abstention
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
@@ -33,7 +34,10 @@ class UploadBuilder:
     """Computes the uploads of `run`, under the policy that `get_approval` returns at that time."""
 
     def __init__(
-        self, run: BankRun, trainer: ClientTrainer, get_approval: Callable[[], ApprovalPolicy]
+        self,
+        run: BankRun,
+        trainer: ClientTrainer | TrainerProcess,
+        get_approval: Callable[[], ApprovalPolicy],
     ) -> None:
         self._run = run
         self._trainer = trainer

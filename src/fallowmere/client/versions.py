@@ -3,7 +3,6 @@
 import asyncio
 import fcntl
 import os
-import sys
 import threading
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing, suppress
@@ -14,6 +13,7 @@ import msgspec
 
 from fallowmere.checked_files import DamagedFileError, read_with_digest_file
 from fallowmere.client.bank_run import BankRun
+from fallowmere.client.child_processes import create_child_command, create_child_environment
 from fallowmere.client.model_store import ModelStore, StoredVersion, VersionRecord
 from fallowmere.client.own_model import is_head_superseded
 from fallowmere.client.session import Session
@@ -25,7 +25,6 @@ from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol import participant
-from fallowmere.replication import exec_child
 from fallowmere.runs.catalog import CatalogVersion
 from fallowmere.training.origin import ModelOrigin
 
@@ -194,12 +193,10 @@ def _list_signatures(data_directory: Path) -> list[str]:
 
 async def _run_export(request: ExportRequest, model_blob: Buffer) -> None:
     process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-I", exec_child.__file__, str(os.getpid())),
-        *(sys.executable, "-P", "-m", EXPORT_MODULE, msgspec.json.encode(request)),
+        *create_child_command(EXPORT_MODULE, msgspec.json.encode(request).decode()),
         stdin=asyncio.subprocess.PIPE,
         stdout=asyncio.subprocess.PIPE,
-        # A custom model is imported from where the client found it.
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+        env=create_child_environment(),
     )
     try:
         with suppress(ProcessLookupError):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from contextlib import closing
 from dataclasses import dataclass
@@ -55,11 +56,11 @@ class RunUnavailableError(FallowmereError):
 
 
 class ComputationTimeoutError(FallowmereError):
-    """The thread of `computation` is still running."""
+    """`computation` has not ended within `seconds`."""
 
     def __init__(self, round_number: int, seconds: float, computation: asyncio.Future[Any]) -> None:
         super().__init__(f"its computation for round {round_number} takes more than {seconds:g} seconds")
-        self.computation = computation
+        self.seconds, self.computation = seconds, computation
 
 
 @dataclass
@@ -70,6 +71,7 @@ class Worker:
         progress: Stored with each new payload and signed round, which restored coordinators may lack.
         is_isolated: Other runs share the bank. This one then fails once it has ended `MAX_FAULT_COUNT`
             channels in a row, or when a computation goes on although its payload has become useless.
+        max_shared_seconds: It also fails when a computation has kept other runs waiting for this long.
     """
 
     run: BankRun
@@ -78,6 +80,7 @@ class Worker:
     uploads: UploadBuilder
     column_check: ColumnCheck
     is_isolated: bool = False
+    max_shared_seconds: float = math.inf
 
     def __post_init__(self) -> None:
         self._policy = self.run.get_policy()
@@ -320,14 +323,16 @@ class Worker:
     async def _wait_for_computation(
         self, channel: Channel, computation: asyncio.Future[Any], round_number: int, attempt: int
     ) -> None:
-        """Raise `ComputationTimeoutError` if a useless `computation` keeps the bank from its other runs."""
+        """Raise `ComputationTimeoutError` if `computation` holds up the bank's other runs."""
         started_at = time.monotonic()
         deadline = started_at + self._policy.get_grant_lifetime(attempt)
         while not (await asyncio.wait([computation], timeout=_COMPUTATION_POLL_SECONDS))[0]:
-            if channel.is_cancelled(self.run.id, round_number) and self.session.run_count > 1:
-                deadline = min(deadline, time.monotonic() + CANCELLATION_GRACE_SECONDS)
+            if self.session.run_count > 1:
+                deadline = min(deadline, time.monotonic() + self.max_shared_seconds)
+                if channel.is_cancelled(self.run.id, round_number):
+                    deadline = min(deadline, time.monotonic() + CANCELLATION_GRACE_SECONDS)
             if self.is_isolated and time.monotonic() > deadline:
-                raise ComputationTimeoutError(round_number, round(deadline - started_at), computation)
+                raise ComputationTimeoutError(round_number, math.ceil(deadline - started_at), computation)
 
     def _check_category_key(self, view: View, base: RoundStatement) -> None:
         """Raise `InputError` if this bank's key must not enter the census that fixes the run's key."""
