@@ -105,6 +105,17 @@ def test_histograms_fit_whatever_the_earlier_sums_were(simulator):
     assert add_encoded_uploads(layout.source, [upload] * 120).is_usable
 
 
+def test_stage_ends_early_if_its_uploads_exceed_the_free_bytes(simulator):
+    for _ in range(2):
+        simulator.run_round(simulator.bank_ids[-3:])
+    stage = msgspec.structs.replace(simulator.state.stage, free_bytes=60_000)
+    simulator.state.header, sizes = msgspec.structs.replace(simulator.state.header, stage=stage), []
+    while isinstance(simulator.state.stage, TreeState):
+        sizes.append(simulator.result.layout.payload_size)
+        simulator.run_round(simulator.bank_ids[-3:])
+    assert len(sizes) < ROUND_COUNT and sum(sizes) <= 60_000 and count_trees(simulator) >= 2
+
+
 @pytest.mark.parametrize(("applied_count", "expected_tree_count"), [(0, 0), (13, 4)])
 def test_lasting_skips_end_the_stage_with_the_complete_trees(simulator, applied_count, expected_tree_count):
     for _ in range(applied_count):

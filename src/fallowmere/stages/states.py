@@ -107,6 +107,7 @@ class TreeState(msgspec.Struct, frozen=True, tag=TREE_STAGE):
         spare_round_count: How many more rounds may be skipped before the stage ends with the trees so far.
         entity: The categorical column from which each bank derives private statistics, if any.
         norm_limit: That of the next round's histograms.
+        free_bytes: What a bank in all remaining rounds of boosting may upload. `round_count` falls to fit it.
     """
 
     evaluation: EvaluationState
@@ -116,6 +117,7 @@ class TreeState(msgspec.Struct, frozen=True, tag=TREE_STAGE):
     completed_round_count: int = 0
     entity: int | None = None
     norm_limit: float = 1.0
+    free_bytes: int | None = None
 
     @property
     def remaining_round_count(self) -> int:

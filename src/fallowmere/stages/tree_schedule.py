@@ -38,11 +38,15 @@ class TreeBudget:
     cohort_size: int
     column_count: int
 
-    def count_rounds(self, bank_count: float) -> int:
-        """Return the most rounds of boosting that fit if `bank_count` banks take turns."""
+    def count_free_bytes(self, bank_count: float) -> int:
+        """Return the bytes for one upload in each round of boosting, if `bank_count` banks take turns."""
         share = min(self.cohort_size / max(bank_count, 1), 1)
         free_bytes = _USABLE_BUDGET_SHARE * self.hours * self.window_bytes / share - self.spent_bytes
-        affordable_count = (free_bytes - _FIXED_BYTES - _COLUMN_BYTES * self.column_count) / _ROUND_BYTES
+        return int(free_bytes - _FIXED_BYTES - _COLUMN_BYTES * self.column_count)
+
+    def count_rounds(self, bank_count: float) -> int:
+        """Return the most rounds of boosting of the usual size that fit."""
+        affordable_count = self.count_free_bytes(bank_count) / _ROUND_BYTES
         return int(min(affordable_count, ROUNDS_PER_BUDGET_HOUR * max(self.hours, 1), MAX_ROUND_COUNT))
 
 
@@ -77,5 +81,10 @@ class TreePlanningServer:
         if round_count < MIN_ROUND_COUNT or census.example_count < MIN_FRAUD_COUNT:
             return result
         following = replace(stage, steps=("mixture", *later_steps), figures=result.metrics)
-        trees = TreeState(following, round_count, int(_SPARE_ROUND_SHARE * round_count))
+        trees = TreeState(
+            following,
+            round_count,
+            int(_SPARE_ROUND_SHARE * round_count),
+            free_bytes=self.budget.count_free_bytes(census.bank_count),
+        )
         return dataclasses.replace(result, next_stage=trees)

@@ -50,6 +50,7 @@ _MAX_ENTITY_GAIN = 500.0  # In nats.
 # scales its gradients and Hessians alike, which only lowers its weight.
 _LIMIT_FACTOR, _IGNORED_SHARE = 2.0, 0.1
 _MAX_LEARNING_RATE = 0.3
+_OVERHEAD_BYTES = 4000  # An upload's envelope and the protocol's messages.
 
 
 @dataclass(frozen=True)
@@ -152,7 +153,12 @@ class TreeServer:
         if norms:
             limit = _LIMIT_FACTOR * norms[min(math.ceil(_IGNORED_SHARE * len(norms)), len(norms) - 1)]
         stage = replace(stage, completed_round_count=forest.round, norm_limit=limit)
-        return StageResult(stage, changes | self._pack_growth(forest))
+        if stage.free_bytes is not None:
+            # An upload's size depends on the drawn columns, so the plan can be too optimistic.
+            free_bytes = stage.free_bytes - (byte_count := total.layout.payload_size + _OVERHEAD_BYTES)
+            round_count = min(stage.round_count, forest.round + max(free_bytes // byte_count, 1))
+            stage = replace(stage, free_bytes=free_bytes, round_count=round_count)
+        return StageResult(stage, changes | dataclasses.replace(self, stage=stage)._pack_growth(forest))
 
     def _finish_forest(self, arrays: Arrays, changes: Arrays) -> StageResult:
         """Hand the complete trees to the evaluation, and clear this stage's arrays."""
