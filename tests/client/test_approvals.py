@@ -73,11 +73,15 @@ def test_approval_covers_later_runs_of_one_name_and_only_its_columns_cover_other
     assert not Approvals(node).list_objections(later_spec)
 
 
-def test_approval_allows_no_builtin_model_that_the_bank_has_excluded(tmp_path):
+def test_approval_allows_nothing_else_that_the_bank_has_excluded(tmp_path):
     node = provision_bank(tmp_path)
-    append_settings(node, '[approval]\nmodels = ["small"]\n')
+    append_settings(node, '[approval]\nmodels = ["small"]\nmax_local_steps = 20\n')
     approve_run(node, replace(SPEC, schema=EXCEPTIONAL_SPEC.schema))
     assert Approvals(node).list_objections(replace(SPEC, training=TrainingSettings(model="full")))
+    long_spec = replace(SPEC, training=TrainingSettings(local_steps=21))
+    assert approve_run(node, long_spec) == ["it takes 21 local steps, and max_local_steps is 20"]
+    assert not Approvals(node).list_objections(long_spec)
+    assert Approvals(node).list_objections(replace(long_spec, name="other"))
 
 
 def test_finished_model_needs_no_approval_of_its_uploads(tmp_path):

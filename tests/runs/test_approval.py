@@ -30,6 +30,10 @@ POLICY = ApprovalPolicy(columns=list_columns_by_role(SCHEMA))
             {"schema": replace(SCHEMA, categorical=("account",), id=None)},
             ["it reads the column 'account' as categorical"],
         ),
+        (
+            {"training": TrainingSettings(local_steps=1001)},
+            ["it takes 1001 local steps, and max_local_steps is 1000"],
+        ),
         ({"stages": (StageSpec("training"),)}, ["the uploads of its stage 'training' are not masked"]),
     ],
 )

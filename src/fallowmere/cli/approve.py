@@ -20,8 +20,8 @@ from fallowmere.transport.identity import Role
 def command(bundle_directory: Path, run_prefix: str, state_directory: Path | None) -> None:
     """Allow what a run needs at this bank. A following client joins it without a restart.
 
-    New columns are approved for all runs. A custom model, unmasked uploads and a small cohort are approved
-    for the runs with this run's name. `fallowmere status BUNDLE_DIR` shows what each run needs.
+    New columns are approved for all runs. Anything else, such as a custom model or unmasked uploads, is
+    approved for the runs of this name. `fallowmere status BUNDLE_DIR` shows what each run needs.
     """
     node = load_node(bundle_directory, state_directory=state_directory)
     if node.role is not Role.CLIENT:

@@ -50,7 +50,7 @@ class Approvals:
             min_bank_count=policy.min_bank_count or min(DEFAULT_MIN_BANK_COUNT, node.run.get_policy().quorum),
         )
         for exemption in self._exemptions.values():
-            self._policy = self._policy.combine(ApprovalPolicy(columns=exemption.columns, models=frozenset()))
+            self._policy = replace(self._policy, columns=self._policy.combine(exemption).columns)
 
     def get_policy(self, run_id: str, name: str) -> ApprovalPolicy:
         """Return the policy for the run `run_id` of the model `name`.

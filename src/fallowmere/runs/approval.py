@@ -11,6 +11,7 @@ from fallowmere.runs.spec import RunSpec
 BUILTIN_MODELS = frozenset({"small", "full"})
 # From a sum of two uploads, either bank can compute the other's.
 DEFAULT_MIN_BANK_COUNT = 3
+DEFAULT_MAX_LOCAL_STEPS = 1000
 
 
 def list_columns_by_role(schema: Schema) -> dict[str, frozenset[str]]:
@@ -31,12 +32,14 @@ class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         models: Values of `training.model`. Any but the built-in ones names code that the bank imports.
         unmasked_stages: The stages whose uploads an aggregator may read.
         min_bank_count: No key holder unmasks the bank's upload in a sum of fewer banks.
+        max_local_steps: A round of a built-in model cannot be stopped, so its work is limited.
     """
 
     columns: dict[str, frozenset[str]] = {}
     models: frozenset[str] = BUILTIN_MODELS
     unmasked_stages: frozenset[str] = frozenset()
     min_bank_count: Annotated[int, Meta(ge=1)] | None = None
+    max_local_steps: Annotated[int, Meta(ge=1)] = DEFAULT_MAX_LOCAL_STEPS
 
     def list_objections(self, spec: RunSpec) -> list[str]:
         """Return all that `spec` needs and this policy does not allow. The run may begin if there is none."""
@@ -48,6 +51,10 @@ class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         ]
         if (bank_count := spec.rounds.cohort_size) and bank_count < (self.min_bank_count or 1):
             objections.append(f"its cohort_size is {bank_count}, and min_bank_count is {self.min_bank_count}")
+        if (step_count := spec.training.local_step_count) > self.max_local_steps:
+            objections.append(
+                f"it takes {step_count} local steps, and max_local_steps is {self.max_local_steps}"
+            )
         return objections
 
     def list_scoring_objections(self, schema: Schema, model: str) -> list[str]:
@@ -70,6 +77,7 @@ class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             models=self.models | other.models,
             unmasked_stages=self.unmasked_stages | other.unmasked_stages,
             min_bank_count=min(filter(None, (self.min_bank_count, other.min_bank_count)), default=None),
+            max_local_steps=max(self.max_local_steps, other.max_local_steps),
         )
 
     def create_exemption(self, spec: RunSpec) -> "ApprovalPolicy":
@@ -85,6 +93,7 @@ class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             models=frozenset({spec.training.model}) - self.models,
             unmasked_stages=frozenset(list_unmasked_stages(spec)) - self.unmasked_stages,
             min_bank_count=(spec.rounds.quorum or bank_count) if is_small else None,
+            max_local_steps=spec.training.local_step_count,
         )
 
 
