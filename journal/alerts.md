@@ -62,3 +62,8 @@ canonical inputs pay for little more than that expression. CPU ms on one shared 
 - **Not expressible:** Unicode normalization and case folding, time zones, and the marks in numbers, which depend on the whole column. `read_onnx_inputs` has those, now also for tables in memory.
 - **Rejected:** a second output that flags such texts. Programs that unpack all outputs would break.
 - A model of an earlier spelling gets no rules, because it may have learned a padded text as a category of its own.
+
+## The memory of `evaluate`
+
+Sorting all scores took about 40 bytes a row. Every figure depends only on how many rows lie between two frauds' scores, and on the highest legitimate scores, so all are now counted in chunks, and stay exact. On 20M
+rows with one model, the peak fell from 1,029 to 366 MB, and the time was 30 and 33 s (one run each, on busy cores). The labels and the scores remain: 100 MB of that. Spilling them to disk was not built.

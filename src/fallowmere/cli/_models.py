@@ -1,31 +1,11 @@
-"""How `export` and `explain` find a committed model and a bank's files."""
+"""The options with which `export` and `explain` name a committed model."""
 
 from collections.abc import Callable
-from pathlib import Path
 
 import click
-import msgspec
 
 from fallowmere.cli._nodes import state_directory_option
 from fallowmere.cli._options import EXISTING_DIRECTORY
-from fallowmere.client.bank_run import (
-    BankRun,
-    get_cache_directory,
-    get_provisioned_run,
-    get_run_directory,
-    require_run,
-)
-from fallowmere.client.latest_model import load_latest_model
-from fallowmere.client.own_run import decrypt_bank_model
-from fallowmere.cluster.run_directory import RunDirectory
-from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, NodeConfig, load_node, load_run
-from fallowmere.errors import InputError
-from fallowmere.privacy.keys import find_category_key
-from fallowmere.provisioning.provision import get_bundle_directory
-from fallowmere.serving.checkpoints import read_committed_model
-from fallowmere.serving.local_bank import LocalBank
-from fallowmere.training.blobs import SharedModel
-from fallowmere.transport.identity import Role
 
 _OPTIONS = (
     click.argument("directory", metavar="RUN_DIR|BUNDLE_DIR", type=EXISTING_DIRECTORY),
@@ -39,84 +19,8 @@ _OPTIONS = (
 )
 
 
-class ModelLocation(msgspec.Struct, frozen=True):
-    """The values of the options that `add_location_options` declares."""
-
-    directory: Path
-    bank_name: str | None
-    run_id: str | None
-    round_number: int | None
-    data_directory: Path | None
-    state_directory: Path | None
-
-
 def add_location_options(function: Callable[..., None]) -> Callable[..., None]:
     """Declare the fields of `ModelLocation` as the argument and options of a command."""
     for option in reversed(_OPTIONS):
         function = option(function)
     return function
-
-
-def load_model(location: ModelLocation) -> tuple[SharedModel, LocalBank | None]:
-    """Return the model in a run directory or of a node's bundle, and the bank if `location` names one.
-
-    The model's categories are decrypted, except at a coordinator.
-    """
-    if not (location.directory / NODE_FILE_NAME).exists():
-        return _load_from_run(RunDirectory(location.directory), location)
-    node = load_node(
-        location.directory, state_directory=location.state_directory, data_directory=location.data_directory
-    )
-    return _load_from_node(node, location)
-
-
-def _load_from_run(directory: RunDirectory, location: ModelLocation) -> tuple[SharedModel, LocalBank | None]:
-    manifest = directory.read_manifest() if directory.manifest_path.exists() else None
-    if manifest is None:
-        raise InputError(f"{directory.path} is neither the RUN_DIR of a started run nor a node's bundle")
-    run, name = load_run(directory.config_path), location.bank_name
-    if name is not None and name not in run.banks:
-        raise InputError(f"the run has no bank {name!r}; its first banks are {list(run.banks[:5])}")
-    replicas = [directory.get_state_directory(Role.COORDINATOR, replica.name) for replica in run.coordinators]
-    model = read_committed_model(run, replicas, location.round_number, location.run_id)
-    key_path = get_bundle_directory(directory.path, name or run.banks[0]) / CATEGORY_KEY_FILE_NAME
-    model = model.decrypt_vocabulary(find_category_key(key_path))
-    if name is None:
-        return model, None
-    data_directory = location.data_directory or Path(manifest.data_directory) / name
-    state_directory = location.state_directory or directory.get_state_directory(Role.CLIENT, name)
-    if location.run_id is None or model.origin is None or model.origin.run_id == run.get_spec().id:
-        return model, LocalBank(name, data_directory, state_directory)
-    node = load_node(key_path.parent, state_directory=state_directory, data_directory=data_directory)
-    run_directory = get_run_directory(node, model.origin.run_id)
-    return model, LocalBank(
-        name, data_directory, run_directory, get_cache_directory(node, model.header.schema)
-    )
-
-
-def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedModel, LocalBank | None]:
-    description = f"{node.bundle_directory} is the bundle of {node.role} {node.name!r}"
-    if location.bank_name not in (None, node.name):
-        raise InputError(f"{description}, not of bank {location.bank_name!r}")
-    if node.role is Role.COORDINATOR:
-        directories = [node.state_directory]
-        return read_committed_model(node.run, directories, location.round_number, location.run_id), None
-    if node.role is not Role.CLIENT:
-        raise InputError(f"{description}; only banks and coordinators store models")
-    if node.data_directory is None:
-        raise InputError(f"{description}, and names no data: pass --data")
-    run = _find_bank_run(node, location.run_id)
-    model = decrypt_bank_model(node, load_latest_model(run, location.round_number))
-    if location.round_number not in (None, model.header.round):
-        raise InputError(
-            f"a bank has only the latest round, {model.header.round}, not round {location.round_number}"
-        )
-    return model, LocalBank.from_run(run)
-
-
-def _find_bank_run(node: NodeConfig, run_id: str | None) -> BankRun:
-    """Return the run `run_id`, whose model the bank must have approved, or by default that of the bundle."""
-    run = get_provisioned_run(node) if run_id is None else require_run(node, run_id)
-    if not run.is_provisioned:
-        run.check_approval(is_scoring_only=True)
-    return run

@@ -5,9 +5,10 @@ from typing import Any
 import click
 import msgspec
 
-from fallowmere.cli._models import ModelLocation, add_location_options, load_model
+from fallowmere.cli._models import add_location_options
 from fallowmere.cli._options import json_option
 from fallowmere.cli._tables import format_json, format_table
+from fallowmere.cluster.model_location import ModelLocation, load_model
 from fallowmere.errors import InputError
 from fallowmere.serving.explain import explain_labels
 

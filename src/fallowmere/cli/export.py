@@ -6,8 +6,9 @@ from typing import Any
 import click
 
 from fallowmere.cli._alerts import alert_rate_option
-from fallowmere.cli._models import ModelLocation, add_location_options, load_model
+from fallowmere.cli._models import add_location_options
 from fallowmere.cli._options import OUTPUT_DIRECTORY
+from fallowmere.cluster.model_location import ModelLocation, load_model
 from fallowmere.serving.export import export_model, read_export
 from fallowmere.serving.fraud_rates import describe_fraud_rates
 

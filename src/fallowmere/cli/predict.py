@@ -6,12 +6,8 @@ import click
 
 from fallowmere.cli._options import EXISTING_PATH, OUTPUT_FILE
 from fallowmere.cli._tables import escape_text
-from fallowmere.data.output_paths import check_output_path
 from fallowmere.plurals import format_count
-from fallowmere.serving.export import list_export_files, read_export
-from fallowmere.serving.predict import AlertColumns, predict_table
-
-MAX_REASON_COUNT = 100
+from fallowmere.serving.predict import MAX_REASON_COUNT, predict_export
 
 
 @click.command("predict")
@@ -55,15 +51,11 @@ def command(
     MODEL is the output of `export`. TABLE is Parquet, CSV or a partitioned directory of any size.
     If MODEL has a threshold, the column `alert` says whether the score reaches it.
     """
-    check_output_path(output_path, list_export_files(model_path))
-    export = read_export(model_path)
-    if explains_only_alerts and not (reason_count and export.threshold is not None):
-        raise click.UsageError("--reasons-for-alerts needs --reasons, and an export with --alert-rate")
-    min_score = export.threshold if explains_only_alerts else None
-    alerts = AlertColumns(export.threshold, reason_count, min_score or 0.0)
-    report = predict_table(export.model, table_path, output_path, key_names, alerts)
+    report = predict_export(
+        model_path, table_path, output_path, key_names, reason_count, explains_only_alerts
+    )
     warnings = [f"column {name!r} {description}" for name, description in report.disagreements.items()]
-    if export.bank is None:
+    if report.has_shared_head:
         warnings.append(
             "this export has the shared head and is uncalibrated, so its scores rank rows but are not "
             "probabilities; export a bank's model for those"

@@ -17,6 +17,7 @@ from fallowmere.data.watcher import read_complete_table, watch_bank_table
 from fallowmere.errors import InputError
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.serving.paired_bootstrap import Labels, Scores
+from fallowmere.serving.score_chunks import iterate_chunks, join_parts, select_largest
 from fallowmere.training.blobs import SharedModel
 
 THRESHOLD_KEY, ALERT_RATE_KEY = "threshold", "alert_rate"
@@ -46,19 +47,20 @@ class OperatingPoint(msgspec.Struct, frozen=True, kw_only=True):
     recall_by_amount: float | None
 
 
-def find_threshold(scores: Scores, rate: float, is_counted: Labels | None = None) -> float:
-    """Return the threshold with the most alerts among which at most `rate` of the counted rows are.
+def find_threshold(scores: Scores, rate: float, is_exempt: Labels | None = None) -> float:
+    """Return the threshold with the most alerts that flags at most `rate` of the rows that are not exempt.
 
     Tied rows are all alerts or none. The threshold is halfway between two of the nonempty `scores`, so that
     the rounding errors of another runtime move no row across it.
     """
-    counted = scores if is_counted is None else scores[is_counted]
+    is_exempt = np.broadcast_to(False, len(scores)) if is_exempt is None else is_exempt
+    row_count = len(scores) - np.count_nonzero(is_exempt)
     # The tolerance keeps 0.29 * 100 from being rounded down to 28.
-    index = len(counted) - 1 - math.floor(rate * len(counted) * (1 + 1e-12))
-    if index < 0:
+    if (max_count := math.floor(rate * row_count * (1 + 1e-12))) >= row_count:
         return float(scores.min())
-    highest_passed = np.partition(counted, index)[index]
-    lowest_alert = scores[scores > highest_passed].min(initial=np.inf)
+    counted = (part[~exempt] for part, exempt in iterate_chunks(scores, is_exempt))
+    highest_passed = select_largest(counted, max_count + 1)[-1]
+    lowest_alert = min(part[part > highest_passed].min(initial=np.inf) for (part,) in iterate_chunks(scores))
     halfway = highest_passed / 2 + lowest_alert / 2 if np.isfinite(lowest_alert) else highest_passed
     return float(max(halfway, np.nextafter(highest_passed, np.inf, dtype=scores.dtype)))
 
@@ -68,28 +70,28 @@ def describe_alerts(
     scores: Scores,
     labels: Labels,
     threshold: float,
-    amounts: NDArray[np.float64] | None = None,
+    fraud_amounts: NDArray[np.float64] | None = None,
     rows_per_day: float | None = None,
 ) -> OperatingPoint:
     """Return the figures of `threshold`. An amount counts by its magnitude, and a null as 0."""
-    is_alert = scores >= threshold
 
-    def compute_mean(values: Labels, weights: NDArray[np.float64] | None = None) -> float | None:
-        is_defined = len(values) and (weights is None or weights.any())
-        return float(np.average(values, weights=weights)) if is_defined else None
+    def divide(part: float, total: float) -> float | None:
+        return float(part / total) if total else None
 
-    alert_rate = float(is_alert.mean())
-    weights = None if amounts is None else np.abs(np.nan_to_num(amounts[labels], posinf=0, neginf=0))
+    alert_count = sum(int(np.count_nonzero(part >= threshold)) for (part,) in iterate_chunks(scores))
+    is_caught = scores[labels] >= threshold
+    caught_count, alert_rate = int(is_caught.sum()), alert_count / len(scores)
+    weights = None if fraud_amounts is None else np.abs(np.nan_to_num(fraud_amounts, posinf=0, neginf=0))
     return OperatingPoint(
         name=name,
         threshold=threshold,
-        alert_count=int(is_alert.sum()),
+        alert_count=alert_count,
         alert_rate=alert_rate,
         alerts_per_day=None if rows_per_day is None else alert_rate * rows_per_day,
-        false_positive_rate=compute_mean(is_alert[~labels]),
-        precision=compute_mean(labels[is_alert]),
-        recall=compute_mean(is_alert[labels]),
-        recall_by_amount=None if weights is None else compute_mean(is_alert[labels], weights),
+        false_positive_rate=divide(alert_count - caught_count, len(scores) - len(is_caught)),
+        precision=divide(caught_count, alert_count),
+        recall=divide(caught_count, len(is_caught)),
+        recall_by_amount=None if weights is None else divide(weights[is_caught].sum(), weights.sum()),
     )
 
 
@@ -127,7 +129,7 @@ def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> flo
 def _score_test_table(model: SharedModel, bank: LocalBank, score_rows: Callable[[Rows], Vector]) -> Vector:
     def score_table(table: TableSnapshot) -> Vector:
         parts = iterate_rows(table, model.header.schema, model.scaling) if table.files else ()
-        return np.concatenate([np.empty(0), *map(score_rows, parts)], dtype=np.float32)
+        return join_parts(map(score_rows, parts), np.float32)
 
     watcher = watch_bank_table(bank.data_directory, TEST, is_presumed_complete=True)
     try:

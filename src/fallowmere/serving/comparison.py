@@ -11,6 +11,7 @@ import numpy as np
 from fallowmere.intervals import CONFIDENCE
 from fallowmere.plurals import format_count
 from fallowmere.serving.paired_bootstrap import Labels, Scores, compute_metrics, resample_differences
+from fallowmere.serving.score_chunks import iterate_chunks
 from fallowmere.training.quality import has_both_classes
 
 # With fewer rows of either class, the bootstrap's intervals are too narrow (journal/evaluate.md).
@@ -132,17 +133,21 @@ def _describe_model(name: str, labels: Labels, scores: Scores, false_positive_ra
 
 
 def _compute_calibration(labels: Labels, scores: Scores) -> Calibration:
-    indices = np.digitize(scores, CALIBRATION_BIN_EDGES[1:-1])
-    bins = []
-    for index, edges in enumerate(pairwise(CALIBRATION_BIN_EDGES)):
-        mask = indices == index
-        predicted_count = float(scores[mask].sum(dtype=np.float64))
-        bins.append(CalibrationBin(*edges, int(mask.sum()), predicted_count, int(labels[mask].sum())))
-    predicted_count = sum(entry.predicted_fraud_count for entry in bins)
-    ratio = predicted_count / int(labels.sum()) if labels.any() else None
-    return Calibration(
-        predicted_count, ratio, float(np.mean((scores - labels) ** 2, dtype=np.float64)), tuple(bins)
+    bin_count = len(CALIBRATION_BIN_EDGES) - 1
+    sums, squared_error = np.zeros((3, bin_count)), 0.0
+    for is_fraud, part in iterate_chunks(labels, scores):
+        indices = np.digitize(part, CALIBRATION_BIN_EDGES[1:-1])
+        sums += [np.bincount(indices, weights, bin_count) for weights in (None, part, is_fraud)]
+        squared_error += float(np.sum((part - is_fraud) ** 2, dtype=np.float64))
+    bins = tuple(
+        CalibrationBin(*edges, int(row_count), predicted_count, int(fraud_count))
+        for edges, (row_count, predicted_count, fraud_count) in zip(
+            pairwise(CALIBRATION_BIN_EDGES), sums.T.tolist(), strict=True
+        )
     )
+    _, predicted_count, fraud_count = sums.sum(axis=1).tolist()
+    ratio = predicted_count / fraud_count if fraud_count else None
+    return Calibration(predicted_count, ratio, squared_error / len(scores), bins)
 
 
 def _compare_pair(
@@ -158,7 +163,7 @@ def _compare_pair(
     )
     intervals: list[tuple[float, float] | None] = [None, None]
     verdict = Verdict.TOO_FEW_FRAUDS
-    if min(labels.sum(), (~labels).sum()) >= MIN_CLASS_ROW_COUNT:
+    if min(labels.sum(), len(labels) - labels.sum()) >= MIN_CLASS_ROW_COUNT:
         samples = resample_differences(
             labels, scores[first.name], scores[second.name], false_positive_rate, np.random.default_rng(0)
         )

@@ -20,6 +20,7 @@ from fallowmere.data.snapshot import TableSnapshot, take_snapshot
 from fallowmere.data.tables import Batch, list_column_names, read_batches
 from fallowmere.errors import InputError
 from fallowmere.serving.paired_bootstrap import Labels
+from fallowmere.serving.score_chunks import join_parts
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
 
@@ -43,28 +44,33 @@ class EvaluationRows:
     def read_labels(self, column_name: str) -> Labels:
         """Return whether each row is a fraud."""
         parts = (convert_labels(batch, column_name) > 0 for batch in self.read_batches([column_name]))
-        return np.concatenate([np.empty(0, bool), *parts])
+        return join_parts(parts, bool)
 
-    def read_numbers(self, column_name: str) -> NDArray[np.float64]:
-        """Return a numeric column, with NaN for null."""
-        parts = (convert_precise_numbers(batch, column_name) for batch in self.read_batches([column_name]))
-        return np.concatenate([np.empty(0), *parts])
+    def read_numbers(self, column_name: str, is_selected: Labels) -> NDArray[np.float64]:
+        """Return a numeric column, with NaN for null, in the rows that `is_selected`."""
+        parts, offset = [], 0
+        for batch in self.read_batches([column_name]):
+            start, offset = offset, offset + len(batch.columns)
+            parts.append(convert_precise_numbers(batch, column_name)[is_selected[start:offset]])
+        return join_parts(parts, np.float64)
 
     def count_days(self, column_name: str) -> float | None:
         """Return the days that the times in a column span, or None if they span less than one."""
-        parts = (convert_times(batch, column_name) for batch in self.read_batches([column_name]))
-        days = np.concatenate([np.empty(0), *parts]) / SECONDS_PER_DAY
-        if not len(days := days[np.isfinite(days)]):
-            return None
+        first_day, last_day, has_only_dates = np.inf, -np.inf, True
+        for batch in self.read_batches([column_name]):
+            days = convert_times(batch, column_name) / SECONDS_PER_DAY
+            days = days[np.isfinite(days)]
+            first_day, last_day = days.min(initial=first_day), days.max(initial=last_day)
+            has_only_dates &= bool((days % 1 == 0).all())
         # A date stands for its whole day.
-        day_count = float(np.ptp(days)) + bool((days % 1 == 0).all())
+        day_count = float(last_day - first_day) + has_only_dates
         return day_count if day_count >= _MIN_DAY_COUNT else None
 
     def compute_scores(self, model: SharedModel) -> Vector:
         """Return the scores that `fallowmere predict` gives to the rows."""
         schema = model.header.schema
         parts = map(Scorer(model).score_batch, self.read_batches(schema.feature_columns, schema=schema))
-        return np.concatenate([np.empty(0, np.float32), *parts])
+        return join_parts(parts, np.float32)
 
     def write_rows(self, output_path: Path) -> int:
         """Write the rows with all their columns, and return their number."""

@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.training.quality import compute_bank_quality
+from fallowmere.serving.score_chunks import iterate_chunks, select_largest
 
 REPLICATE_COUNT = 2000
 # With more frauds, the difference in average precision is nearly normal, and resampling it is slow.
@@ -28,27 +28,25 @@ Metrics = NDArray[np.float64]
 
 def compute_metrics(labels: Labels, scores: Scores, false_positive_rate: float) -> Metrics:
     """Return the metrics of `scores` for `labels`, which contain both classes. Tied rows have no order."""
-    quality = compute_bank_quality(labels, scores, false_positive_rate)
-    return np.array([quality.average_precision, quality.recall])
+    counts = _count_classes(labels, scores, np.unique(scores[labels]))
+    return np.array([_compute_average_precision(*counts), _compute_recall(false_positive_rate, *counts)])
 
 
 def resample_differences(
     labels: Labels, first: Scores, second: Scores, false_positive_rate: float, rng: np.random.Generator
 ) -> NDArray[np.float64]:
     """Return the metrics of `first` minus those of `second`, in one row for each bootstrap replicate."""
-    cells = _Cells.from_ranks(labels, [_rank_rows(scores, scores[labels]) for scores in (first, second)])
+    pair = first, second
+    thresholds = [np.unique(scores[labels]) for scores in pair]
     if labels.sum() <= MAX_RESAMPLED_FRAUD_COUNT:
+        cells = _Cells.from_scores(labels, pair, thresholds)
         precisions = cells.resample_differences(_compute_average_precision, rng)
     else:
-        precisions = cells.draw_normal_precision_differences(rng)
-    ranks = [
-        _rank_rows(scores, _list_operating_thresholds(scores[~labels], false_positive_rate))
-        for scores in (first, second)
-    ]
+        precisions = _draw_normal_precision_differences(labels, pair, thresholds, rng)
+    thresholds = [_list_operating_thresholds(labels, scores, false_positive_rate) for scores in pair]
     compute_recall = partial(_compute_recall, false_positive_rate)
-    return np.column_stack(
-        [precisions, _Cells.from_ranks(labels, ranks).resample_differences(compute_recall, rng)]
-    )
+    recalls = _Cells.from_scores(labels, pair, thresholds).resample_differences(compute_recall, rng)
+    return np.column_stack([precisions, recalls])
 
 
 @dataclass(frozen=True)
@@ -60,8 +58,13 @@ class _Cells:
     row_counts: Counts
 
     @classmethod
-    def from_ranks(cls, labels: Labels, ranks: Sequence[Counts]) -> "_Cells":
-        keys, row_counts = np.unique(ranks[0] << 32 | ranks[1] << 1 | labels, return_counts=True)
+    def from_scores(cls, labels: Labels, pair: Sequence[Scores], thresholds: Sequence[Scores]) -> "_Cells":
+        keys, row_counts = np.empty(0, np.int64), np.empty(0, np.int64)
+        for is_fraud, *parts in iterate_chunks(labels, *pair):
+            first, second = map(_rank_rows, parts, thresholds)
+            new_keys, new_counts = np.unique(first << 32 | second << 1 | is_fraud, return_counts=True)
+            keys, indices = np.unique(np.concatenate([keys, new_keys]), return_inverse=True)
+            row_counts = np.bincount(indices, np.concatenate([row_counts, new_counts])).astype(np.int64)
         return cls(keys & 1 > 0, (keys >> 32, keys >> 1 & 0x7FFFFFFF), row_counts)
 
     def resample_differences(
@@ -75,43 +78,62 @@ class _Cells:
                 differences.append(first - second)
         return np.array(differences)
 
-    def draw_normal_precision_differences(self, rng: np.random.Generator) -> Scores:
-        """Replace the bootstrap by its linearization, the infinitesimal jackknife."""
-        (first, first_slopes), (second, second_slopes) = map(self._differentiate_precision, self.ranks)
-        deviation = np.sqrt(self.row_counts @ (first_slopes - second_slopes) ** 2)
-        return rng.normal(first - second, deviation, REPLICATE_COUNT)
-
     def _count_classes(self, ranks: Counts, weights: Counts) -> tuple[Scores, Scores]:
         frauds, legitimate = (np.bincount(ranks, weights * mask) for mask in (self.labels, ~self.labels))
         return frauds.astype(np.float64), legitimate.astype(np.float64)
 
-    def _differentiate_precision(self, ranks: Counts) -> tuple[float, Scores]:
-        """Return the average precision, and its derivative by the weight of one row of each cell."""
-        frauds, legitimate = self._count_classes(ranks, self.row_counts)
-        flagged_counts = np.cumsum(frauds + legitimate)
-        precisions = np.cumsum(frauds) / flagged_counts
-        average = _compute_average_precision(frauds, legitimate)
-        # A row changes the precision at its own rank and at all later ones.
-        fraud_slopes, legitimate_slopes = (
-            np.cumsum((frauds * (label - precisions) / flagged_counts)[::-1])[::-1] for label in (1, 0)
-        )
-        slopes = np.where(self.labels, (fraud_slopes + precisions - average)[ranks], legitimate_slopes[ranks])
-        return average, slopes / frauds.sum()
+
+def _draw_normal_precision_differences(
+    labels: Labels, pair: Sequence[Scores], thresholds: Sequence[Scores], rng: np.random.Generator
+) -> Scores:
+    """Replace the bootstrap by its linearization, the infinitesimal jackknife."""
+    (first, first_slopes), (second, second_slopes) = (
+        _differentiate_precision(*_count_classes(labels, *arguments))
+        for arguments in zip(pair, thresholds, strict=True)
+    )
+    variance = 0.0
+    for is_fraud, *parts in iterate_chunks(labels, *pair):
+        (first_ranks, second_ranks), classes = map(_rank_rows, parts, thresholds), is_fraud.astype(np.intp)
+        variance += np.sum((first_slopes[classes, first_ranks] - second_slopes[classes, second_ranks]) ** 2)
+    return rng.normal(first - second, np.sqrt(variance), REPLICATE_COUNT)
 
 
-def _list_operating_thresholds(legitimate_scores: Scores, false_positive_rate: float) -> Scores:
+def _differentiate_precision(frauds: Scores, legitimate: Scores) -> tuple[float, Scores]:
+    """Return the average precision, and its derivative by the weight of one row, as [label, rank]."""
+    flagged_counts = np.cumsum(frauds + legitimate)
+    precisions = np.cumsum(frauds) / flagged_counts
+    average = _compute_average_precision(frauds, legitimate)
+    # A row changes the precision at its own rank and at all later ones.
+    fraud_slopes, legitimate_slopes = (
+        np.cumsum((frauds * (label - precisions) / flagged_counts)[::-1])[::-1] for label in (1, 0)
+    )
+    return average, np.stack([legitimate_slopes, fraud_slopes + precisions - average]) / frauds.sum()
+
+
+def _list_operating_thresholds(labels: Labels, scores: Scores, false_positive_rate: float) -> Scores:
     """Return thresholds at and just above each legitimate row that can be the first one not to be flagged."""
-    allowed_count = false_positive_rate * len(legitimate_scores)
+    allowed_count = false_positive_rate * (len(labels) - np.count_nonzero(labels))
     margin = _OPERATING_POINT_DEVIATIONS * (np.sqrt(allowed_count) + 2)
     start, end = max(int(allowed_count - margin), 0), int(allowed_count + margin)
-    scores = np.sort(legitimate_scores)[::-1][start:end]
-    return np.concatenate([scores, np.nextafter(scores, np.inf)])
+    largest = select_largest((part[~is_fraud] for is_fraud, part in iterate_chunks(labels, scores)), end)[
+        start:
+    ]
+    return np.unique(np.concatenate([largest, np.nextafter(largest, np.inf)]))
 
 
 def _rank_rows(scores: Scores, thresholds: Scores) -> Counts:
-    """Return the number of distinct `thresholds` above each score."""
-    distinct = np.unique(thresholds)
-    return len(distinct) - np.searchsorted(distinct, scores, side="right")
+    """Return the number of `thresholds`, which are distinct and sorted, above each score."""
+    return len(thresholds) - np.searchsorted(thresholds, scores, side="right")
+
+
+def _count_classes(labels: Labels, scores: Scores, thresholds: Scores) -> tuple[Scores, Scores]:
+    """Return the number of frauds and of legitimate rows at each rank."""
+    counts = np.zeros((len(thresholds) + 1, 2))
+    for is_fraud, part in iterate_chunks(labels, scores):
+        counts += np.bincount(2 * _rank_rows(part, thresholds) + is_fraud, minlength=counts.size).reshape(
+            -1, 2
+        )
+    return counts[:, 1], counts[:, 0]
 
 
 def _compute_average_precision(frauds: Scores, legitimate: Scores) -> float:

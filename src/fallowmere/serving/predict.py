@@ -19,9 +19,12 @@ from fallowmere.data.snapshot import TableSnapshot
 from fallowmere.data.tables import Batch, list_column_names, read_batches
 from fallowmere.data.watcher import read_complete_table, watch_table
 from fallowmere.errors import InputError
+from fallowmere.serving.export import list_export_files, read_export
 from fallowmere.serving.reasons import match_own_names
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
+
+MAX_REASON_COUNT = 100
 
 
 @dataclass(frozen=True)
@@ -30,6 +33,7 @@ class PredictionReport:
 
     row_count: int
     disagreements: dict[str, str]
+    has_shared_head: bool = False
 
 
 @dataclass(frozen=True)
@@ -73,6 +77,25 @@ class AlertColumns:
                     [reason and reason.effect for reason in reasons],
                 ]
         return columns
+
+
+def predict_export(
+    model_path: Path,
+    table_path: Path,
+    output_path: Path,
+    key_names: Sequence[str] = (),
+    reason_count: int = 0,
+    explains_only_alerts: bool = False,
+) -> PredictionReport:
+    """Call `predict_table` for the export at `model_path`, with its alerts if it has a threshold."""
+    check_output_path(output_path, list_export_files(model_path))
+    export = read_export(model_path)
+    if explains_only_alerts and not (reason_count and export.threshold is not None):
+        raise InputError("--reasons-for-alerts needs --reasons, and an export with --alert-rate")
+    min_score = export.threshold if explains_only_alerts else None
+    alerts = AlertColumns(export.threshold, reason_count, min_score or 0.0)
+    report = predict_table(export.model, table_path, output_path, key_names, alerts)
+    return replace(report, has_shared_head=export.bank is None)
 
 
 def predict_table(
