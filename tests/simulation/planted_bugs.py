@@ -164,10 +164,12 @@ PLANTED_BUGS = {
         Mutation(f"{_LEDGER}.list_open_attempts", "self._open_attempts | (", "("),
         profile="concurrent",
     ),
-    "pause_returns_during_a_merge": PlantedBug(
+    "pause_does_not_stop_the_rounds": PlantedBug(
         "stops",
         Mutation(
-            "fallowmere.coordinator.service:RunService.apply_event", "await self._stop_run(run)", "pass"
+            "fallowmere.coordinator.service:RunService.apply_event",
+            "event in (RunEvent.PAUSE, RunEvent.CANCEL)",
+            "False",
         ),
         profile="concurrent",
     ),
