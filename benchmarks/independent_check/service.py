@@ -82,6 +82,8 @@ class Operator:
             await asyncio.sleep(5)
             await self._run_command("run", "cancel", unapproved["id"])
             has_cancelled = True
+            # Only the latest ended runs stay listed.
+            await self._run_command("run", "list")
 
     async def _submit_run(
         self, round_count: int, *options: str, is_approved: bool = True, **training

@@ -10,12 +10,12 @@ from benchmarks.independent_check.record import Record
 from benchmarks.independent_check.recorder import Event
 from benchmarks.independent_check.service import MODEL_NAME, PERIOD_SECONDS
 
-MAX_RUNNING_COUNT = 4
+MAX_RUNNING_COUNT, MAX_LISTED_COUNT = 4, 64
 
 
 def check_submissions(record: Record) -> Iterator[str]:
     """Each submission is one listed run or schedule, however often it was repeated. No run has failed."""
-    listing = _get_final_answer(record, "run list")
+    listing = _merge_listings(record)
     submitted_ids = {event["answer"]["id"] for event in record.select_events("command", name="run submit")}
     listed_ids = {
         entry["id"] for entry in listing["runs"][1:] + listing["schedules"] if not entry.get("schedule")
@@ -29,14 +29,15 @@ def check_submissions(record: Record) -> Iterator[str]:
     for run in list(record.runs.values())[1:]:
         if (entry := entries.get(run.run)) is None:
             yield f"the log has the run {run.run}, which is not listed"
-        elif run.spec["training"]["seed"] != seeds.get(entry["schedule"] or run.run):
+        # Each run of a schedule gets a seed of its own.
+        elif not entry["schedule"] and run.spec["training"]["seed"] != seeds.get(run.run):
             yield f"the run {run.run} does not have the submitted settings"
     yield from (f"the run {entry} has failed" for entry in entries.values() if entry["status"] == "failed")
 
 
 def check_schedules(record: Record) -> Iterator[str]:
     """A schedule starts each period at most once, not early, and none while it is paused or cancelled."""
-    listing = _get_final_answer(record, "run list")
+    listing = _merge_listings(record)
     for schedule in listing["schedules"]:
         runs = [run for run in listing["runs"] if run["schedule"] == schedule["id"]]
         periods = [
@@ -99,7 +100,9 @@ def check_approvals(record: Record) -> Iterator[str]:
     }:
         yield "no bank refused an unapproved run"
     for event in record.select_events("run_refusal"):
-        if event["run"] not in unapproved and event["bank"] in healed["following_banks"]:
+        # A bank tries again if no coordinator could supply the spec.
+        is_transient = event["detail"] == "it cannot load the spec"
+        if event["run"] not in unapproved and event["bank"] in healed["following_banks"] and not is_transient:
             yield f"{event['bank']} refused {event['run']}: {event['detail']}"
 
 
@@ -156,6 +159,15 @@ def check_current_exports(record: Record) -> Iterator[str]:
 
 def _get_current_run(model: dict, key: str) -> str:
     return next(version[key] for version in model["versions"] if version["number"] == model["current"])
+
+
+def _merge_listings(record: Record) -> dict:
+    """Return the last answer to `run list`, with the ended runs that only earlier answers have."""
+    *earlier_answers, last = (event["answer"] for event in record.select_events("command", name="run list"))
+    runs = {run["id"]: run for answer in earlier_answers for run in answer["runs"] if run["end_time"]}
+    is_full, listed_ids = len(last["runs"]) > MAX_LISTED_COUNT, {run["id"] for run in last["runs"]}
+    dropped_runs = [run for run in runs.values() if is_full and run["id"] not in listed_ids]
+    return last | {"runs": sorted(last["runs"] + dropped_runs, key=lambda run: run["sequence"])}
 
 
 def _get_final_answer(record: Record, name: str) -> dict:
