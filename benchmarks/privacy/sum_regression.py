@@ -17,18 +17,17 @@ from typing import NamedTuple
 import click
 import numpy as np
 
-from benchmarks.learning.parallel import map_banks
 from benchmarks.learning.reporting import format_range, print_table
 from benchmarks.learning.runs import COHORT_SIZE, create_run
 from benchmarks.learning.storage import Dataset, parse_dataset
 from benchmarks.privacy.count_attacks import describe_values, measure_estimates
-from fallowmere.concurrency import count_cores
 from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.masked_sum import MaskedSum, add_encoded_uploads
 from fallowmere.models.fraud.model import EFFECTS
 from fallowmere.protocol.groups import STORED_GROUP_SIZE, GroupSelector, assign_groups, split_groups
 from fallowmere.protocol.selection import TENURE_ROUND_COUNT
 from fallowmere.runs.approval import DEFAULT_MIN_BANK_COUNT
+from fallowmere.stages.states import TrainingState
 from fallowmere.stages.tree_arrays import HISTOGRAMS
 from fallowmere.training.simulator import Simulator
 
@@ -37,6 +36,7 @@ QUORUM_SHARE = 0.6
 DAY_COUNT = 30
 # The first rounds calibrate, and rank the table's rows.
 WARM_UP_ROUND_COUNT = 6
+UNRECORDED_COHORT_SIZE = 15
 
 
 class Observer(NamedTuple):
@@ -80,8 +80,13 @@ def record_pools(dataset: Dataset) -> tuple[dict[str, Pool], dict[str, int]]:
     rows = {EFFECTS: defaultdict(list), HISTOGRAMS: defaultdict(list)}
     recorded_counts = dict.fromkeys(rows, 0)
     while recorded_counts[HISTOGRAMS] < round_count and not simulator.result.metrics.get("converged"):
-        cohort, layout = simulator.draw_cohort(COHORT_SIZE), simulator.result.layout
-        results = map_banks(partial(simulator.train_bank, view=simulator.get_view()), cohort, count_cores())
+        layout = simulator.result.layout
+        # The training rounds after the recorded ones only lead to the trees.
+        is_unrecorded = recorded_counts[EFFECTS] == round_count and isinstance(
+            simulator.state.stage, TrainingState
+        )
+        cohort = simulator.draw_cohort(UNRECORDED_COHORT_SIZE if is_unrecorded else COHORT_SIZE)
+        results = {bank: simulator.train_bank(bank, simulator.get_view()) for bank in cohort}
         for name, read_values in ((EFFECTS, read_effects), (HISTOGRAMS, read_histograms)):
             has_segment = any(segment.name == name for segment in layout.segments)
             if has_segment and simulator.round > WARM_UP_ROUND_COUNT and recorded_counts[name] < round_count:
