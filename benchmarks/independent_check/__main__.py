@@ -27,10 +27,14 @@ from benchmarks.independent_check.service import Operator, watch_exports
 FINAL_ROUND_COUNT = 15
 
 
-async def run_phases(deployment: Deployment, banks: list[ScriptedBank], seconds: float, seed: int) -> None:
+async def run_phases(
+    deployment: Deployment, banks: list[ScriptedBank], seconds: float, seed: int, is_masked: bool
+) -> None:
     """Inject faults for at least `seconds`, revoke members, and let the run end without faults."""
     injector, recorder = FaultInjector(deployment, seed), deployment.recorder
     await probe_running_servers(deployment, await injector.wait_for_recovery(round_count=4))
+    if is_masked:
+        await injector.force_rejection()
     await injector.force_budget_refusal(banks[0].exhaust_budget)
     operator = Operator(deployment, seed)
     async with asyncio.TaskGroup() as group:
@@ -74,7 +78,7 @@ async def record_run(deployment: Deployment, training: dict[str, str], seconds: 
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(bank.run()) for bank in banks]
             tasks.append(group.create_task(watch_exports(deployment)))
-            await run_phases(deployment, banks, seconds, seed)
+            await run_phases(deployment, banks, seconds, seed, training["algorithm"] == "default")
             for task in tasks:
                 task.cancel()
     finally:

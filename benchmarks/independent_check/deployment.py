@@ -41,6 +41,7 @@ class Deployment:
         damaged_replicas: Those whose disk was wiped, rolled back or corrupted since all were last serving.
         forces_skipped_round: Tells the scripted banks to make the open round unusable.
         forces_plain_uploads: Tells the scripted banks to answer each assignment with one new, valid payload.
+        forces_rejection: Tells the scripted banks to send a hostile payload, and then further offers.
         probe_bank: A bank that only provokes refusals.
     """
 
@@ -66,6 +67,7 @@ class Deployment:
         self.damaged_replicas: set[str] = set()
         self.forces_skipped_round = False
         self.forces_plain_uploads = False
+        self.forces_rejection = False
         self.unrevoked_replicas = list(self.coordinators)
 
     async def provision(self, training: dict[str, str]) -> None:

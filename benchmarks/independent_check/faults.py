@@ -63,6 +63,17 @@ class FaultInjector:
         with self._hold_links([(bank, name) for bank in self._deployment.real_banks for name in AGGREGATORS]):
             await asyncio.wait_for(exhaust_budget(), RECOVERY_TIMEOUT_SECONDS)
 
+    async def force_rejection(self) -> None:
+        """Let the scripted banks go on offering after a hostile payload, in a round that needs them."""
+        deployment = self._deployment
+        with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
+            deployment.forces_rejection = True
+            await self.wait_until(
+                lambda: any(event.get("reason") == "rejected" for event in deployment.recorder.events),
+                "the refusal rejected",
+            )
+        deployment.forces_rejection = False
+
     async def force_skipped_round(self) -> None:
         """Leave two rounds to one real client and to scripted banks that report tiny norms.
 

@@ -177,7 +177,7 @@ class ScriptedBank:
         return payload, b""
 
     def _mask_values(self, context, values, attack: str) -> tuple[bytes, bytes]:
-        if attack not in ("", "variant", "junk"):
+        if attack not in ("", "variant", "junk", *ATTACKS):
             attack = next(_MASKED_ATTACKS)
         masker = Masker(self._name, self._key.private_key, 1000 if attack == "large min_bank_count" else 1)
         if attack == "variant":
@@ -202,6 +202,8 @@ class ScriptedBank:
         async with self._trainer_lock:
             create_payload = await asyncio.to_thread(self._compute_payloads, offer, view, base)
         payload, offer["envelope"] = create_payload("")
+        if self._deployment.forces_rejection:
+            return await _provoke_rejection(socket, offer, *create_payload("huge words"))
         if self._deployment.forces_skipped_round:
             if offer["attempt"] > ROUNDS["staleness_limit"] and not self._has_offered_stale_payload:
                 # The refusal uses up the grant, so the bank does this only once.
@@ -257,6 +259,13 @@ class ScriptedBank:
                     # An aggregator that reads a whole budget at once closes the connection without an answer.
                     await asyncio.sleep(0.03)
         return await upload(payload)
+
+
+async def _provoke_rejection(socket: _Socket, offer: dict, payload: bytes, envelope: bytes) -> None:
+    await _upload_payload(socket, offer, payload, envelope=envelope)
+    for _ in range(6):
+        await asyncio.sleep(0.5)
+        await _upload_payload(socket, offer, payload[:1], size=len(payload))
 
 
 async def _force_skipped_round(socket: _Socket, offer: dict, payload: bytes, segment_count: int) -> None:
