@@ -274,6 +274,8 @@ def check_refusals(record: Record) -> Iterator[str]:
             yield f"the refusal {refusal} is not the documented one"
     is_masked = record.settings["training"]["algorithm"] == "default"
     impossible_reasons = {"non_finite", "norm_exceeded"} if is_masked else {"rejected"}
+    # No server sends this one: a client finds it by itself, in the catalog.
+    impossible_reasons.add("model_mismatch")
     impossible_reasons |= {"not_leader"} if len(record.logs) == 1 else set()
     for reason in sorted(statuses.keys() - impossible_reasons - {refusal["reason"] for refusal in refusals}):
         yield f"the refusal {reason} was not provoked"

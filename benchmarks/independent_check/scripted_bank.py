@@ -86,13 +86,21 @@ class ScriptedBank:
             await asyncio.gather(self._join_aggregators(), self._join_aggregators())
 
     async def exhaust_budget(self) -> None:
-        """Offer payloads without a grant on a third connection, until one is refused for the budget.
+        """Flood one aggregator until it refuses an offer, or the next connection, for the budget."""
+        url, events = self._unused_urls[0], self._deployment.recorder.events
+        while not any(event.get("reason") == "budget_exceeded" for event in events):
+            with suppress(*_ERRORS, aiohttp.WSMessageTypeError):
+                await self._flood_aggregator(url)
+            await asyncio.sleep(0.1)
+
+    async def _flood_aggregator(self, url: str) -> None:
+        """Offer payloads without a grant.
 
         Half of the payload follows each refusal. So the budget gets too small for an offer before it is
         exceeded, at which the aggregator would close the connection without an answer.
         """
         payload = bytes(1)
-        async with self._session.ws_connect(self._unused_urls[0]) as socket:
+        async with self._session.ws_connect(url) as socket:
             await self._join(socket)
             reason = None
             while reason != "budget_exceeded":

@@ -111,6 +111,11 @@ def _change_catalog(change: Callable[[dict], object]) -> Plant:
     return lambda record: change(record.select_events("catalog")[-1]["catalog"])
 
 
+def _serve_old_catalog(record: Record) -> None:
+    first, *_, last = record.select_events("catalog")
+    record.events.append(last | {"catalog": first["catalog"]})
+
+
 def _repeat_period(listing: dict) -> None:
     listing["runs"].append(next(run for run in listing["runs"] if run["schedule"]))
 
@@ -208,7 +213,7 @@ DEPLOYMENT_CHECKS: dict[Callable, list[Plant]] = {
     ],
     service_checks.check_one_open_grant: [_repeat_assignment],
     service_checks.check_catalogs: [
-        _change_catalog(lambda catalog: catalog.update(revision=0)),
+        _serve_old_catalog,
         _change_catalog(
             lambda catalog: catalog["models"][0]["versions"][0].update(model_digest=_UNKNOWN_DIGEST)
         ),
