@@ -207,6 +207,8 @@ The first step thus weighs the banks equally. With it, and with round 1 and the 
 
 The mean change is +0.1% with 60 banks. With 10 it ranges from -3.1% to +9.2%, where the plain run stopped early; secret batches make each pair two independent runs.
 
+On a busy core, `python -m benchmarks.privacy.masking typical-0-20 --rounds 16` gives a bank 5.0 ms for the encoding and 2.4 ms for the masks in the median round, and at most 5.5 and 3.1.
+
 **Statistics need more than 16 bits.** A bin's variance is a difference of moments that must resolve 1e-7, and an empty bin must be exactly 0.
 
 | option | verdict |

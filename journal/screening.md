@@ -27,7 +27,7 @@ In the masked simulator with the defaults, one run each:
 
 The test kept all 17 real columns, 18 of the 24 noisy copies of real columns, and 3 of the 389 columns of pure noise. So it removes the irrelevant columns, but **the
 result is still 8% below the narrow table, against a goal of 3%.** The copies predict the label, so no test of single columns rejects them, and with 31 numbers the network has 4 ramps
-for each instead of 8.
+for each instead of 8. Restoring the 8 gave only 0.191 and 0.196.
 
 ## Limits
 

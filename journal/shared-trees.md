@@ -5,7 +5,7 @@ still trails LightGBM by 0.06 in average precision (AP), so the model class is t
 from summed histograms and closed the gap, but needed 300 rounds and 38 MB: more than a bank's whole hour. It also took its bin edges
 from pooled rows.
 
-**State.** `fallowmere/trees/` is the pure code. No stage runs it, because histograms must not be sent unmasked.
+**State.** `fallowmere/trees/` is the pure code, and `stages/trees.py` runs it in masked rounds. The last section has the stage; the others use exact sums.
 
 ## Design
 
@@ -74,11 +74,45 @@ pooled are the references that were measured earlier for these splits.
 A bank needs about 1 s of CPU time in all. The splits of IEEE-CIS share their transactions, and the pooled reference has no private statistics.
 On `conflicting` an equal mixture loses 5%, so the evaluation stage must weight the members.
 
-## What a stage still needs
+## The masked stage
 
-- The sums here are exact. Leaves differ in scale by a factor of 1,000, so a masked upload needs a scale for each leaf, from its priority.
-- The posteriors come from a subclass in `benchmarks/learning/tree_inputs.py`; `FraudProblem` should return them.
-- The statistics read a bank's sample. At real size they need the whole table, because a card has few rows.
-- A cohort's sum should be scaled to the consortium, or the penalties to the cohort. A quarter of the banks cost 0.03.
-- Banks with a wrong label column must be left out, as the network does. Nothing bounds a hostile bank's histograms yet.
-- Stored state, export, ONNX and calibration. Not measured: 600 banks, real size, the other public data sets.
+A masked sum has the same error in all its values, and leaves differ in size by a factor of 1,000. Each leaf's sums are therefore divided by its H + |G| + penalty from
+the round that created it. H alone would let a small leaf of frauds take most of the norm. All histograms are one segment, so the norm limit scales a bank's gradients and
+Hessians alike, and only lowers its weight.
+
+AP of the delivered mixture in the masked simulator, one run each. The network alone has 0.460 on `ieee-100`. Runs scatter by about 0.005.
+
+| Change | `ieee-100` | `ieee-101` | kB a round |
+| --- | --- | --- | --- |
+| The first version: 8 bits of precision | 0.520 | 0.471 | 45-50 |
+| Five times the rows and a fraud mass of 5,000 instead of 1,500 | 0.523 | | 50 |
+| Four times the norm limit | 0.532 | | 56 |
+| 10 bits, and the Hessians scaled down sixfold | 0.533 | | 51 |
+| **12 bits, which fills the 16-bit words (chosen)** | **0.542** | **0.474** | 56 |
+| 12 bits and four times the limit | 0.533 | | 56 |
+| Two words for each value, which is about exact | 0.538 | 0.475 | 111-124 |
+
+I had expected 8 bits to suffice, from the root's sampling noise. The likely cause of the loss is that a leaf's rare cells have the error of its large ones.
+
+**Overflows.** Words were first sized from the last round's norm, as for the network. With 150 banks on real processes and cohorts of 36 to 115, 6 of 103 rounds were skipped:
+the Hessians of all banks add up in one direction, so the sum grows with the cohort, while the limit moves in steps. The words now hold any sum. The same data with such cohorts
+in the simulator then had no skip.
+
+**Bytes.** The plan assumes 75 kB a round. `handbook` takes under 10, `ieee` 56, and 150 generated banks 95, because a category has up to 63 cells. The stage
+therefore counts what it has sent, and ends early if the rest would not fit.
+
+| Data | Network | Mixture | With 200 rounds | MB of the busiest bank, in all |
+| --- | --- | --- | --- | --- |
+| `ieee-0` | 0.446 | 0.517 | 0.522 | 10.2; 14.9 |
+| `ieee-1` | 0.425 | 0.500 | 0.500 | 11.2; 15.9 |
+| `ieee-2` | 0.438 | 0.494 | 0.496 | 11.0; 15.8 |
+| `handbook-0`, `handbook-1` | 0.756, 0.762 | 0.763, 0.767 | | 5.3 |
+| `typical-0-20` | 0.206 | 0.210 | | 9.2 |
+| 150 generated banks, `full`, 20 steps | 0.290 | 0.288 | | 6.6 |
+
+The trees decide `ieee`, add 1% to 2% on small generated banks and `handbook`, and nothing once the network has many banks. The last row lost 0.9% at a weight of 0.21, although the
+held-out loss showed no gain. The server needs 15 to 20 ms for a round of boosting, and a bank about 2 s for the whole stage.
+
+Compiling the split search took 4.9 s, nearly all for numba's `argsort` and fancy indexing, in the leader's first round of boosting. An insertion sort takes 1.3 s.
+
+Not built: scaling a cohort's sum to the consortium, and dividing the bytes among concurrent runs. Not measured: 600 banks.
