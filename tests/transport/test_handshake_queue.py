@@ -5,8 +5,6 @@ import socket
 import ssl
 import tracemalloc
 from contextlib import AsyncExitStack, ExitStack, suppress
-from itertools import pairwise
-from types import SimpleNamespace
 
 import pytest
 
@@ -72,24 +70,18 @@ async def test_servers_go_first_then_the_newest_banks_and_nobody_who_has_left(se
     task.cancel()
 
 
-async def test_handshakes_wait_for_other_work_but_are_not_starved(server, connect, monkeypatch):
-    clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(handshake_queue, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    start_times, hello = [], create_hello(server.get_credentials("bank-a"))
-    queue = HandshakeQueue(lambda *_: start_times.append(clock.now))
+async def test_other_work_runs_between_any_two_handshakes(server, connect):
+    iteration_count, start_counts, hello = 0, [], create_hello(server.get_credentials("bank-a"))
+    queue = HandshakeQueue(lambda *_: start_counts.append(iteration_count))
     for _ in range(20):
         client, connection = connect()
         client.sendall(hello)
         queue.add_connection(connection, HOST)
     task = asyncio.create_task(queue.start_handshakes())
-    while len(start_times) < 5:
-        # Other work takes a millisecond of each iteration.
-        clock.now += 0.001
+    while len(start_counts) < 20:
+        iteration_count += 1
         await asyncio.sleep(0)
-    assert all(0.02 <= round(end - start, 6) < 0.025 for start, end in pairwise(start_times))
-    for _ in range(40):
-        await asyncio.sleep(0)
-    assert len(start_times) == 20
+    assert len(set(start_counts)) == 20
     task.cancel()
 
 

@@ -6,7 +6,6 @@ once would starve the rounds and the servers' links.
 
 import asyncio
 import socket
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -14,17 +13,13 @@ from fallowmere.transport.wire import PRIORITY_PROTOCOL
 
 # A connection that has not begun its handshake this long after it was accepted is closed.
 QUEUE_TIMEOUT_SECONDS = 20.0
-# An iteration of the event loop that is shorter than this had no other work.
-IDLE_ITERATION_SECONDS = 0.0002
-# However busy the event loop is, a handshake begins at this interval.
-MAX_HANDSHAKE_INTERVAL_SECONDS = 0.02
 # A ClientHello with a post-quantum key share has less than half of this.
 _MAX_HELLO_BYTES = 4096
 _TCP_ESTABLISHED = b"\x01"
 
 
 class HandshakeQueue:
-    """Calls `start_handshake(connection, host)` for one connection at a time, when the event loop is idle.
+    """Calls `start_handshake(connection, host)` for one connection in each iteration of the event loop.
 
     A ClientHello that offers `PRIORITY_PROTOCOL` goes first. That is not authenticated, and affects only the
     order. Of the others, the newest goes first, because the peer of an old one is about to give up.
@@ -49,20 +44,11 @@ class HandshakeQueue:
         try:
             while True:
                 await self._has_hellos.wait()
-                await self._wait_for_idle_loop()
                 self._start_next_handshake()
+                await asyncio.sleep(0)
         finally:
             for connection in list(self._waiting):
                 self._close_connection(connection)
-
-    async def _wait_for_idle_loop(self) -> None:
-        deadline = time.monotonic() + MAX_HANDSHAKE_INTERVAL_SECONDS
-        while True:
-            started_at = time.monotonic()
-            await asyncio.sleep(0)
-            now = time.monotonic()
-            if self._priority_hellos or now - started_at < IDLE_ITERATION_SECONDS or now >= deadline:
-                return
 
     def _start_next_handshake(self) -> None:
         while self._priority_hellos or self._other_hellos:
