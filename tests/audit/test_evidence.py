@@ -547,7 +547,8 @@ def test_default_quorum_before_a_fourth_bank_joined(run, first_bank_count):
         settings.replace("quorum = 3\n", "").replace("banks = [", 'banks = ["added",')
     )
     change_first_settings(run, bank_count=first_bank_count)
-    change_record(run, 2, quorum=2, contributions=get_records(run)[2].contributions[1:])
+    # Records of earlier releases have no bank count.
+    change_record(run, 2, quorum=2, bank_count=0, contributions=get_records(run)[2].contributions[1:])
     assert ("lower quorum than the 3 of run.toml" in audit(run)[1]) == (first_bank_count == 4)
 
 

@@ -40,3 +40,15 @@ def test_round_without_a_logged_bank_count_needs_the_banks_of_its_time(banks, ex
     report = findings.create_report()
     assert report.verdict is expected
     assert ("if banks were added later" in repr(report)) == (expected is Verdict.INCONCLUSIVE)
+
+
+@pytest.mark.parametrize(("bank_count", "expected"), [(3, Verdict.HELD), (4, Verdict.INCONCLUSIVE)])
+def test_recorded_bank_count_needs_no_event_log(bank_count, expected):
+    initial = create_initial_record(POLICY, LAYOUT)
+    contributions = tuple(Contribution(bank, "digest", 0) for bank in "ab")
+    record = replace(initial, round=1, quorum=2, bank_count=bank_count, contributions=contributions)
+    findings = Findings(Promise.QUORUM, "merged rounds")
+    run = SimpleNamespace(banks=tuple("abcdef"), rounds=RoundSettings())
+    history = SettingsHistory([], RoundLimits(Budget(1, 1), 1, RetentionSettings()))
+    check_quorum([initial, record], LeaderEvidence(), run, history, findings)
+    assert findings.create_report().verdict is expected

@@ -42,7 +42,8 @@ def check_quorum(
 ) -> None:
     """Check that every merged round has its quorum of banks' updates, and that no aborted attempt merged."""
     for record in records[1:]:
-        settings, configured_count = run.rounds, history.get_bank_count(record.round, len(run.banks))
+        settings = run.rounds
+        configured_count = record.bank_count or history.get_bank_count(record.round, len(run.banks))
         if 1 in (records[0].format_version, record.format_version):
             settings = apply_version_one_cohort(settings, configured_count)
         elif records[0].format_version <= FIXED_COHORT_FORMAT_VERSION:
@@ -61,7 +62,7 @@ def check_quorum(
             )
         elif bank_count < quorum:
             description = f"committed under a lower quorum than the {quorum} of run.toml"
-            if settings.quorum is None and not history.has_bank_count(record.round):
+            if settings.quorum is None and not (record.bank_count or history.has_bank_count(record.round)):
                 description += " (if banks were added later, audit a copy whose `banks` omits them)"
             findings.add_gap(description, f"round {record.round}", is_essential=True)
     for abort in leaders.aborts:

@@ -218,6 +218,7 @@ class Committer:
             model=add_blob(self._trainer.export_model(self._state, result)) if has_model else None,
             layout=result.layout,
             quorum=self.policy.quorum,
+            bank_count=self.policy.bank_count,
             contributions=contributions,
             metrics=result.metrics,
             time=time.time(),

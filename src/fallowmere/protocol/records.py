@@ -68,6 +68,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         seal: If this round was masked and sealed, the hexadecimal digest of its seal.
         mask_sums: With `retention.payloads`, the digest of the blob with the released mask sums.
         quorum: The quorum that was in force.
+        bank_count: The banks that its leader had configured, from which a default quorum follows; 0 before
+            version 5.
         contributions: What was merged, ordered by bank.
         replicas: In version 1, the replicas that had fsynced the blobs. A later record is stored
             together with its blobs, so the event `round_committed` names them.
@@ -99,6 +101,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     seal: str | None = None
     mask_sums: str | None = None
     quorum: int
+    bank_count: int = 0
     contributions: tuple[Contribution, ...]
     replicas: tuple[str, ...] = ()
     metrics: dict[str, float]
