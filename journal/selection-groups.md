@@ -15,6 +15,21 @@ A regression of many masked sums on their cohort lists recovers single banks, un
 
 So dropouts, stragglers, slow banks and banks that are busy with another run still appear singly in the lists.
 
+## Sealing only complete parts of a group
+
+I tried this in the attack of `benchmarks.privacy.sum_regression`, not in the leader: a seal keeps only the complete triples or sextets of each group, unless they lack the quorum. The figures are median error
+factors of the fraud count from the effects table, for `typical-0-240`, 150 sums a run and one seed. Without uploads the factor is 2.83, so the goal is 2.55. Each cell has one run, 30 runs, and the banks in a sum.
+
+| dropout | all uploads, as built | complete triples | complete sextets |
+| --- | --- | --- | --- |
+| None | 2.81, 2.81, 61 | | |
+| 2% | 2.81, 1.79, 59 | 2.81, 2.31, 57 | 2.81, 2.81, 54 |
+| 5% | 2.81, 1.59, 58 | 2.28, 2.66, 52 | 2.81, 1.96, 47 |
+| 30% | 2.05, 1.43, 59 | 1.91, 1.44, 54 | 2.05, 1.47, 59 |
+
+Groups meet the goal for one run with little dropout. Over 30 runs, even 2% undoes them. Complete parts help there, but no size meets the goal at both 2% and 5%, and none helps at 30%. The figures are noisy: triples
+look worse for one run than for 30. They would also discard 4 to 18% of the uploads, and most rounds would need a pulled sum, which is another round trip. So it is not built.
+
 ## Repeated statistics
 
 Two rounds of an evaluation sum nearly the same values, so their difference is the sum of the banks that are in only one of them. Requiring the same cohort
