@@ -18,6 +18,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Stages, and an evaluation that decides the delivered model](evaluation-stage.md)
 - [The gap to pooled clean labels at real size](real-size-gap.md)
 - [Shared boosted trees](shared-trees.md)
+- [Screening the columns of wide tables](screening.md)
+- [Warm starts that restart or freeze](warm-start-restarts.md)
 
 ## References and baselines
 
@@ -56,6 +58,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [One connection for a bank](bank-connection.md)
 - [How a bank chooses and leaves an aggregator](bank-routing.md)
 - [A bank catches up at each start](bank-catch-up.md)
+- [Many runs in one deployment](run-service.md)
+- [Several runs at one leader](concurrent-runs.md)
+- [Several runs at an aggregator](aggregator-runs.md)
+- [A client that follows every run](following-client.md)
 
 ## Replication
 
@@ -67,6 +73,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Replacing a slow leader](slow-leaders.md)
 - [Recovering from wiped and rolled-back disks](recovery-gate.md)
 - [Restarting a replica while another is down](restart-witness.md)
+- [One log with a stream for each run](log-streams.md)
 
 ## Security
 
@@ -75,6 +82,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [Hiding fraud labels](label-privacy.md)
 - [Secure aggregation: masking between two parties](secure-aggregation.md)
 - [Masking: secure aggregation with the coordinators as key holders](masking.md)
+- [The key holders on the cluster](key-holders.md)
+- [Fixed groups in the leader's selection](selection-groups.md)
+- [Whether masking costs availability](masked-availability.md)
 
 ## Speed
 
@@ -85,6 +95,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Server memory: page faults and the garbage collector](server-memory.md)
 - [No compilation on the default path](cold-start-compilation.md)
 - [The measurements of release 8a9433c](first-release-performance.md)
+- [Thousands of banks that connect at once](handshakes.md)
 
 ## Using and operating
 
@@ -93,6 +104,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [What monitoring concludes, and from what](monitoring.md)
 - [The systemd units](systemd.md)
 - [The local cluster](local-cluster.md)
+- [The operator's commands for runs and versions](operator-commands.md)
+- [Thresholds, reasons, and raw text in ONNX](alerts.md)
 
 ## Checking
 
