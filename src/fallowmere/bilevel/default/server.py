@@ -8,6 +8,7 @@ import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.arrays import compute_means, get_scalar
+from fallowmere.bilevel.default import category_codes
 from fallowmere.bilevel.default.bounds import EncoderBounds
 from fallowmere.bilevel.default.census import update_census
 from fallowmere.bilevel.default.curvature import (
@@ -40,7 +41,7 @@ from fallowmere.bilevel.default.stopping import StoppingState, update_stopping
 from fallowmere.bilevel.default.tables import update_table
 from fallowmere.bilevel.default.weighting import update_weighting
 from fallowmere.bilevel.optimizers import clip_in_place, update_average
-from fallowmere.bilevel.problem import CORRECTION, ENCODER, Arrays, Vector
+from fallowmere.bilevel.problem import CORRECTION, EFFECTS, EMBEDDING, ENCODER, Arrays, Vector
 from fallowmere.bilevel.segments import RowValues
 
 STEP_SHARES = {CORRECTION: 0.5}
@@ -268,9 +269,13 @@ def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) ->
     # With too high a count, repeated examples count as new evidence, and the tables memorize them.
     census = state.census
     example_count = census.example_count if current.revision == FIRST_REVISION else census.lower_example_count
+    # A private head learns its bank's region without them, and they help it to fit false labels.
+    has_codes = current.revision > THIRD_REVISION and settings.head == "global" and EFFECTS in arrays
     changes = {}
     for name, values in settings.select_tables(arrays).items():
         table, total, history = settings.structure.tables[name], current.sums[name], f"{HISTORY}/{name}"
+        if has_codes and name == EMBEDDING:
+            table = replace(table, tail_weight=category_codes.TAIL_WEIGHT)
         changes[name], changes[history] = update_table(
             replace(
                 table,
@@ -285,5 +290,9 @@ def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) ->
             round_index=state.warm_rounds + state.round,
             round_passes=current.contributor_count * weight**2 / example_count,
             is_new=arrays.get(f"{NEW_ROWS}/{name}"),
+        )
+    if has_codes and state.round == 1 and (current.is_restarted or not state.warm_rounds):
+        changes[EMBEDDING] = category_codes.add_codes(
+            arrays[EMBEDDING], changes[EMBEDDING], changes[f"{HISTORY}/{EFFECTS}"]
         )
     return changes
