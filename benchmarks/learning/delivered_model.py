@@ -57,6 +57,7 @@ class Consortium:
             self.directory / "data",
             self.directory / "cache",
             category_key=CategoryKey.from_seed(self.seed),
+            is_masked=True,
         )
         self.run_count += 1
         checkpoints: list[float] = []

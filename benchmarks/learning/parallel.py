@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import TypeVar
 
+from fallowmere.stages.states import TreeState
 from fallowmere.training.simulator import Simulator
 
 T = TypeVar("T")
@@ -27,6 +28,8 @@ def map_banks(function: Callable[[str], T], bank_ids: Sequence[str], worker_coun
 
 def run_parallel_round(simulator: Simulator, cohort: Sequence[str], worker_count: int) -> dict[str, float]:
     """Return the result of `simulator.run_round(cohort)`."""
+    if isinstance(simulator.state.stage, TreeState):  # A forked worker would lose the bank's cached rows.
+        return simulator.run_round(cohort)
     view = simulator.get_view()
     results = map_banks(lambda name: simulator.train_bank(name, view), cohort, worker_count)
     return simulator.run_round(cohort, results.values())

@@ -99,7 +99,15 @@ def create_simulator(run: Run) -> Simulator:
     )
     settings = msgspec.structs.replace(run.settings, options=options)
     round_count = None if run.stops_itself else run.evaluated_rounds[-1]
-    return Simulator(settings, run.dataset.directory, run.dataset.cache_directory, round_count=round_count)
+    return Simulator(
+        settings,
+        run.dataset.directory,
+        run.dataset.cache_directory,
+        round_count=round_count,
+        is_masked=True,
+        has_trees=run.stops_itself,
+        cohort_size=run.cohort_size,
+    )
 
 
 def compute_test_scores(

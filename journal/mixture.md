@@ -1,0 +1,55 @@
+# The mixture of the network and the shared trees
+
+## Problem
+
+Trees lead on IEEE-CIS and the network on generated data ([shared-trees.md](shared-trees.md)). A run must weight them without test rows, and each bank must fit
+one calibrated head to both. Figures are the mean average precision (AP) of one run on a tuning seed, with trees from exact sums.
+
+## The weight
+
+| Weight of the trees | 0 | 0.15 | 0.3 | 0.5 | 0.75 | Lowest held-out loss at |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ieee-100` | 0.456 | 0.475 | 0.494 | 0.517 | 0.533 | 0.9 |
+| `typical-112-8` | 0.221 | 0.228 | 0.232 | 0.232 | 0.222 | 0.3 |
+| The same with a global head | 0.207 | 0.214 | 0.215 | 0.213 | 0.199 | 0.3 |
+| `typical-103-22` | 0.102 | 0.104 | 0.105 | 0.104 | 0.098 | 0.15 |
+| `conflicting-104-12` | 0.135 | 0.138 | 0.139 | 0.136 | 0.127 | 0.3 |
+| `irregular-110-8` | 0.194 | 0.197 | 0.196 | 0.191 | 0.178 | 0.5 |
+
+The lowest loss is too low a weight on `typical`, and too high a one on `irregular`, where the trees also learn false labels. The run therefore takes a
+posterior mean under a prior around 0.3. That gives IEEE-CIS about 0.65, which costs it 0.003 to 0.005. At real size (100 banks) the weight was 0.17 and the gain
+under 0.001, in both head modes.
+
+## The form
+
+Logits are averaged. A mean of probabilities gave 0.543 against 0.541 on `ieee-100`, but needs each member's own intercept, which the operator's export lacks. A
+category's term is reduced only up to a size of 1, or a new fraudulent merchant, which no tree knows, would lose most of its effect.
+
+## The private head
+
+| Private head | `ieee-100`, weight 0.7 | `conflicting-104-12`, 0.3 | `typical-112-8`, 0.3 | `irregular-110-8`, 0.3 |
+| --- | --- | --- | --- | --- |
+| None | 0.541 | 0.086 | 0.222 | 0.195 |
+| Fitted beside the trees | 0.534 | 0.137 | 0.234 | 0.200 |
+| The same under four times the prior precision | 0.538 | 0.125 | 0.231 | 0.198 |
+| The network's, in full | 0.530 | 0.138 | 0.236 | 0.199 |
+| The network's, times the network's weight | 0.541 | 0.133 | 0.234 | 0.198 |
+
+I had expected the fit beside the trees to be best. They have fitted the bank's rows, so it learns from residuals that new rows do not have. The bank now takes
+the network's private head times `1 - weight^2`, and fits only its intercepts to the mixture: 0.538 on `ieee-100`.
+
+## Private statistics
+
+The history is the noisy rows that are not held out. Adding the trusted and the held-out rows would gain 0.002 on `ieee-100`, but those calibrate and weight the
+mixture. A row's fold follows from its features, so every sample of training rows gets out-of-fold values. `explain` leaves the statistics out, because a
+label would confirm itself. On the later test period of `ieee-100`, the mixture predicts 0.92 of the frauds and the network 1.13.
+
+## Result
+
+In the simulator with masked uploads, before the histograms' precision was raised:
+
+| Data | Round 35 | Delivered network | Mixture |
+| --- | --- | --- | --- |
+| `ieee-0` | 0.446 | 0.447 | 0.509 |
+| `ieee-1` | 0.441 | 0.440 | 0.491 |
+| `ieee-2` | 0.445 | 0.443 | 0.493 |
