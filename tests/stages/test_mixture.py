@@ -77,12 +77,14 @@ def test_mixture_is_calibrated_and_learns_private_entities(directory, simulator)
     network = simulator.clients["bank-0"].personalize_model(
         dataclasses.replace(model, parameters=blocks), None
     )
-    mixture_precision, network_precision = (
+    probabilities = read_test_column(directory, "probability")
+    mixture_precision, network_precision, best_precision = (
         compute_bank_quality(rows.label > 0, item).average_precision
-        for item in (scores, simulator.learner.model.score(network, rows))
+        for item in (scores, simulator.learner.model.score(network, rows), probabilities)
     )
-    # Only the private statistics know the cards.
-    assert mixture_precision > (2 if has_private_head(simulator) else 0.97) * network_precision
+    # Most of the gap to the true probabilities is the cards, which only the private statistics know.
+    closed_share = (mixture_precision - network_precision) / (best_precision - network_precision)
+    assert closed_share > (0.5 if has_private_head(simulator) else -0.05)
 
 
 @pytest.mark.parametrize("is_bank_export", [True, False])

@@ -24,7 +24,15 @@ from fallowmere.bilevel.default.evaluation import NO_LOSSES, HeldOutRows, Reserv
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.default.outliers import report_disagreement
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
-from fallowmere.bilevel.problem import BANK_COUNT, CORRECTION, ROW_SKETCH, Arrays, BilevelProblem, Vector
+from fallowmere.bilevel.problem import (
+    BANK_COUNT,
+    CORRECTION,
+    EFFECTS,
+    ROW_SKETCH,
+    Arrays,
+    BilevelProblem,
+    Vector,
+)
 from fallowmere.bilevel.segments import Dense
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
 from fallowmere.data.scaling import Scaling
@@ -148,10 +156,14 @@ class EvaluationServer:
             return [*checkpoints, pack_current_model(self.algorithm, arrays)]
         if not self.stage.has_parent:
             return [pack_current_model(self.algorithm, arrays), arrays[DELIVERED]]
-        proposal = (
-            arrays[PROPOSAL] if has_array(arrays, PROPOSAL) else pack_current_model(self.algorithm, arrays)
-        )
-        return [self._pack_model(state, read_delivered_model(arrays)), proposal]
+        parent = read_delivered_model(arrays)
+        if restart.is_frozen(arrays) and EFFECTS in parent:
+            proposal = self._pack_model(state, restart.adopt_large_changes(parent, arrays))
+        elif has_array(arrays, PROPOSAL):
+            proposal = arrays[PROPOSAL]
+        else:
+            proposal = pack_current_model(self.algorithm, arrays)
+        return [self._pack_model(state, parent), proposal]
 
     def _pack_model(self, state: RunState, model: Arrays) -> Vector:
         return pack_candidate(model, list_table_widths(self.algorithm, state.arrays))
@@ -174,18 +186,7 @@ class EvaluationServer:
         losses = paired_losses.summarize_losses(sums, len(shares))
         has_few_frauds = losses.fraud_count < MIN_FRAUD_COUNT
         if self.stage.has_parent:
-            quantile = ACCEPTANCE_QUANTILE * np.interp(
-                self.stage.bank_ratio, (1, REVERSING_BANK_RATIO), (1, -1)
-            )
-            index = int(losses.differences.argmin())
-            is_accepted = (losses.differences + quantile * losses.standard_errors).min() < 0
-            if restart.is_restarted(state.arrays) and not self.stage.training.evaluated_round:
-                # The two networks do not lie on one trajectory, so they are not averaged.
-                index = len(shares) - 1
-                is_accepted = losses.differences[index] + quantile * losses.standard_errors[index] < 0
-            if has_few_frauds:
-                is_accepted = _has_new_rows(state.arrays, self.stage.training)
-                index = len(shares) - 1
+            index, is_accepted = self._choose_challenger(state.arrays, losses)
         else:
             index = 0
             bound = losses.differences[0] - INTERVAL_QUANTILE * losses.standard_errors[0]
@@ -201,6 +202,21 @@ class EvaluationServer:
         }
         figures |= self._describe_gain(state, losses, losses.get_difference(index), "evaluation_gain")
         return {DELIVERED: chosen, PROPOSAL: EMPTY, CHANGE: EMPTY}, figures
+
+    def _choose_challenger(self, arrays: Arrays, losses: paired_losses.PairedLosses) -> tuple[int, bool]:
+        """Return the index of the best of `shares`, and whether that model replaces the parent."""
+        ratio, last_index = self.stage.bank_ratio, len(self.stage.shares) - 1
+        if losses.fraud_count < MIN_FRAUD_COUNT:
+            return last_index, _has_new_rows(arrays, self.stage.training)
+        quantile = ACCEPTANCE_QUANTILE * np.interp(ratio, (1, REVERSING_BANK_RATIO), (1, -1))
+        if restart.is_frozen(arrays):  # Its few changes are significant, and few held-out rows can show them.
+            quantile = -ACCEPTANCE_QUANTILE
+        bounds = losses.differences + quantile * losses.standard_errors
+        # A restarted network does not lie on its parent's trajectory, so the two are not averaged.
+        is_restarted = restart.is_restarted(arrays) and not self.stage.training.evaluated_round
+        if is_restarted or restart.is_frozen(arrays):
+            return last_index, bool(bounds[last_index] < 0)
+        return int(losses.differences.argmin()), bool(bounds.min() < 0)
 
     def _weigh_members(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
         losses = paired_losses.summarize_losses(sums, len(TREE_WEIGHTS))

@@ -7,7 +7,7 @@ from typing import cast
 import numpy as np
 
 from fallowmere.bilevel.algorithm import CONVERGED, IS_MASKED, LOST_STATE, WORK_SHARE, Segments
-from fallowmere.bilevel.arrays import create_scalar, get_group, get_scalar, select_blocks
+from fallowmere.bilevel.arrays import create_scalar, get_scalar, select_blocks
 from fallowmere.bilevel.default import (
     census,
     monitor,
@@ -77,7 +77,7 @@ from fallowmere.bilevel.problem import (
     HeadMode,
     Vector,
 )
-from fallowmere.bilevel.segments import Changes, Dense, RowValues, SparseRows
+from fallowmere.bilevel.segments import Changes, Dense, SparseRows
 
 VIEW_DIRECTION_BITS = 2
 WARM_ROUNDS = 20
@@ -250,33 +250,8 @@ class Fallowmere:
         return {**arrays, **others, **table_changes}, metrics
 
     def restart_training(self, previous: Arrays, step: Changes, max_step_count: float) -> Arrays:
-        """Return the changes that restart a warm start after `step`, if it needs that and has the steps left.
-
-        The tables stay, because they forget by themselves. So does the census.
-        """
-        state = previous | {name: change for name, change in step.items() if isinstance(change, np.ndarray)}
-        if not restart.needs_restart(state):
-            return {}
-        current = unpack_state(ServerState, state)
-        if max_step_count < restart.MIN_TRAINED_SHARE * server.compute_horizon(self._settings, current):
-            return {}
-        offset_means = self._settings.structure.create_optional_blocks().get(
-            OFFSET_MEANS, current.initial_offset_means
-        )
-        initial = create_server_state(
-            self._settings,
-            current.block_sizes,
-            state[restart.COLD_POINT],
-            np.zeros_like(current.weighting.logits),
-            PrivatePrior(offset_means, INITIAL_HEAD_PRECISION),
-            current.warm_rounds + current.round,
-        )
-        changes = {restart.COLD_POINT: np.zeros(0, np.float32), CONVERGED: create_scalar(0)}
-        for name, is_new in get_group(NEW_ROWS, state).items():
-            if isinstance(rows := step.get(name), RowValues):
-                moved = tables.find_moved_rows(rows.write_to(state[name].copy()), rows.width)
-                changes[f"{NEW_ROWS}/{name}"] = is_new * moved
-        return pack_state(replace(initial, census=current.census)) | changes
+        """See `fallowmere.bilevel.default.restart`."""
+        return restart.restart_training(self._settings, previous, step, max_step_count)
 
     def describe_training(self, state: Arrays) -> Arrays:
         """Return the blocks that tell a later warm start which banks and rows `state` has learned."""

@@ -5,17 +5,33 @@ both end below a cold start (journal/warm-start-restarts.md). So a run with enou
 other is frozen: in a short horizon, only the table rows with significant new evidence change.
 """
 
-from fallowmere.bilevel.arrays import get_scalar
+from dataclasses import replace
+
+import numpy as np
+
+from fallowmere.bilevel.algorithm import CONVERGED
+from fallowmere.bilevel.arrays import create_scalar, get_group, get_scalar
+from fallowmere.bilevel.default import server, tables
+from fallowmere.bilevel.default.packing import pack_state, unpack_state
 from fallowmere.bilevel.default.row_sketch import count_banks, create_empty_sketch, measure_novelty
-from fallowmere.bilevel.default.state import ROW_OVERLAP
-from fallowmere.bilevel.problem import ROW_SKETCH, Arrays, Vector
+from fallowmere.bilevel.default.settings import Settings
+from fallowmere.bilevel.default.state import (
+    INITIAL_HEAD_PRECISION,
+    NEW_ROWS,
+    ROW_OVERLAP,
+    PrivatePrior,
+    ServerState,
+    create_server_state,
+)
+from fallowmere.bilevel.problem import EFFECTS, OFFSET_MEANS, ROW_SKETCH, Arrays, Vector
+from fallowmere.bilevel.segments import Changes, RowValues
 
 # Arrays of a warm start's state. A restart empties the first, which is the point of a cold start.
 COLD_POINT, PARENT_SKETCH, PARENT_BANK_COUNT = "cold_point", "parent_sketch", "parent_bank_count"
 MIN_NEW_SHARE = 0.04  # Tables that have grown by a tenth, or have a twentieth of their rows replaced.
 # A restart forgets absent banks. It needs this share of the parent's, and more if the parent has no sketch.
 MIN_PRESENT_SHARE, MIN_BLIND_PRESENT_SHARE = 0.8, 0.95
-FROZEN_HORIZON_SHARE = 0.4
+FROZEN_HORIZON_SHARE, MIN_ADOPTED_CHANGE = 0.4, 1.0
 MIN_TRAINED_SHARE = 0.6  # A network counts as trained after this share of its horizon.
 
 
@@ -48,6 +64,40 @@ def needs_restart(state: Arrays) -> bool:
         return present_share >= MIN_BLIND_PRESENT_SHARE
     novelty = measure_novelty(state[ROW_SKETCH], state[PARENT_SKETCH])
     return present_share >= MIN_PRESENT_SHARE and novelty.net_share >= MIN_NEW_SHARE
+
+
+def restart_training(settings: Settings, previous: Arrays, step: Changes, max_step_count: float) -> Arrays:
+    """Return the changes that restart a warm start after `step`, if it needs that and has the steps left.
+
+    The tables stay, because they forget by themselves. So does the census.
+    """
+    state = previous | {name: change for name, change in step.items() if isinstance(change, np.ndarray)}
+    if not needs_restart(state):
+        return {}
+    current = unpack_state(ServerState, state)
+    if max_step_count < MIN_TRAINED_SHARE * server.compute_horizon(settings, current):
+        return {}
+    offset_means = settings.structure.create_optional_blocks().get(OFFSET_MEANS, current.initial_offset_means)
+    initial = create_server_state(
+        settings,
+        current.block_sizes,
+        state[COLD_POINT],
+        np.zeros_like(current.weighting.logits),
+        PrivatePrior(offset_means, INITIAL_HEAD_PRECISION),
+        current.warm_rounds + current.round,
+    )
+    changes = {COLD_POINT: np.zeros(0, np.float32), CONVERGED: create_scalar(0)}
+    for name, is_new in get_group(NEW_ROWS, state).items():
+        if isinstance(rows := step.get(name), RowValues):
+            moved = tables.find_moved_rows(rows.write_to(state[name].copy()), rows.width)
+            changes[f"{NEW_ROWS}/{name}"] = is_new * moved
+    return pack_state(replace(initial, census=current.census)) | changes
+
+
+def adopt_large_changes(parent: Arrays, state: Arrays) -> Arrays:
+    """Return the model of a frozen `state`. Its smaller changes of `parent` are mostly sampling noise."""
+    is_large = np.abs(state[EFFECTS] - parent[EFFECTS]) >= MIN_ADOPTED_CHANGE
+    return parent | {EFFECTS: np.where(is_large, state[EFFECTS], parent[EFFECTS])}
 
 
 def select_model_sketch(state: Arrays, is_trained: bool) -> Vector:
