@@ -34,7 +34,7 @@ def directory(tmp_path_factory):
 
     def create_columns(rng, table_name, row_count):
         amounts, cards = rng.standard_normal(row_count), rng.integers(CARD_COUNT, size=row_count)
-        probabilities = apply_sigmoid(-4.2 + 2 * (abs(amounts - 0.6) < 0.15) + 2.5 * (cards % 10 == 0))
+        probabilities = apply_sigmoid(-4.6 + 2 * (abs(amounts - 0.6) < 0.15) + 3.3 * (cards % 10 == 0))
         return {
             "amount": np.where(rng.random(row_count) < 0.05, np.nan, amounts),
             "card": cards + next(first_cards),
@@ -77,14 +77,12 @@ def test_mixture_is_calibrated_and_learns_private_entities(directory, simulator)
     network = simulator.clients["bank-0"].personalize_model(
         dataclasses.replace(model, parameters=blocks), None
     )
-    probabilities = read_test_column(directory, "probability")
-    mixture_precision, network_precision, best_precision = (
+    mixture_precision, network_precision = (
         compute_bank_quality(rows.label > 0, item).average_precision
-        for item in (scores, simulator.learner.model.score(network, rows), probabilities)
+        for item in (scores, simulator.learner.model.score(network, rows))
     )
-    # Most of the gap to the true probabilities is the cards, which only the private statistics know.
-    closed_share = (mixture_precision - network_precision) / (best_precision - network_precision)
-    assert closed_share > (0.5 if has_private_head(simulator) else -0.05)
+    # Only the private statistics know the cards.
+    assert mixture_precision > (2 if has_private_head(simulator) else 0.97) * network_precision
 
 
 @pytest.mark.parametrize("is_bank_export", [True, False])

@@ -13,6 +13,7 @@ from fallowmere.bilevel.segments import RowValues
 from fallowmere.row_values import overlay_rows
 
 CODE_COUNT = 96
+MIN_CURVATURE = 60.0  # About the fraud labels of one round. A value with fewer would be overfitted.
 TAIL_WEIGHT = 0.2  # That of the embedding's prior. A Gaussian one would erase the codes.
 _LEVELS = np.array([-1, -1 / 3, 1 / 3, 1], np.float32)
 _MULTIPLIER = 157  # It is odd, so up to 256 codes of width 4 are distinct.
@@ -24,7 +25,8 @@ def add_codes(embedding: Vector, change: RowValues, history: RowValues) -> RowVa
     `history` is that of a table with the same rows. A row that has a code from a parent keeps it.
     """
     curvatures = history.values.reshape(-1, HISTORY_WIDTH)[:, 0]
-    indices = np.sort(history.indices[np.argsort(-curvatures, kind="stable")[:CODE_COUNT]])
+    count = min(np.count_nonzero(curvatures >= MIN_CURVATURE), CODE_COUNT)
+    indices = np.sort(history.indices[np.argsort(-curvatures, kind="stable")[:count]])
     indices = indices[np.abs(embedding.reshape(-1, change.width)[indices]).max(axis=1) < _LEVELS[2] / 2]
     digits = (_MULTIPLIER * np.arange(1, len(indices) + 1))[:, None] // len(_LEVELS) ** np.arange(
         change.width

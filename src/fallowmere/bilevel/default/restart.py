@@ -31,7 +31,7 @@ COLD_POINT, PARENT_SKETCH, PARENT_BANK_COUNT = "cold_point", "parent_sketch", "p
 MIN_NEW_SHARE = 0.04  # Tables that have grown by a tenth, or have a twentieth of their rows replaced.
 # A restart forgets absent banks. It needs this share of the parent's, and more if the parent has no sketch.
 MIN_PRESENT_SHARE, MIN_BLIND_PRESENT_SHARE = 0.8, 0.95
-FROZEN_HORIZON_SHARE, MIN_ADOPTED_CHANGE = 0.4, 1.0
+FROZEN_HORIZON_SHARE, MIN_ADOPTED_CHANGE = 0.4, 2.5
 MIN_TRAINED_SHARE = 0.6  # A network counts as trained after this share of its horizon.
 
 
