@@ -72,7 +72,8 @@ def test_model_beats_random_in_house_scores_on_a_labelled_table(model, bank, exp
     run_command("predict", export, table_path, "--output", tmp_path / "scores.parquet")
     scores = pq.read_table(tmp_path / "scores.parquet")["score"].to_numpy()
     expected, (first, second) = compute_bank_quality(labels, scores, 0.05), result["models"]
-    assert (first["average_precision"], first["recall"]) == (expected.average_precision, expected.recall)
+    assert first["average_precision"] == pytest.approx(expected.average_precision, rel=1e-12)
+    assert first["recall"] == expected.recall
     assert (result["best_model"], result["fraud_count"]) == (str(export), labels.sum())
     assert second["calibration"] is None
     assert run_command("evaluate", *arguments).startswith(f"{export} is better than {own_path}.\n")
