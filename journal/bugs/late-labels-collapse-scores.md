@@ -42,6 +42,8 @@ deviation of 0.3 on it cured this case, but not trusted rows that were selected 
 category has no upper end at all. A column now becomes constant if the training labels lack frauds in one of its values and the trusted rows gain 5 nats
 without it, or 1.5 if it ends abruptly with low scores. If the trusted rows end earlier than the training rows, the limit is their end. Baselines and
 PyTorch models use the same code. The first version chose the columns by the model's residuals, and so dropped the noise columns of untrained models.
+The second made the amount constant at one bank of `handbook-2`, whose 14 trusted frauds gained 7 nats from that, and its AP fell from 0.81 to 0.05. A time column
+moves the logits of the fraud labels by a deviation of 0.3, and that amount by 5.7, so the limit is now 1.
 
 **Open.** With few trusted frauds in the last period, nothing tells late labels from a low risk. Some undeclared runs still swap the latent classes;
 their scores were right, because the trusted rows set the rate. The shared head has no limits.

@@ -5,11 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from fallowmere.bilevel.problem import RANGE_LIMITS
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Rows
 from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.schema import load_schema
 from fallowmere.models.fraud.label_delay import estimate_reporting_curves
+from fallowmere.models.input_limits import fit_input_limits
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits
 from fallowmere.serving.export import export_model, load_export
@@ -110,6 +112,30 @@ def test_bounded_column_that_really_lowers_the_risk_is_kept(tmp_path, trusted_ro
             read_test_column(directory, "trust", bank_id),
         )
         assert scores[trust == 9].mean() < scores[trust == 0].mean() / 10
+
+
+def test_column_that_most_fraud_labels_depend_on_is_kept_against_a_few_trusted_frauds(tmp_path):
+    def create_rare_columns(rng, table_name, row_count):
+        amounts, risks = rng.standard_normal((2, row_count))
+        is_small_fraud = (risks > 2) & (amounts < -0.7) & (rng.random(row_count) < 0.9)
+        labels = (
+            is_small_fraud
+            if table_name == "validation"
+            else rng.random(row_count) < apply_sigmoid(6 * amounts - 14)
+        )
+        return {
+            "amount": amounts,
+            "risk": risks,
+            "label": labels | is_small_fraud & (rng.random(row_count) < 0.3),
+        }
+
+    directory = write_banks(
+        tmp_path / "data", create_rare_columns, (30_000, 3000, 5), numeric=("amount", "risk")
+    )
+    schema = load_schema(directory / "schema.json")
+    bank = BankData(directory / "bank-0", schema, create_identity_scaling(schema), tmp_path / "cache")
+    blocks = fit_input_limits(bank, lambda rows: np.abs(9 * rows.numeric[:, 0] + 5) + rows.numeric[:, 1])
+    assert (blocks.get(RANGE_LIMITS, np.zeros(1)) > -NO_LIMIT).all()
 
 
 @pytest.mark.parametrize("features", [{"numeric": ("amount", "time")}, {"categorical": ("campaign",)}])

@@ -123,7 +123,7 @@ def test_warm_start_that_learns_more_replaces_its_parent(directory):
 def test_undecided_comparison_favors_the_model_with_more_banks(
     directory, first_run, parent_bank_count, is_replaced
 ):
-    simulator = create_simulator(directory, 6, first_run)
+    simulator = create_simulator(directory, 6, first_run, max_rounds=15)  # Equal options would freeze it.
     while not isinstance(stage := simulator.state.stage, EvaluationState):
         simulator.run_round(simulator.bank_ids)
     assert stage.bank_ratio == 1

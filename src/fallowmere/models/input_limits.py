@@ -23,7 +23,9 @@ MIN_REFERENCE_ROWS, MAX_REFERENCE_ROWS = 500, 1000
 # that is below exp(-gain). A column that ends abruptly with low scores is already likely to be a time.
 MIN_GAIN, MIN_SUSPECT_GAIN = 5.0, 1.5
 # Besides those, the columns with the most evidence of missing labels are tested.
-TESTED_COUNT, MIN_EVIDENCE, QUANTILE_COUNT = 4, 4.0, 8
+TESTED_COUNT, MIN_EVIDENCE, QUANTILE_COUNT = 4, 6.0, 8
+# The fraud labels are in the periods that have labels, so a time hardly changes their logits: by about 0.3.
+MAX_FRAUD_DEVIATION = 1.0
 MAX_CATEGORY_COUNT = 128  # A column with more values is no week or month.
 NO_SUBSTITUTE, MAX_SUBSTITUTE = -1, 2**24  # A larger id is not exact in float32.
 
@@ -82,13 +84,17 @@ def _fix_columns(
     blocks: Arrays, suspects: list[int], train: Rows, trusted: Rows, compute_logits: LogitFunction
 ) -> Arrays:
     """Make columns constant while the trusted rows gain enough. Categorical ones have the last indices."""
+    frauds = train[train.label > 0][:MAX_REFERENCE_ROWS]
+    fraud_logits = compute_logits(apply_input_limits(frauds, blocks))
 
     def measure_likelihood(candidate: Arrays) -> float:
         # A free scale keeps an overconfident model from gaining by the loss of its best column.
         logits = compute_logits(apply_input_limits(trusted, candidate))
+        if np.std(compute_logits(apply_input_limits(frauds, candidate)) - fraud_logits) > MAX_FRAUD_DEVIATION:
+            return -np.inf
         return fit_logistic((logits - logits.mean())[None], trusted.label)
 
-    evidence, frauds = _measure_missing_labels(train, trusted), train[train.label > 0]
+    evidence = _measure_missing_labels(train, trusted)
     others = [
         index for index in np.argsort(-evidence)[:TESTED_COUNT].tolist() if evidence[index] > MIN_EVIDENCE
     ]

@@ -208,7 +208,7 @@ class EvaluationServer:
         ratio, last_index = self.stage.bank_ratio, len(self.stage.shares) - 1
         if losses.fraud_count < MIN_FRAUD_COUNT:
             return last_index, _has_new_rows(arrays, self.stage.training)
-        quantile = ACCEPTANCE_QUANTILE * np.interp(ratio, (1, REVERSING_BANK_RATIO), (1, -1))
+        quantile = ACCEPTANCE_QUANTILE * float(np.interp(ratio, (1, REVERSING_BANK_RATIO), (1, -1)))
         if restart.is_frozen(arrays):  # Its few changes are significant, and few held-out rows can show them.
             quantile = -ACCEPTANCE_QUANTILE
         bounds = losses.differences + quantile * losses.standard_errors

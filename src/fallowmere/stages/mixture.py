@@ -12,7 +12,7 @@ from fallowmere.stages.paired_losses import PairedLosses
 from fallowmere.stages.states import TREE_WEIGHTS
 
 PRIOR_PROBABILITIES = np.array([0.15, 0.3, 0.3, 0.17, 0.08])  # Of no trees, and of each of TREE_WEIGHTS.
-TEMPERATURE_SHARE, REJECTION_QUANTILE = 0.5, 1.64
+TEMPERATURE_SHARE, REJECTION_QUANTILE = 0.5, 0.5
 
 
 def needs_new_forest(arrays: Arrays, figures: Mapping[str, float]) -> bool:
@@ -30,7 +30,7 @@ def iterate_mixtures(network: Arrays, view: Arrays) -> Iterator[Arrays]:
 
 
 def choose_tree_weight(losses: PairedLosses, present_share: float) -> float:
-    """Return the posterior mean of the trees' weight, or 0 if the network alone is significantly better.
+    """Return the posterior mean of the trees' weight, or 0 if the network alone is probably better.
 
     The lowest loss is not the best ranking: trees also gain by fitting false labels (journal/mixture.md).
     Banks that are absent cannot report what they would lose, so `present_share` scales the weight.

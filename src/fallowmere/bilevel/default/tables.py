@@ -29,7 +29,7 @@ MIN_CURVATURE = 1e-3
 # The step applies to new rows, and to others from these values on. Below them, slow learning keeps the false
 # labels of a disputed merchant from being fitted (journal/warm-start-restarts.md).
 MAX_NEW_VALUE, CATCH_UP_VALUES = 0.2, (2.5, 3.5)
-CATCH_UP_DEVIATIONS, MIN_CATCH_UP_VARIANCE, MAX_CATCH_UP = 2.0, 0.1, 1.0
+CATCH_UP_DEVIATIONS, MIN_CATCH_UP_VARIANCE, MAX_CATCH_UP = 2.0, 1.0, 1.0
 NORM_LIMIT_SHARE = 0.6  # An upload's norm limit, as a share of the banks' mean weight.
 
 
@@ -126,7 +126,8 @@ def update_table(
         gates = np.interp(np.abs(rows), CATCH_UP_VALUES, (0, 1)).astype(np.float32)
         if is_new is not None:
             gates = np.maximum(gates, is_new[total.indices, None])
-        rows -= gates * _compute_catch_up_steps(table, total.values, precision)
+        # Many legitimate rows have a significant gradient at any value, so this step stops at 0.
+        rows -= np.minimum(gates * _compute_catch_up_steps(table, total.values, precision), rows.clip(0))
     passes = max(1, round_passes * window_end / (WINDOW_POWER + 1))
     thresholds = table.threshold * shares * np.sqrt(curvatures / passes)
     rows *= np.maximum(1 - thresholds / (np.linalg.norm(rows, axis=1) + 1e-20), 0)[:, None]
