@@ -105,6 +105,16 @@ def test_histograms_fit_whatever_the_earlier_sums_were(simulator):
     assert add_encoded_uploads(layout.source, [upload] * 120).is_usable
 
 
+def test_bank_has_a_new_secret_weight_in_each_upload(simulator):
+    for _ in range(2):
+        simulator.run_round(simulator.bank_ids[-3:])
+    client, view, totals = simulator.clients[simulator.bank_ids[-1]], simulator.get_view(), []
+    for index in range(20):
+        upload, _ = client.train_masked(view, None, secret=bytes([index]))
+        totals.append(add_encoded_uploads(view.header.layout, [upload]).decode()[HISTOGRAMS][1::2].sum())
+    assert np.log(totals).std() > 0.3
+
+
 def test_stage_ends_early_if_its_uploads_exceed_the_free_bytes(simulator):
     for _ in range(2):
         simulator.run_round(simulator.bank_ids[-3:])

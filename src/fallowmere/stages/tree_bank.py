@@ -1,5 +1,6 @@
 """A bank's side of the shared boosted trees; see `stages.trees`."""
 
+import math
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -34,6 +35,9 @@ from fallowmere.trees.binning import count_bins, count_categories
 from fallowmere.trees.statistics import measure_entity_gains
 
 UPLOAD_ROW_COUNT = 2000
+# A bank's Hessians add up to about its fraud count in every round. Without a new secret weight in each, the
+# difference of two sums would give the count of a bank that is in only one.
+_LOG_WEIGHT_DEVIATION = 0.6
 
 
 @dataclass
@@ -76,18 +80,19 @@ class TreeBank:
                 ENTITY_GAINS: weight * measure_entity_gains(labelled.history),
             }, task.private
         rows = self._get_training_rows(bank, task)
+        weight = cache.weight * math.exp(_LOG_WEIGHT_DEVIATION * task.rng.normal())
         if self.stage.step == "bins":
             fraud_mass, mass = float(rows.weights @ rows.targets), float(rows.weights.sum())
             return {
                 BIN_MASSES: count_bins(rows.bins, rows.compute_balanced_weights()).ravel(),
-                HESSIAN: create_scalar(cache.weight * fraud_mass * (1 - fraud_mass / max(mass, 1e-9))),
+                HESSIAN: create_scalar(weight * fraud_mass * (1 - fraud_mass / max(mass, 1e-9))),
             }, task.private
         state = cache.state or initialize_bank(rows)
         cache.state = advance_bank(state, rows, tree_arrays.read_trees(task.arrays))
         binning = tree_arrays.read_binning(task.arrays, self.schema)
         plan = tree_arrays.unpack_plan(task.arrays[QUERIES], binning)
         upload = compute_upload(cache.state, rows, plan, UPLOAD_ROW_COUNT, task.rng)
-        return {HISTOGRAMS: upload * np.float32(cache.weight) / plan.list_scales()}, task.private
+        return {HISTOGRAMS: upload * np.float32(weight) / plan.list_scales()}, task.private
 
     def _get_labelled_rows(self, bank: Bank, task: BankTask) -> LabelledRows:
         if self.cache.labelled is None:
