@@ -73,6 +73,7 @@ class FaultInjector:
                 "the refusal rejected",
             )
         deployment.forces_rejection = False
+        await self._wait_for_rounds(1)
 
     async def force_skipped_round(self) -> None:
         """Leave two rounds to one real client and to scripted banks that report tiny norms.
