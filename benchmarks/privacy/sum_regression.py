@@ -116,12 +116,13 @@ def read_effects(totals: list[MaskedSum]) -> Iterator[np.ndarray]:
     """Yield each upload's gradient of the rows that are sent in every round, and 0 for the others."""
     layout: MaskedLayout = totals[0].masked_layout
     part = next(part for part in layout.parts if part.name == f"{EFFECTS} (frequent)")
+    frequent_rows = layout.list_rows(part)
+    # The table has far more rows than are in use.
+    row_count = max([frequent_rows[-1] + 1, *(item.turn.stop for item in layout.parts if item.turn)])
     for total in totals:
-        rows, values = (
-            total.decode()[EFFECTS],
-            np.zeros(layout.source.segments[part.segment_index].row_count, np.float32),
-        )
-        values[rows.indices] = rows.values[:, 0] * np.isin(rows.indices, layout.list_rows(part))
+        rows, values = total.decode()[EFFECTS], np.zeros(row_count, np.float32)
+        is_frequent = np.isin(rows.indices, frequent_rows)
+        values[rows.indices[is_frequent]] = rows.values[is_frequent, 0]
         yield values
 
 
