@@ -36,6 +36,8 @@ async def run_phases(
     if is_masked:
         await injector.force_rejection()
     await injector.force_budget_refusal(banks[0].exhaust_budget)
+    await injector.forge_signature(deployment.real_banks[0])
+    await injector.wait_until(lambda: not recorder.forgery_targets, "an assignment with a forged proof")
     operator = Operator(deployment, seed)
     async with asyncio.TaskGroup() as group:
         if deployment.following_banks:

@@ -15,6 +15,7 @@ from fallowmere.transport.masking_keys import load_holder_key
 
 MARKER_SIZE = 32
 _WORD_SIZE = 8
+_WINDOW_COUNT = 64
 
 
 @cache
@@ -61,9 +62,11 @@ def list_secrets(context: RoundContext, payload: bytes, seeds: list[bytes]) -> d
         *(("the mask of one upload", mask) for mask in masks),
     ):
         for content in (layout.sum_format.pack_share(share), share.words.tobytes()):
-            windows = (content[start:][:MARKER_SIZE] for start in range(0, len(content) - MARKER_SIZE, 1024))
+            starts = range(0, len(content) - MARKER_SIZE, max(len(content) // _WINDOW_COUNT, 1))
+            windows = (content[start : start + MARKER_SIZE] for start in starts)
+            marker = max(windows, key=lambda window: len(set(window)), default=b"")
             # A window of zeros or of few values would also match a sum.
-            if marker := next((window for window in windows if len(set(window)) > MARKER_SIZE // 3), None):
+            if len(set(marker)) >= MARKER_SIZE // 4:
                 secrets[marker] = description
     return secrets
 

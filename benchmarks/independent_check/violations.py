@@ -69,7 +69,7 @@ def _leak_upload(is_mask: bool) -> Plant:
 
     def leak_upload(record: Record) -> None:
         run = next(iter(record.runs.values()))
-        upload = run.select_events("upload", bank=record.real_banks[0], answer="accepted")[-1]
+        upload = run.select_events("upload", bank=record.real_banks[0], answer="accepted")[0]
         context = masking_checks.get_context(run, upload["round"])
         share = compute_mask(context, masking_checks.list_seeds(run, upload))
         if not is_mask:
