@@ -1,15 +1,16 @@
-"""The log with entries that are no commit records, and with a first index above 0."""
+"""The log with entries that are no commit records, and its checkpoints."""
 
 import json
+import os
 
 import pytest
 
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.settings import RetentionSettings
-from fallowmere.replication.commit_log import CommitLog
-from fallowmere.replication.errors import CompactedError
+from fallowmere.replication.checkpoints import CHECKPOINT_FILE_NAME
+from fallowmere.replication.commit_log import COMMIT_FILE_NAME, CommitLog
+from fallowmere.replication.errors import DamagedRecordError
 from fallowmere.replication.log.entry import EntryCodec, LogEntry
-from fallowmere.replication.log.index import LogIndex, LogTail
 
 RETENTION = RetentionSettings(recent_rounds=2)
 
@@ -55,20 +56,67 @@ def test_log_stores_and_reloads_entries_of_any_format(tmp_path):
     reopened.close()
 
 
-def test_index_continues_after_its_base_and_refuses_compacted_entries():
-    entries = create_chain("abcdef")
-    log = LogIndex(CODEC, RETENTION, base=LogTail(2, entries[2].digest))
-    assert [log.decode_successor(entry.encoded) for entry in entries[2:5]] == [None, entries[3], None]
-    for entry in entries[3:]:
-        log.append_entry(entry)
-    assert (log.first_index, log.tail.index) == (3, 5)
-    assert [summary.digest for summary in log.list_summaries(4, 9)] == [entry.digest for entry in entries[4:]]
-    assert all(log.has_entry(entry.index, entry.digest) for entry in entries[2:])
-    assert not log.has_entry(2, entries[1].digest) and not log.has_entry(6, entries[5].digest)
-    assert set(log.retained_blobs) == {*entries[4].blobs, *entries[5].blobs}
-    assert log.list_required_blobs() == set(entries[5].blobs)
-    with pytest.raises(CompactedError, match="entry 2 is compacted: the log begins at index 3"):
-        log.get_summary(2)
-    # Whether a compacted entry had this digest is unknown, which differs from a fork.
-    with pytest.raises(CompactedError):
-        log.has_entry(1, entries[1].digest)
+def append_entries(directory, entries):
+    log = CommitLog(directory, CODEC, RETENTION)
+    assert log.append_records([entry.encoded for entry in entries]) == len(entries)
+    log.close()
+
+
+def describe_log(directory):
+    """Return how many records a start does not read, and all that it knows of the log."""
+    log = CommitLog(directory, CODEC, RETENTION)
+    log.close()
+    index = log.index
+    return log.unread_count, (index.list_summaries(0, 99), index.tail, index.retained_blobs, index.byte_count)
+
+
+@pytest.fixture
+def checkpointed_entries(tmp_path, monkeypatch):
+    monkeypatch.setattr("fallowmere.replication.log.index.ACTIVE_ENTRY_COUNT", 3)
+    monkeypatch.setattr("fallowmere.replication.checkpoints.CHECKPOINT_ENTRY_COUNT", 2)
+    append_entries(tmp_path, entries := create_chain("abcdefghij"))
+    return entries
+
+
+@pytest.mark.usefixtures("checkpointed_entries")
+@pytest.mark.parametrize(("kept_share", "expected_count"), [(1.0, 6), (0.9, 4), (0.5, 2), (0.0, 0)])
+def test_start_from_whole_or_torn_checkpoints_equals_a_start_without(tmp_path, kept_share, expected_count):
+    path = tmp_path / CHECKPOINT_FILE_NAME
+    os.truncate(path, int(kept_share * path.stat().st_size))
+    unread_count, description = describe_log(tmp_path)
+    assert (unread_count, describe_log(tmp_path)[0]) == (expected_count, 6)
+    path.unlink()
+    assert describe_log(tmp_path) == (0, description)
+
+
+@pytest.mark.usefixtures("checkpointed_entries")
+def test_checkpoints_of_another_history_are_not_used(tmp_path):
+    entries = create_chain("abcXefghij")
+    (tmp_path / COMMIT_FILE_NAME).write_bytes(b"".join(entry.encoded + b"\n" for entry in entries))
+    unread_count, (_, tail, *_) = describe_log(tmp_path)
+    assert (unread_count, tail.entry) == (2, entries[-1])
+
+
+@pytest.mark.parametrize("record_count", [0, 3, 4])
+def test_truncated_log_continues_with_other_entries(tmp_path, checkpointed_entries, record_count):
+    log = CommitLog(tmp_path, CODEC, RETENTION)
+    log.truncate(record_count)
+    assert log.index.tail.entry == [None, *checkpointed_entries][record_count]
+    log.close()
+    entries = create_chain("abcd"[:record_count] + "STUVWXYZ")
+    append_entries(tmp_path, entries[record_count:])
+    assert [summary.digest for summary in describe_log(tmp_path)[1][0]] == [entry.digest for entry in entries]
+
+
+def test_damaged_unread_record_is_never_returned_and_is_repaired_in_place(tmp_path, checkpointed_entries):
+    path = tmp_path / COMMIT_FILE_NAME
+    content = path.read_bytes()
+    path.write_bytes(content.replace(b'"c"]\n', b'"X"] '))
+    log = CommitLog(tmp_path, CODEC, RETENTION)
+    assert log.index.tail.entry == checkpointed_entries[-1]
+    with pytest.raises(DamagedRecordError, match="index 2"):
+        log.read_records(0, 10)
+    assert not log.repair_record(2, checkpointed_entries[4].encoded)
+    assert log.repair_record(2, checkpointed_entries[2].encoded)
+    log.close()
+    assert path.read_bytes() == content

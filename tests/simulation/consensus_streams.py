@@ -161,13 +161,10 @@ class StreamWorkload(Workload):
     def _check_commit(self, record):
         super()._check_commit(record)
         # Whoever has acknowledged this entry must be able to continue every other run too.
-        entries = list(
-            self.replicas.machines[current_process.get().name].storage.log.list_summaries(
-                0, record.log_index + 1
-            )
-        )
-        states = {entry.stream: entry.state for entry in entries}
-        self._check_holders(record.log_index, set().union(*map(self._chains.get, states.values())))
+        log = self.replicas.machines[current_process.get().name].storage.log
+        heads = {entry.stream: entry for entry in log.list_summaries(0, record.log_index + 1)}
+        chains = (self._chains[head.state] for head in heads.values() if not head.is_final)
+        self._check_holders(record.log_index, self._chains[record.state].union(*chains))
 
     async def _obtain_sum(self, masking, head):
         """Return the digest of the next round's seal, or None if the round is skipped."""

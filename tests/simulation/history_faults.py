@@ -2,10 +2,16 @@
 
 import asyncio
 import itertools
+from functools import partial
+from unittest import mock
 
+from fallowmere.replication import checkpoints
 from fallowmere.replication.archive import ARCHIVE_DIRECTORY_NAME
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
-from fallowmere.replication.commit_log import read_commits
+from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
+from fallowmere.replication.log import index as log_index
+from fallowmere.replication.state_chain import read_stored_blob
+from fallowmere.replication.stored_history import read_stored_history
 from tests.simulation.consensus_faults import FaultScript
 from tests.simulation.consensus_streams import StreamWorkload
 from tests.simulation.scenario_steps import wait_until
@@ -155,6 +161,59 @@ class RestoredStreamScript(AbandonedHistoryScript):
     workload_type = StreamWorkload
 
 
+class ArchiveScript(StreamScript):
+    """A start reads few entries. Each disk in turn is damaged or wiped, once every replica is complete."""
+
+    async def inject_faults(self):
+        with (
+            mock.patch.object(log_index, "ACTIVE_ENTRY_COUNT", 4),
+            mock.patch.object(checkpoints, "CHECKPOINT_ENTRY_COUNT", 3),
+        ):
+            await self._workload.wait_for_recovery(round_count=20)
+            await super().inject_faults()
+            for name in self._rng.sample(self._names, 3):
+                await self._check_archives()
+                await self._damage_disk(self._replicas.machines[name])
+                self._replicas.start_replica(name)
+            await self._check_archives()
+
+    async def _damage_disk(self, machine):
+        await self._replicas.kill_replica(machine.name)
+        await self._restore_disk(machine.name, machine.read_files() if self._rng.random() < 0.8 else {})
+        for kind, paths in (
+            ("damaged_record", machine.state_directory.glob(COMMIT_FILE_NAME)),
+            ("damaged_blob", machine.state_directory.glob(f"{BLOB_DIRECTORY_NAME}/*")),
+        ):
+            for path in sorted(paths):
+                content = bytearray(path.read_bytes())
+                content[self._rng.randrange(len(content) // 2)] ^= 1
+                path.write_bytes(content)
+                self._workload.outcome.coverage[kind] += 1
+
+    async def _check_archives(self):
+        """Check that a replica which reports a complete copy has every record and every state."""
+        await self._workload.wait_for_recovery()
+        self._workload.is_paused = True
+        for machine in self._replicas.machines.values():
+            await wait_until(partial(_is_complete, machine), 0.1)
+            records = read_stored_history([machine.state_directory]).records
+            lost_indexes = [*range(len(records), machine.storage.log.tail.index + 1)] + [
+                record.log_index
+                for record in records
+                for digest in filter(None, (record.state, record.model))
+                if read_stored_blob(machine.state_directory, digest) is None
+            ]
+            self._workload.check_property(
+                "archive", not lost_indexes, f"{machine.name} lacks {lost_indexes} of {len(records)}"
+            )
+        self._workload.is_paused = False
+
+
+def _is_complete(machine):
+    status = machine.replica.get_status()
+    return status.report.is_trusted and not (status.unverified_count or status.missing_blob_count)
+
+
 SCRIPTS = {
     "mixed": FaultScript,
     "lost-staged-write": LostStagedWriteScript,
@@ -163,5 +222,6 @@ SCRIPTS = {
     "abandoned-history": AbandonedHistoryScript,
     "streams": StreamScript,
     "restored-streams": RestoredStreamScript,
+    "archive": ArchiveScript,
     "permanent-link-fault": PermanentLinkFaultScript,
 }

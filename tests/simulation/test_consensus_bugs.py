@@ -20,11 +20,11 @@ def mutate(target, original, replacement):
 PLANTED_BUGS = {
     "store_skips_older_deltas": (
         {"majority"},
-        mutate("log.index:LogIndex.list_dependencies", "item > known_index", "False"),
+        mutate("log.index:LogIndex.list_dependencies", "not entry.is_snapshot", "False"),
     ),
     "store_accepts_torn_delta": (
         {"no_crash", "exact_state", "durability"},
-        mutate("writes:decode_write", "compute_digest(content).encode() != view[:DIGEST_LENGTH]", "not view"),
+        mutate("writes:decode_frame", "compute_digest(content).encode() != view[:DIGEST_LENGTH]", "not view"),
     ),
     "store_accepts_torn_snapshot": (
         {"exact_state"},

@@ -8,7 +8,7 @@ import pytest
 from fallowmere.coordinator.masking import store
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.consensus_streams import StreamWorkload
-from tests.simulation.history_faults import RestoredStreamScript, StreamScript
+from tests.simulation.history_faults import ArchiveScript, RestoredStreamScript, StreamScript
 from tests.simulation.scenario_steps import get_machines, restart_replicas, wait_until
 from tests.simulation.test_consensus_bugs import mutate
 from tests.support.mutation import Mutation
@@ -49,16 +49,25 @@ PLANTED_BUGS = {
         (StreamScript, "majority"),
         mutate(
             "log.index:LogIndex.list_dependencies",
-            "sorted(later_streams - ",
-            "sorted((later_streams & {entry.stream}) - ",
+            "self.open_streams | {entry.stream}",
+            "{entry.stream}",
         ),
+    ),
+    "archive_check_omits_blobs": (
+        (ArchiveScript, "archive"),
+        mutate("sync.blobs:Blobs.repair_blobs", "digest in self._storage.log.retained_blobs", "False"),
+        mutate("sync.blobs:Blobs.scrub_blobs", "if digest in self._storage.log.retained_blobs", "if False"),
+    ),
+    "archive_check_omits_records": (
+        (ArchiveScript, "archive"),
+        mutate("sync.archive_check:ArchiveCheck.verify_archive", "await self._history.read_records", "_ = "),
     ),
     "snapshot_of_another_stream": (
         (StreamScript, "exact_state"),
         mutate(
             "log.index:LogIndex.list_state_chain",
-            "list(indexes[base_round:])",
-            "list(range(indexes[base_round], index + 1))",
+            "chain[::-1]",
+            "list(range(chain[-1], index + 1)) if chain else []",
         ),
     ),
 }
@@ -68,6 +77,7 @@ PLANTED_BUGS = {
     ("script_type", "schedule_count", "expected_coverage"),
     [
         (StreamScript, 20, {"wipe", "rollback", "completed_seal", "ended_run"}),
+        (ArchiveScript, 4, {"damaged_record", "damaged_blob"}),
         (RestoredStreamScript, 6, {"full_restore", "override", "skipped_round"}),
     ],
 )
@@ -105,6 +115,25 @@ def test_no_round_is_skipped_for_a_dead_minority_or_for_restarted_processes(repl
         assert workload.skip_reasons == []
 
     check_scenario(inject_faults, 2, replica_count, StreamWorkload)
+
+
+@pytest.mark.parametrize(("has_rebooted", "restart_count"), [(False, 2), (False, 3), (True, 2)])
+def test_old_disk_skips_a_round_only_if_a_second_machine_has_rebooted(has_rebooted, restart_count):
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=2)
+        leader, follower, _ = machines = get_machines(replicas)
+        backup = follower.read_files()
+        await workload.wait_for_recovery(round_count=4)
+        replicas.kill_replica(leader.name, loses_power=has_rebooted)
+        await asyncio.gather(*(replicas.kill_replica(item.name) for item in machines[:restart_count]))
+        workload.damaged_names.add(follower.name)
+        follower.restore_files(backup)
+        for machine in machines:
+            replicas.start_replica(machine.name)
+        await workload.wait_for_recovery(round_count=8)
+        assert bool(workload.skip_reasons) == has_rebooted
+
+    check_scenario(inject_faults, 3, 3, StreamWorkload)
 
 
 @pytest.mark.parametrize(("replaced_count", "is_skipped"), [(1, False), (2, True), (3, True)])

@@ -64,19 +64,18 @@ class BlobStore:
     async def open(self) -> None:
         """Create the directory, and delete the temporary files that a crash left in it."""
         await self._disk.run_parallel(self._prepare_directory)
-        await self.refresh_digests()
+        names = await self._disk.run_parallel(os.listdir, self._directory)
+        self.digests = set(names)
 
-    async def refresh_digests(self) -> None:
-        """Make `digests` agree with the directory."""
+    async def refresh_digest(self, digest: str) -> None:
+        """Add `digest` to `digests` if its file exists."""
 
-        def list_files() -> None:
+        def find_file() -> None:
             with self._rename_lock:
-                names = os.listdir(self._directory)  # noqa: PTH208
-                self.digests = {
-                    name for name in names if not name.startswith(_TEMPORARY_PREFIX)
-                } - self._unsynced
+                if digest not in self._unsynced and (self._directory / digest).exists():
+                    self.digests.add(digest)
 
-        await self._disk.run_parallel(list_files)
+        await self._disk.run_parallel(find_file)
 
     async def write_blob(self, digest: str, content: Buffer | AsyncIterator[Buffer]) -> None:
         """Durably store `content` if it has `digest`. At most two batches of a stream are in memory."""

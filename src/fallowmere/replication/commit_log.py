@@ -2,6 +2,7 @@
 
 import errno
 import os
+import sys
 from collections.abc import Sequence
 from itertools import islice
 from pathlib import Path
@@ -12,8 +13,10 @@ from fallowmere.files import sync_directory
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.replication.checkpoints import Checkpoints
+from fallowmere.replication.errors import DamagedRecordError
 from fallowmere.replication.log.entry import EntryCodec, LogEntry
-from fallowmere.replication.log.index import LogIndex, LogTail
+from fallowmere.replication.log.index import EntrySummary, LogIndex, LogTail
 
 COMMIT_FILE_NAME = "commits.jsonl"
 DISCARDED_FILE_NAME = "commits.discarded"
@@ -40,9 +43,12 @@ def has_records(state_directory: Path) -> bool:
 
 
 class CommitLog:
-    """A hash chain from round 0 on. Opening it discards whatever follows the first damaged line.
+    """A hash chain from index 0 on. Opening it discards the first damaged line that it reads, and the rest.
 
     One thread calls the methods. Any thread may read `index` and call `synchronize`.
+
+    Attributes:
+        unread_count: The number of leading records that were loaded from checkpoints, without reading them.
 
     Args:
         mirrored_index: The index of the mirror's entry, which is checksummed and has a known format.
@@ -56,23 +62,44 @@ class CommitLog:
         self._path = directory / COMMIT_FILE_NAME
         self._retention = retention
         self._file = self._path.open("a+b")
+        self._checkpoints = Checkpoints(directory)
         self._synchronized_tail: LogTail | None = None
         sync_directory(directory)
-        self._load_records(None)
+        self._load_records(sys.maxsize)
 
     def close(self) -> None:
         """Close the file, without the unwritten bytes that a full disk may have left in its buffer."""
         self._file.raw.close()
 
     def read_records(self, first_index: int, count: int) -> list[bytes]:
-        """Return up to `count` verified, encoded records from `first_index` on."""
+        """Return up to `count` verified, encoded records from `first_index` on.
+
+        Raises:
+            DamagedRecordError: One of the unread records is damaged, which `repair_record` can mend.
+            OSError: A record that this process has read or written is damaged.
+        """
         records = []
-        for entry in self.index.list_summaries(first_index, first_index + count):
-            encoded = os.pread(self._file.fileno(), entry.size, entry.offset)
-            if compute_digest(encoded) != entry.digest:
-                raise OSError(errno.EIO, f"the record at offset {entry.offset} is corrupt", str(self._path))
-            records.append(encoded)
+        for index, summary in enumerate(
+            self.index.list_summaries(first_index, first_index + count), first_index
+        ):
+            if (encoded := self._read_line(summary)) is not None:
+                records.append(encoded)
+            elif index < self.unread_count:
+                raise DamagedRecordError(index)
+            else:
+                raise OSError(errno.EIO, f"the record at offset {summary.offset} is corrupt", str(self._path))
         return records
+
+    def repair_record(self, index: int, encoded: bytes) -> bool:
+        """Durably overwrite the line at `index` by `encoded` if that is its record; return whether it is."""
+        summary = self.index.get_summary(index)
+        if compute_digest(encoded) != summary.digest:
+            return False
+        with self._path.open("r+b") as file:
+            os.pwrite(file.fileno(), encoded + b"\n", summary.offset)
+            os.fsync(file.fileno())
+        log_event("record_repaired", index=index)
+        return True
 
     def append_records(self, records: Sequence[bytes]) -> int:
         """Append the longest prefix of `records` that extends the chain, and return its length."""
@@ -82,6 +109,7 @@ class CommitLog:
             self._file.write(encoded + b"\n")
             self._file.flush()
             self.index.append_entry(entry)
+            self._checkpoints.write_due_checkpoints(self.index)
         return len(records)
 
     def synchronize(self) -> None:
@@ -95,6 +123,11 @@ class CommitLog:
         if record_count <= self.index.tail.index:
             self._load_records(record_count)
 
+    def _read_line(self, summary: EntrySummary) -> bytes | None:
+        """Return the record of `summary`, or None if its line is damaged."""
+        line = os.pread(self._file.fileno(), summary.size + 1, summary.offset)
+        return line[:-1] if line.endswith(b"\n") and compute_digest(line[:-1]) == summary.digest else None
+
     def _decode_line(self, index: LogIndex, line: bytes) -> LogEntry | None:
         """Return the record that follows `index`, or None if `line` is damaged."""
         try:
@@ -105,14 +138,20 @@ class CommitLog:
                 return None
             raise
 
-    def _load_records(self, max_count: int | None) -> None:
-        index = LogIndex(self._codec, self._retention)
-        self._file.seek(0)
-        for line in islice(self._file, max_count):
+    def _load_records(self, max_count: int) -> None:
+        summaries = self._checkpoints.load_summaries(
+            max_count, lambda item: self._read_line(item) is not None
+        )
+        index = LogIndex(self._codec, self._retention, summaries)
+        self._file.seek(index.byte_count)
+        for line in islice(self._file, max_count - len(summaries)):
             if (entry := self._decode_line(index, line)) is None:
                 break
             index.append_entry(entry)
-        self.index = index
+        if index.tail.entry is None and summaries and (encoded := self._read_line(summaries[-1])):
+            index.tail = LogTail(index.tail.index, index.tail.digest, self._codec.decode_entry(encoded))
+        self.index, self.unread_count = index, len(summaries)
+        self._checkpoints.write_due_checkpoints(index)
         self._file.seek(index.byte_count)
         if discarded := self._file.read():
             log_event(

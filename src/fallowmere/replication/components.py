@@ -9,6 +9,7 @@ from fallowmere.replication.ports import Environment
 from fallowmere.replication.recovery.supervisor import Supervisor
 from fallowmere.replication.reports import Phase, ReplicaReport
 from fallowmere.replication.service import PeerService
+from fallowmere.replication.sync.archive_check import ArchiveCheck
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.sync.history import History
 from fallowmere.replication.sync.snapshots import Snapshots
@@ -24,6 +25,7 @@ class ReplicaComponents:
         self.monitor = HealthMonitor(environment, self.peers, signal)
         self.history = History(environment, self.peers, signal)
         self.blobs = Blobs(self.history, self.peers, signal)
+        self.archive_check = ArchiveCheck(self.history, self.blobs)
         self.snapshots = Snapshots(environment, self.blobs, signal)
         self.supervisor = Supervisor(
             environment, self.history, self.blobs, self.peers, signal, self.get_report
@@ -51,6 +53,7 @@ class ReplicaComponents:
                 self.blobs.verify_files(),
                 self.blobs.maintain_blobs(),
                 self.blobs.scrub_blobs(),
+                self.archive_check.verify_archive(),
                 self.snapshots.write_snapshots(),
             ):
                 tasks.create_task(coroutine)

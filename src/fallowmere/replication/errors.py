@@ -23,8 +23,12 @@ class DataUnavailableError(FallowmereError):
     """A blob or log entry is missing, or its content does not have its digest."""
 
 
-class CompactedError(DataUnavailableError):
-    """The requested log entry precedes the first index of the log."""
+class DamagedRecordError(DataUnavailableError):
+    """The line of the log entry at `index` is damaged, and a peer's copy can replace it."""
+
+    def __init__(self, index: int) -> None:
+        super().__init__(f"the commit record at index {index} is damaged")
+        self.index = index
 
 
 class PeerError(FallowmereError):

@@ -29,8 +29,8 @@ class BlobFiles(Protocol):
     def digests(self) -> Set[str]:
         """The digests of the stored files, which are not verified."""
 
-    async def refresh_digests(self) -> None:
-        """Notice the files that an operator has added or deleted."""
+    async def refresh_digest(self, digest: str) -> None:
+        """Notice it if an operator has added the file of `digest`."""
 
     async def write_blob(self, digest: str, content: Buffer | Chunks) -> None:
         """Durably store `content`."""
@@ -64,6 +64,10 @@ class Storage(Protocol):
     @property
     def log(self) -> LogIndex:
         """The committed entries."""
+
+    @property
+    def unread_record_count(self) -> int:
+        """The number of leading entries of `log` whose lines were not verified when it was opened."""
 
     @property
     def lineage(self) -> Lineage:
@@ -105,6 +109,9 @@ class Storage(Protocol):
 
     async def read_records(self, first_index: int, count: int) -> list[bytes]:
         """Return up to `count` verified, encoded records from `first_index` on."""
+
+    async def repair_record(self, index: int, encoded: bytes) -> bool:
+        """Replace the line of a `DamagedRecordError` if `encoded` is its record; return whether it is."""
 
     async def append_records(self, records: Sequence[bytes]) -> int:
         """Append the longest prefix of `records` that extends the chain, and return its length."""

@@ -29,6 +29,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     Attributes:
         wait_reason: Why the start gate holds this replica back, if it does.
         missing_blob_count: Retained blobs that it has yet to fetch.
+        unverified_count: Old records and blobs that it has yet to verify or fetch since its start. Its copy
+            of the history is complete when both counts are 0.
     """
 
     report: ReplicaReport
@@ -36,6 +38,7 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     reachable_peers: tuple[str, ...] = ()
     wait_reason: str | None = None
     missing_blob_count: int = 0
+    unverified_count: int = 0
 
 
 class Replica:
@@ -205,7 +208,8 @@ class Replica:
             leader_name=self.leader_name,
             reachable_peers=tuple(sorted(self._components.peers.reports)),
             wait_reason=self._components.supervisor.wait_reason,
-            missing_blob_count=self._components.blobs.missing_count,
+            missing_blob_count=self._components.blobs.count_missing(),
+            unverified_count=self._components.archive_check.remaining_count,
         )
 
     @contextmanager

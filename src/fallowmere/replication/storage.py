@@ -47,6 +47,10 @@ class _FileStorage:
         return self._log.index
 
     @property
+    def unread_record_count(self) -> int:
+        return self._log.unread_count
+
+    @property
     def lineage(self) -> Lineage:
         return self._witness.lineage
 
@@ -88,6 +92,9 @@ class _FileStorage:
 
     async def read_records(self, first_index: int, count: int) -> list[bytes]:
         return await self._disk.run_on_log(self._log.read_records, first_index, count)
+
+    async def repair_record(self, index: int, encoded: bytes) -> bool:
+        return await self._disk.run_on_log(self._log.repair_record, index, encoded)
 
     async def append_records(self, records: Sequence[bytes]) -> int:
         return await self._disk.run_on_log(self._log.append_records, records)

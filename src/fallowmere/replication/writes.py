@@ -23,7 +23,7 @@ REVOKED_PREFIX = "revoked/"
 RESIDENT_PREFIX = "masking/"
 
 CHUNK_BYTES = 256 << 10
-_HEADER_SIZE = DIGEST_LENGTH + 8
+FRAME_HEADER_SIZE = DIGEST_LENGTH + 8
 
 Entries = dict[str, bytes]
 Changes = Mapping[str, bytes | None]
@@ -45,19 +45,28 @@ class StagedWrite(Struct, frozen=True):
     blobs: dict[str, memoryview]
 
 
-def encode_write(write: StagedWrite) -> bytes:
-    """Return the digest, the length and the content of `write`, as it is sent and stored."""
-    content = msgspec.msgpack.encode(write)
+def encode_frame(content: bytes) -> bytes:
+    """Return the digest and the length of `content`, followed by it."""
     return b"".join([compute_digest(content).encode(), len(content).to_bytes(8), content])
 
 
-def decode_write(encoded: Buffer) -> StagedWrite:
-    """Invert `encode_write`, ignoring trailing bytes. Raise `DataUnavailableError` for a torn write."""
+def decode_frame(encoded: Buffer) -> memoryview:
+    """Invert `encode_frame`, ignoring trailing bytes. Raise `DataUnavailableError` for a torn frame."""
     view = memoryview(encoded)
-    content = view[_HEADER_SIZE:][: int.from_bytes(view[DIGEST_LENGTH:_HEADER_SIZE])]
+    content = view[FRAME_HEADER_SIZE:][: int.from_bytes(view[DIGEST_LENGTH:FRAME_HEADER_SIZE])]
     if compute_digest(content).encode() != view[:DIGEST_LENGTH]:
-        raise DataUnavailableError("the staged write does not match its digest")
-    return msgspec.msgpack.decode(content, type=StagedWrite)
+        raise DataUnavailableError("the stored frame does not match its digest")
+    return content
+
+
+def encode_write(write: StagedWrite) -> bytes:
+    """Return `write` as it is sent and stored."""
+    return encode_frame(msgspec.msgpack.encode(write))
+
+
+def decode_write(encoded: Buffer) -> StagedWrite:
+    """Invert `encode_write`, or raise `DataUnavailableError`."""
+    return msgspec.msgpack.decode(decode_frame(encoded), type=StagedWrite)
 
 
 def decode_ancestry(encoded: bytes | None) -> tuple[Ancestor, ...]:

@@ -30,10 +30,14 @@ SCRUB_INTERVAL_SECONDS = 30.0
 
 
 class Blobs:
-    """The blobs of one replica."""
+    """The blobs of one replica.
+
+    Attributes:
+        unverified_digests: The retained blobs that the start has neither verified nor fetched, oldest first.
+    """
 
     def __init__(self, history: History, peers: Peers, signal: Signal) -> None:
-        self.missing_count = 0
+        self.unverified_digests: list[str] = []
         self.has_caught_up = asyncio.Event()
         self.are_files_verified = asyncio.Event()
         self._storage = history.storage
@@ -50,6 +54,19 @@ class Blobs:
         self._unobtainable: set[str] = set()
         # The blobs that every peer lacked when it was last asked.
         self._absent_digests: set[str] = set()
+        # Those that an earlier `[retention]` has pruned. Only the scrubber asks for them again.
+        self._pruned_digests: set[str] = set()
+        self._classified_digests: set[str] = set()
+        # The blobs to look at in the next maintenance, whose cost must not grow with the history.
+        self._possibly_missing: set[str] = set()
+        self._possibly_unneeded: set[str] = set()
+        self._examined_index = -1
+
+    def count_missing(self) -> int:
+        """Return how many retained blobs are known to be missing. It is 0 until the replica has caught up."""
+        staged = self._storage.staged_write
+        missing = self._list_missing() if self.has_caught_up.is_set() else []
+        return len(set(missing).difference(self._pruned_digests, staged.blobs if staged else ()))
 
     @contextmanager
     def track_transfer(self, chunks: Chunks) -> Iterator[Chunks]:
@@ -95,7 +112,7 @@ class Blobs:
     async def read_local_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest` from this replica's memory or disk."""
         content = self._find_in_memory(digest)
-        return await self._files.read_blob(digest) if content is None else content
+        return await self._read_file(digest) if content is None else content
 
     async def get_blob(self, digest: str) -> Buffer:
         """Return the verified blob `digest`. The `served_blobs` of the latest entries come from memory."""
@@ -128,7 +145,11 @@ class Blobs:
         """Store the blobs that the log entry in `write` names and `write` does not carry."""
         if (encoded := write.changes.get(HEAD_KEY)) is not None:
             entry = self._storage.codec.decode_entry(encoded)
-            await self._ensure_files([item for item in entry.blobs if item not in write.blobs], entry.index)
+            digests, log = [item for item in entry.blobs if item not in write.blobs], self._storage.log
+            if entry.round and entry.stream not in log.open_streams:
+                # It continues a stream that had ended, whose states this replica may have yet to fetch.
+                digests += log.list_dependencies(entry, entry.index)
+            await self._ensure_files(digests, entry.index)
 
     async def store_staged_blobs(self) -> None:
         """Give files to the blobs of the staged write, which the mirror drops when it moves on."""
@@ -140,19 +161,30 @@ class Blobs:
         await _run_concurrently(self._read_or_repair, entry.blobs)
 
     async def verify_files(self) -> None:
-        """Delete each file that was damaged while the replica was stopped, so that it is fetched again."""
+        """Delete each active file that was damaged while the replica was stopped, to fetch it again."""
 
         async def verify_file(digest: str) -> None:
             with suppress(DataUnavailableError):
                 await self._files.read_blob(digest)
 
-        await _run_concurrently(verify_file, sorted(self._files.digests))
+        digests = self._list_unretained() | (self._storage.log.list_active_blobs() & self._files.digests)
+        await _run_concurrently(verify_file, sorted(digests))
         self.are_files_verified.set()
+
+    async def repair_blobs(self, digests: Iterable[str]) -> None:
+        """Verify those of `digests` that are retained, and try once to fetch the corrupt and missing ones."""
+
+        async def repair_blob(digest: str) -> None:
+            if digest in self._storage.log.retained_blobs:
+                with suppress(DataUnavailableError):
+                    await self._read_or_repair(digest)
+
+        await _run_concurrently(repair_blob, digests)
 
     async def restore_retained_blobs(
         self, is_quorum: Callable[[Set[str]], bool], on_delay: Callable[[str], None]
     ) -> None:
-        """Fetch each missing retained blob, unless the peers that say that they lack it pass `is_quorum`.
+        """Fetch each missing active blob, unless the peers that say that they lack it pass `is_quorum`.
 
         This disk may have held one of a blob's two copies. Once the replica serves, another disk may be lost.
         """
@@ -175,14 +207,24 @@ class Blobs:
                 on_delay(f"waiting for retained blobs from {', '.join(awaited_names)}")
                 await asyncio.sleep(RETRY_SECONDS)
 
-        await _run_concurrently(restore_blob, self._list_missing())
+        await _run_concurrently(
+            restore_blob, sorted(self._storage.log.list_active_blobs() - self._files.digests)
+        )
 
     def start_maintenance(self) -> None:
         """Allow pruning and scrubbing, once the replica has caught up."""
         # A file from before the restart may belong to a commit that is still in progress.
-        head = self._history.position.head
-        for digest in list(self._files.digests):
+        head, log = self._history.position.head, self._storage.log
+        for digest in self._list_unretained():
             self._keep_until(digest, 0 if head is None else head.index + 1)
+        if not self.has_caught_up.is_set():
+            active_digests = log.list_active_blobs()
+            self.unverified_digests = [
+                item for item in list(log.retained_blobs) if item not in active_digests
+            ]
+            self._possibly_missing, self._examined_index = active_digests, log.tail.index
+        # An override may have shortened the log.
+        self._examined_index = min(self._examined_index, log.tail.index)
         self.has_caught_up.set()
 
     async def maintain_blobs(self) -> None:
@@ -204,36 +246,49 @@ class Blobs:
                         size = len(await self._read_or_repair(digest))
                     await asyncio.sleep(SCRUB_PAUSE_SECONDS + size / SCRUB_BYTES_PER_SECOND)
             await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
-            await self._files.refresh_digests()
 
     async def _delete_unneeded_blobs(self) -> None:
-        head_round = self._history.tail.index
+        log, candidates = self._storage.log, self._possibly_unneeded
+        candidates.update(self._pending_indexes)
         self._pending_indexes = {
-            item: last for item, last in self._pending_indexes.items() if last > head_round
+            item: last for item, last in self._pending_indexes.items() if last > log.tail.index
         }
-        for digest in sorted(set(self._files.digests).difference(self._storage.log.retained_blobs)):
-            if not self._is_needed(digest):
+        while log.released_blobs:
+            if (digest := log.released_blobs.popleft()) in self._files.digests:
+                candidates.add(digest)
+        for digest in sorted(candidates):
+            if digest in log.retained_blobs or digest not in self._files.digests:
+                candidates.discard(digest)
+            elif not self._is_needed(digest):
                 await self._files.delete_unless(digest, self._is_needed)
 
     async def _fetch_missing_blobs(self) -> None:
         missing = self._list_missing()
         self._unobtainable.intersection_update(missing)
         self._absent_digests.intersection_update(missing)
-        if self._absent_digests:
-            # An earlier `[retention]` has pruned these. Only the scrubber asks for them again.
-            pruned_digests = self._absent_digests - self._storage.log.list_required_blobs()
-            missing = [digest for digest in missing if digest not in pruned_digests]
-        self.missing_count = len(missing)
+        if self._absent_digests != self._classified_digests:
+            self._classified_digests = set(self._absent_digests)
+            self._pruned_digests = self._absent_digests - self._storage.log.list_required_blobs()
+        missing = [digest for digest in missing if digest not in self._pruned_digests]
         deadline = get_loop_time() + MAINTENANCE_INTERVAL_SECONDS
         # Blobs that no peer had last time must not hold up the others, and none may hold up the pruning.
         for digest in sorted(missing, key=self._unobtainable.__contains__):
             if get_loop_time() < deadline and digest in self._storage.log.retained_blobs:
                 with suppress(DataUnavailableError):
                     await self._obtain_blob(digest)
-                    self.missing_count -= 1
 
     def _list_missing(self) -> list[str]:
-        return sorted(set(self._storage.log.retained_blobs).difference(self._files.digests))
+        log, first_index = self._storage.log, self._examined_index + 1
+        self._examined_index = log.tail.index
+        summaries = log.list_summaries(first_index, self._examined_index + 1)
+        digests = self._possibly_missing.union(*(summary.blobs for summary in summaries))
+        self._possibly_missing = {
+            item for item in digests if item in log.retained_blobs
+        } - self._files.digests
+        return sorted(self._possibly_missing)
+
+    def _list_unretained(self) -> set[str]:
+        return set(self._files.digests).difference(self._storage.log.retained_blobs)
 
     def _find_in_memory(self, digest: str) -> Buffer | None:
         staged = self._storage.staged_write
@@ -262,9 +317,16 @@ class Blobs:
 
     async def _read_or_repair(self, digest: str) -> bytes:
         with suppress(DataUnavailableError):
-            return await self._files.read_blob(digest)
+            return await self._read_file(digest)
         await self._obtain_blob(digest)
-        return await self._files.read_blob(digest)
+        return await self._read_file(digest)
+
+    async def _read_file(self, digest: str) -> bytes:
+        try:
+            return await self._files.read_blob(digest)
+        except DataUnavailableError:
+            self._possibly_missing.add(digest)
+            raise
 
     async def _request_blob(self, digest: str, names: list[str]) -> tuple[bool, list[str]]:
         """Return whether `digest` was copied from one of `names` and, if not, those that may have it."""
@@ -279,6 +341,7 @@ class Blobs:
                 undecided_names.append(name)
             else:
                 self._unobtainable.discard(digest)
+                self._possibly_unneeded.add(digest)
                 log_event("blob_fetched", digest=digest, peer=name)
                 return True, []
         return False, undecided_names
@@ -288,6 +351,7 @@ class Blobs:
             return
         if (content := self._find_in_memory(digest)) is not None:
             await self._files.write_blob(digest, content)
+            self._possibly_unneeded.add(digest)
             return
         names = self._peers.list_sources()
         is_copied, undecided_names = await self._request_blob(digest, names)
@@ -296,7 +360,8 @@ class Blobs:
         if not undecided_names and len(names) == len(self._peers.names):
             self._absent_digests.add(digest)
         # An operator may copy the file from a backup.
-        await self._files.refresh_digests()
+        await self._files.refresh_digest(digest)
+        self._possibly_missing.add(digest)
         if digest not in self._unobtainable:
             self._unobtainable.add(digest)
             log_event("blob_unobtainable", digest=digest)

@@ -15,7 +15,12 @@ import msgspec
 
 from fallowmere.concurrency import Signal, open_task_group
 from fallowmere.hashing import Buffer, compute_digest
-from fallowmere.replication.errors import DataUnavailableError, HistoryConflictError, PeerError
+from fallowmere.replication.errors import (
+    DamagedRecordError,
+    DataUnavailableError,
+    HistoryConflictError,
+    PeerError,
+)
 from fallowmere.replication.log.divergence import extend_ancestry, has_new_override, lacks_led_generation
 from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.log.index import LogTail
@@ -149,8 +154,20 @@ class History:
             raise DataUnavailableError(f"this replica has no committed entry at index {index}")
         if (entry := self.tail.entry) is not None and entry.index == index:
             return entry
-        (encoded,) = await self.storage.read_records(index, 1)
+        (encoded,) = await self.read_records(index, 1)
         return self.storage.codec.decode_entry(encoded)
+
+    async def read_records(self, first_index: int, count: int) -> list[bytes]:
+        """Return up to `count` encoded records from `first_index` on, after repairing damaged lines."""
+        while True:
+            try:
+                return await self.storage.read_records(first_index, count)
+            except DamagedRecordError as error:
+                index, digest = error.index, self.storage.log.get_summary(error.index).digest
+                if not await self.storage.repair_record(
+                    index, (await self._fetch_records(index, index, digest))[0]
+                ):
+                    raise
 
     async def read_stream_head(self, stream: str) -> LogEntry | None:
         """Return the latest committed entry of `stream`, if it has one."""
@@ -163,7 +180,13 @@ class History:
         if not self.storage.log.has_entry(last_index, digest):
             raise DataUnavailableError(f"this replica has no record {digest} of round {last_index}")
         count = min(last_index + 1 - first_index, RECORD_PAGE_COUNT)
-        return await self.storage.read_records(first_index, count)
+        try:
+            return await self.storage.read_records(first_index, count)
+        except DamagedRecordError as error:
+            # The caller asks another replica for the damaged one.
+            if error.index == first_index:
+                raise
+            return await self.storage.read_records(first_index, error.index - first_index)
 
     async def export_mirror(
         self, client: EtcdApi, generation: int, is_forced: bool, is_continuous: bool

@@ -1,0 +1,60 @@
+"""Verifies and repairs, once after each start, the records and blobs that the start has not read."""
+
+import asyncio
+from contextlib import suppress
+
+from fallowmere.concurrency import get_loop_time
+from fallowmere.events import log_event
+from fallowmere.replication.errors import DataUnavailableError
+from fallowmere.replication.sync.blobs import CONCURRENT_BLOB_COUNT, Blobs
+from fallowmere.replication.sync.history import RECORD_PAGE_COUNT, History
+
+# After each step the check pauses for this multiple of the step's time, which leaves the disk to the rounds.
+PAUSE_FACTOR = 1.0
+MAX_PAUSE_SECONDS = 1.0
+REPAIR_RETRY_SECONDS = 5.0
+
+
+class ArchiveCheck:
+    """The check of one replica."""
+
+    def __init__(self, history: History, blobs: Blobs) -> None:
+        self._history = history
+        self._blobs = blobs
+        self._digests: list[str] = []
+        self._first_indexes: list[int] = []
+        self._is_listed = False
+
+    @property
+    def remaining_count(self) -> int:
+        """How many records and blobs are yet to be verified. It is an estimate until the check begins."""
+        if not self._is_listed:
+            return self._history.storage.unread_record_count + len(self._blobs.unverified_digests)
+        return len(self._digests) + RECORD_PAGE_COUNT * len(self._first_indexes)
+
+    async def verify_archive(self) -> None:
+        """Return when all is verified. A blob that no peer has is left to `Blobs.maintain_blobs`."""
+        await self._blobs.has_caught_up.wait()
+        self._digests, self._blobs.unverified_digests = self._blobs.unverified_digests, []
+        self._first_indexes = list(range(0, self._history.storage.unread_record_count, RECORD_PAGE_COUNT))
+        self._is_listed = True
+        if not self.remaining_count:
+            return
+        while self._digests:
+            start_time = get_loop_time()
+            await self._blobs.repair_blobs(self._digests[-CONCURRENT_BLOB_COUNT:])
+            del self._digests[-CONCURRENT_BLOB_COUNT:]
+            await _pause_after(start_time)
+        while self._first_indexes:
+            for first_index in self._first_indexes[::-1]:
+                start_time = get_loop_time()
+                with suppress(DataUnavailableError):
+                    await self._history.read_records(first_index, RECORD_PAGE_COUNT)
+                    self._first_indexes.remove(first_index)
+                await _pause_after(start_time)
+            await asyncio.sleep(REPAIR_RETRY_SECONDS * bool(self._first_indexes))
+        log_event("archive_verified")
+
+
+async def _pause_after(start_time: float) -> None:
+    await asyncio.sleep(min(PAUSE_FACTOR * (get_loop_time() - start_time), MAX_PAUSE_SECONDS))
