@@ -3,10 +3,11 @@
     python -m benchmarks.replication commit [--megabytes 100] [--pause-follower]
     python -m benchmarks.replication failover [--fault kill|pause|pause-process]
     python -m benchmarks.replication restart [--ledger-megabytes 10]
+    python -m benchmarks.replication history [--rounds 730000]
     python -m benchmarks.replication soak
     python -m benchmarks.replication stress [--replicas 5] [--faults 200] [--seed 1]
 
-Every command ends by checking that no acknowledged write or round was lost.
+Every command but `history` ends by checking that no acknowledged write or round was lost.
 """
 
 import asyncio
@@ -18,15 +19,26 @@ import subprocess
 import tempfile
 import time
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, closing, contextmanager
 from pathlib import Path
 
 import click
 import psutil
 
 from fallowmere.events import read_events
+from fallowmere.hashing import compute_digest
+from fallowmere.protocol.records import encode_record
+from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
+from fallowmere.replication.commit_log import COMMIT_FILE_NAME
+from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
+from fallowmere.replication.mirror import Mirror
+from fallowmere.replication.reports import Watermark
+from fallowmere.replication.writes import EPOCH_KEY, HEAD_KEY
+from tests.support.records import create_record
 from tests.support.replica_cluster import ReplicaCluster, run_cluster
 from tests.support.replica_faults import inject_random_faults
+
+RUN_ROUND_COUNT = 151
 
 
 @asynccontextmanager
@@ -133,6 +145,74 @@ async def measure_restarts(trial_count: int, ledger_megabytes: int) -> None:
     print_durations("start with an empty disk to serving", rejoin_seconds)
 
 
+def write_history(directory: Path, round_count: int) -> None:
+    """Write the state directory of `round_count` rounds, in finished runs. Each has a blob of a few bytes."""
+    (directory / BLOB_DIRECTORY_NAME).mkdir(parents=True)
+    record, digest, encoded = None, None, b""
+    with (directory / COMMIT_FILE_NAME).open("wb") as log_file:
+        for index in range(round_count):
+            state = compute_digest(content := b"%d" % index)
+            (directory / BLOB_DIRECTORY_NAME / state).write_bytes(content)
+            run_number, round_number = divmod(index, RUN_ROUND_COUNT)
+            record = create_record(
+                record if round_number else None,
+                1,
+                state,
+                run_id=f"{run_number:032x}",
+                is_snapshot=not round_number,
+                model=state if round_number == RUN_ROUND_COUNT - 1 else None,
+                index=index,
+                log_parent=digest,
+            )
+            digest = compute_digest(encoded := encode_record(record))
+            log_file.write(encoded + b"\n")
+    with closing(Mirror(directory, COMMIT_RECORD_CODEC)) as mirror:
+        mirror.replace_entries(Watermark(3, 1), {HEAD_KEY: encoded, EPOCH_KEY: b"1"})
+
+
+async def measure_history(round_count: int, trial_count: int) -> None:
+    """Time starts and commits with a long history. The times include Python's start-up."""
+
+    async def start_replicas(*names: str) -> float:
+        start_time = time.monotonic()
+        await cluster.start(*names)
+        await cluster.wait_until(
+            lambda: all(cluster.get_status(name)["phase"] == "serving" for name in names)
+        )
+        return time.monotonic() - start_time
+
+    with tempfile.TemporaryDirectory(prefix="fallowmere-replication-") as directory:
+        async with AsyncExitStack() as stack:
+            cluster = ReplicaCluster(Path(directory), 3, pause_seconds=0.05)
+            stack.push_async_callback(cluster.close)
+            cluster.timeout_seconds = 1800
+            first, *others = map(cluster.get_state_directory, cluster.names)
+            write_history(first, round_count)
+            for other in others:
+                shutil.copytree(first, other, ignore=shutil.ignore_patterns(BLOB_DIRECTORY_NAME))
+                shutil.copytree(
+                    first / BLOB_DIRECTORY_NAME, other / BLOB_DIRECTORY_NAME, copy_function=os.link
+                )
+            print_durations("first start, without checkpoints", [await start_replicas(*cluster.names)])
+            start_time = (await cluster.wait_for_commits(200))["time"]
+            print_durations(
+                "commit", [line["seconds"] for line in cluster.select_lines("commit", start_time)]
+            )
+            print_durations(
+                "event loop stall",
+                [0, *(line["seconds"] for line in cluster.select_lines("lag", start_time))],
+            )
+            name, seconds = cluster.get_followers()[0], []
+            print(f"memory: {psutil.Process(cluster.processes[name].pid).memory_info().rss // 10**6} MB")
+            for _ in range(trial_count):
+                await cluster.kill(name)
+                seconds.append(await start_replicas(name))
+            print_durations("restart to serving", seconds)
+            await cluster.kill(name)
+            cluster.wipe(name)
+            print_durations("empty disk to serving", [await start_replicas(name)])
+
+
 async def measure_growth(round_count: int) -> None:
     """Print what the leader's replica uses after each fifth of `round_count` rounds."""
     async with run_checked_cluster(pause_seconds=0) as cluster:
@@ -192,6 +272,14 @@ def run_failover_command(fault: str, trial_count: int, load_process_count: int, 
 def run_restart_command(trial_count: int, ledger_megabytes: int) -> None:
     """Time to recover from a crash of all replicas, and from a wiped disk."""
     asyncio.run(measure_restarts(trial_count, ledger_megabytes))
+
+
+@main.command("history")
+@click.option("--rounds", "round_count", type=click.IntRange(min=1), default=730_000, show_default=True)
+@click.option("--trials", "trial_count", default=3, show_default=True)
+def run_history_command(round_count: int, trial_count: int) -> None:
+    """Starts and commits after many finished runs."""
+    asyncio.run(measure_history(round_count, trial_count))
 
 
 @main.command("soak")

@@ -1,12 +1,13 @@
 """Faults in real replica processes. Each test ends by checking that nothing acknowledged was lost."""
 
 import asyncio
+import os
 import signal
 import time
 
 import psutil
 
-from fallowmere.replication.commit_log import read_commits
+from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from tests.support.replica_cluster import run_cluster
 from tests.support.replica_faults import inject_random_faults
 
@@ -178,4 +179,20 @@ async def test_five_replicas_survive_two_wiped_disks(tmp_path):
 async def test_seeded_faults_lose_no_acknowledged_write(tmp_path):
     async with run_cluster(tmp_path) as cluster:
         await inject_random_faults(cluster, seed=1, fault_count=12)
+    cluster.check_history()
+
+
+async def test_five_replicas_commit_while_one_is_down_and_the_leader_reboots(tmp_path):
+    async with run_cluster(tmp_path, 5, pause_seconds=0.0) as cluster:
+        await cluster.kill(cluster.get_followers()[0])
+        await cluster.wait_for_commits(5)
+        name = cluster.get_leader()
+        await cluster.kill(name)
+        cluster.reboot_machines(name)
+        # The last line of the log is not synchronized before the next write.
+        path = cluster.get_state_directory(name) / COMMIT_FILE_NAME
+        os.truncate(path, path.stat().st_size - 10)
+        await cluster.wait_for_commits()
+        await cluster.start(name)
+        await cluster.wait_until_caught_up(*cluster.processes)
     cluster.check_history()

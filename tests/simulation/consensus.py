@@ -284,7 +284,7 @@ def run_consensus_schedule(seed, script_type=FaultScript, replica_count=None):
     return run_scenario(
         lambda *arguments: script_type(*arguments).inject_faults(),
         seed,
-        replica_count,
+        replica_count or script_type.replica_count,
         script_type.workload_type or Workload,
     )
 

@@ -12,6 +12,7 @@ class FaultScript:
 
     fault_names = None
     workload_type = None
+    replica_count = None
 
     def __init__(self, replicas, workload, rng):
         self._replicas = replicas

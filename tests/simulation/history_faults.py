@@ -5,6 +5,8 @@ import itertools
 from functools import partial
 from unittest import mock
 
+from msgspec.structs import replace
+
 from fallowmere.replication import checkpoints
 from fallowmere.replication.archive import ARCHIVE_DIRECTORY_NAME
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
@@ -14,7 +16,7 @@ from fallowmere.replication.state_chain import read_stored_blob
 from fallowmere.replication.stored_history import read_stored_history
 from tests.simulation.consensus_faults import FaultScript
 from tests.simulation.consensus_streams import StreamWorkload
-from tests.simulation.scenario_steps import wait_until
+from tests.simulation.scenario_steps import restart_replicas, wait_until
 
 PERMANENT_SECONDS = 1e6
 HARMLESS_FAULTS = ("crash", "crash_of_all", "member_crash", "pause", "partition", "lagging_watches")
@@ -209,6 +211,36 @@ class ArchiveScript(StreamScript):
         self._workload.is_paused = False
 
 
+class ExpiryScript(StreamScript):
+    """The mixed faults, while the states of all but two finished runs are deleted."""
+
+    async def inject_faults(self):
+        self._replicas.retention = replace(self._replicas.retention, finished_runs=2)
+        await restart_replicas(self._replicas)
+        await self._workload.wait_for_recovery(round_count=25)
+        await super().inject_faults()
+
+
+class DownAndRebootScript(StreamScript):
+    """One replica of five is down for good, and the others lose power one after another."""
+
+    replica_count = 5
+
+    async def inject_faults(self):
+        await self._workload.wait_for_recovery()
+        dead_name = self._draw_name()
+        names = [name for name in self._names if name != dead_name]
+        self._replicas.kill_replica(dead_name)
+        for _ in range(3):
+            await self._wait_for_acknowledgement()
+            name = self._rng.choice([self._replicas.find_leader() or names[0], *names])
+            await self._replicas.kill_replica(name, loses_power=True)
+            await asyncio.sleep(self._rng.uniform(0.0, 2.0))
+            self._replicas.start_replica(name)
+            await self._workload.wait_for_recovery(names, round_count=2)
+        self._replicas.start_replica(dead_name)
+
+
 def _is_complete(machine):
     status = machine.replica.get_status()
     return status.report.is_trusted and not (status.unverified_count or status.missing_blob_count)
@@ -223,5 +255,7 @@ SCRIPTS = {
     "streams": StreamScript,
     "restored-streams": RestoredStreamScript,
     "archive": ArchiveScript,
+    "expiry": ExpiryScript,
+    "down-and-reboot": DownAndRebootScript,
     "permanent-link-fault": PermanentLinkFaultScript,
 }

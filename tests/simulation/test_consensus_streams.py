@@ -8,7 +8,13 @@ import pytest
 from fallowmere.coordinator.masking import store
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.consensus_streams import StreamWorkload
-from tests.simulation.history_faults import ArchiveScript, RestoredStreamScript, StreamScript
+from tests.simulation.history_faults import (
+    ArchiveScript,
+    DownAndRebootScript,
+    ExpiryScript,
+    RestoredStreamScript,
+    StreamScript,
+)
 from tests.simulation.scenario_steps import get_machines, restart_replicas, wait_until
 from tests.simulation.test_consensus_bugs import mutate
 from tests.support.mutation import Mutation
@@ -78,6 +84,8 @@ PLANTED_BUGS = {
     [
         (StreamScript, 20, {"wipe", "rollback", "completed_seal", "ended_run"}),
         (ArchiveScript, 4, {"damaged_record", "damaged_blob"}),
+        (ExpiryScript, 3, {"ended_run"}),
+        (DownAndRebootScript, 3, {"torn_log"}),
         (RestoredStreamScript, 6, {"full_restore", "override", "skipped_round"}),
     ],
 )

@@ -94,11 +94,14 @@ class RetentionSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
         payloads: Banks keep each payload that they upload, and replicas keep the blobs of every round,
             so that the audit can recompute all rounds. Off by default because disk use then grows with
             every round; turn it on for a run that must be verifiable bit for bit (journal/protocol.md).
+        finished_runs: Only this many latest finished runs keep their states, from which any round can be
+            exported. The others keep their final model and view. By default all runs keep their states.
     """
 
     recent_rounds: Annotated[int, Meta(ge=2)] = 8
     checkpoint_interval: NonNegativeInt = 0
     payloads: bool = False
+    finished_runs: Annotated[int, Meta(ge=2)] | None = None
 
     def is_retained(self, round_number: int, head_round: int) -> bool:
         """Return whether the blobs of `round_number` are kept when `head_round` is the latest round."""

@@ -73,6 +73,10 @@ class LogIndex:
         self._retention = retention
         self._summaries: list[EntrySummary] = []
         self._stream_indexes: dict[str, array[int]] = {}
+        # The finished streams that keep their states, oldest first.
+        self._finished_streams: dict[str, None] = {}
+        # By stream, the number of leading rounds that retain only their permanent blobs.
+        self._expired_counts: dict[str, int] = {}
         for summary in summaries:
             self._append_summary(summary)
         self.tail = LogTail(len(self._summaries) - 1, self._summaries[-1].digest if self._summaries else None)
@@ -163,7 +167,7 @@ class LogIndex:
         return {digest for digest in digests if digest in self.retained_blobs}
 
     def list_required_blobs(self) -> set[str]:
-        """Return the blobs that are retained under any `[retention]`."""
+        """Return the blobs that are retained under any `[retention]` without `finished_runs`."""
         digests: set[str] = set()
         for *indexes, head_index in list(self._stream_indexes.values()):
             for summary in map(self.get_summary, indexes):
@@ -219,16 +223,35 @@ class LogIndex:
             self.open_streams ^= {summary.stream}
         expired_round = summary.round - self._retention.recent_rounds
         if expired_round >= 0 and not self._retention.is_retained(expired_round, summary.round):
-            self._release_blobs(self._stream_indexes[summary.stream][expired_round])
+            index = self._stream_indexes[summary.stream][expired_round]
+            self._release_blobs(index, keeps_state=self._keeps_state(self._summaries[index]))
+        if self._retention.finished_runs is not None:
+            self._finished_streams.pop(summary.stream, None)
+            if summary.is_final:
+                self._finished_streams[summary.stream] = None
+            if len(self._finished_streams) > self._retention.finished_runs:
+                self._expire_stream(next(iter(self._finished_streams)))
+
+    def _expire_stream(self, stream: str) -> None:
+        """Release all that `stream` retains, apart from its permanent blobs and its final entry's."""
+        del self._finished_streams[stream]
+        indexes = self._stream_indexes[stream]
+        for index in indexes[:-1]:
+            summary = self._summaries[index]
+            is_recent = self._retention.is_retained(summary.round, len(indexes) - 1)
+            self._release_blobs(index, keeps_state=not (is_recent or self._keeps_state(summary)))
+        self._expired_counts[stream] = len(indexes) - 1
 
     def _keeps_state(self, summary: EntrySummary) -> bool:
         if summary.is_state_permanent:
             return True
         return not self._summaries[self.get_index(summary.stream, summary.round + 1)].is_snapshot
 
-    def _release_blobs(self, index: int) -> None:
+    def _release_blobs(self, index: int, keeps_state: bool) -> None:
         summary = self._summaries[index]
-        for digest in summary.expiring_blobs + (() if self._keeps_state(summary) else (summary.state,)):
+        if summary.round < self._expired_counts.get(summary.stream, 0):
+            return
+        for digest in summary.expiring_blobs + (() if keeps_state else (summary.state,)):
             self.retained_blobs[digest] -= 1
             if not self.retained_blobs[digest]:
                 del self.retained_blobs[digest]
