@@ -211,7 +211,7 @@ async def test_replica_answers_nothing_before_it_has_caught_up(tmp_path):
 
 
 async def test_run_is_restored_from_one_state_directory(tmp_path, monkeypatch):
-    monkeypatch.setattr(history, "RECORD_PAGE_COUNT", 2)
+    monkeypatch.setattr(history, "MAX_PAGE_RECORD_COUNT", 2)
     run = provision_replicas(tmp_path, 3)
     async with run_replicas(tmp_path, run) as replicas:
         name, leadership = await wait_for_leader(replicas)

@@ -58,6 +58,11 @@ def check_blobs(
             rounds_by_blob.update(dict.fromkeys(record.blobs, record.round))
         elif record.is_state_permanent or not chain.records[record.round + 1].is_snapshot:
             rounds_by_blob[record.state] = record.round
+    if settings.may_delete_finished_runs and chain.records and chain.records[-1].model is not None:
+        paths = (item / BLOB_DIRECTORY_NAME / chain.records[0].state for item in replica_directories.values())
+        if not all(path.exists() for path in paths):
+            findings.add_gap("the states of a finished run, which retention.finished_runs may have deleted")
+            rounds_by_blob = dict.fromkeys(chain.records[-1].blobs, head_round)
     has_all_directories = all(
         (directory / BLOB_DIRECTORY_NAME).is_dir() for directory in replica_directories.values()
     )

@@ -55,6 +55,11 @@ class SettingsHistory:
         self.candidates = self.candidates or {configured}
         self._staleness_limit = staleness_limit
 
+    @property
+    def may_delete_finished_runs(self) -> bool:
+        """Whether any process had, or `run.toml` has, `retention.finished_runs`."""
+        return any(limits.retention.finished_runs for limits in (*self.candidates, self.configured))
+
     def get_staleness_limit(self, round_number: int) -> int:
         """Return the highest staleness limit that may have applied to `round_number`."""
         if self._staleness_limit is not None:

@@ -1,17 +1,19 @@
 """Verifies and repairs, once after each start, the records and blobs that the start has not read."""
 
 import asyncio
-from contextlib import suppress
+from collections import deque
 
 from fallowmere.concurrency import get_loop_time
 from fallowmere.events import log_event
 from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.sync.blobs import CONCURRENT_BLOB_COUNT, Blobs
-from fallowmere.replication.sync.history import RECORD_PAGE_COUNT, History
+from fallowmere.replication.sync.history import History
 
 # After each step the check pauses for this multiple of the step's time, which leaves the disk to the rounds.
 PAUSE_FACTOR = 1.0
 MAX_PAUSE_SECONDS = 1.0
+# A commit waits while a page is read.
+RECORD_PAGE_COUNT = 32
 REPAIR_RETRY_SECONDS = 5.0
 
 
@@ -22,7 +24,7 @@ class ArchiveCheck:
         self._history = history
         self._blobs = blobs
         self._digests: list[str] = []
-        self._first_indexes: list[int] = []
+        self._first_indexes = deque[int]()
         self._is_listed = False
 
     @property
@@ -36,7 +38,7 @@ class ArchiveCheck:
         """Return when all is verified. A blob that no peer has is left to `Blobs.maintain_blobs`."""
         await self._blobs.has_caught_up.wait()
         self._digests, self._blobs.unverified_digests = self._blobs.unverified_digests, []
-        self._first_indexes = list(range(0, self._history.storage.unread_record_count, RECORD_PAGE_COUNT))
+        self._first_indexes.extend(range(0, self._history.storage.unread_record_count, RECORD_PAGE_COUNT))
         self._is_listed = True
         if not self.remaining_count:
             return
@@ -46,13 +48,16 @@ class ArchiveCheck:
             del self._digests[-CONCURRENT_BLOB_COUNT:]
             await _pause_after(start_time)
         while self._first_indexes:
-            for first_index in self._first_indexes[::-1]:
-                start_time = get_loop_time()
-                with suppress(DataUnavailableError):
-                    await self._history.read_records(first_index, RECORD_PAGE_COUNT)
-                    self._first_indexes.remove(first_index)
+            start_time = get_loop_time()
+            try:
+                await self._history.read_records(self._first_indexes[-1], RECORD_PAGE_COUNT)
+            except DataUnavailableError:
+                # No reachable peer has an intact copy at present. The other pages come first.
+                self._first_indexes.rotate()
+                await asyncio.sleep(REPAIR_RETRY_SECONDS)
+            else:
+                self._first_indexes.pop()
                 await _pause_after(start_time)
-            await asyncio.sleep(REPAIR_RETRY_SECONDS * bool(self._first_indexes))
         log_event("archive_verified")
 
 

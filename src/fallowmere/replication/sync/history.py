@@ -45,7 +45,7 @@ from fallowmere.replication.writes import (
 EXPORT_BATCH_BYTES = 1 << 20
 CONCURRENT_EXPORT_COUNT = 3
 EXPORT_TIMEOUT_SECONDS = 10.0
-RECORD_PAGE_COUNT = 128
+PAGE_BYTES, MAX_PAGE_RECORD_COUNT = 2 << 20, 2048
 
 _Value = TypeVar("_Value")
 
@@ -150,7 +150,8 @@ class History:
 
     async def read_entry(self, index: int) -> LogEntry:
         """Return the committed entry at `index`."""
-        if not 0 <= index <= self.tail.index:
+        # The log's thread extends a stream just before it moves the tail.
+        if index < 0 or not self.storage.log.list_summaries(index, index + 1):
             raise DataUnavailableError(f"this replica has no committed entry at index {index}")
         if (entry := self.tail.entry) is not None and entry.index == index:
             return entry
@@ -179,7 +180,10 @@ class History:
         """Return one page of encoded records, if this replica's record of `last_index` is `digest`."""
         if not self.storage.log.has_entry(last_index, digest):
             raise DataUnavailableError(f"this replica has no record {digest} of round {last_index}")
-        count = min(last_index + 1 - first_index, RECORD_PAGE_COUNT)
+        summaries = self.storage.log.list_summaries(
+            first_index, min(last_index + 1, first_index + MAX_PAGE_RECORD_COUNT)
+        )
+        count = sum(summary.offset - summaries[0].offset < PAGE_BYTES for summary in summaries)
         try:
             return await self.storage.read_records(first_index, count)
         except DamagedRecordError as error:
