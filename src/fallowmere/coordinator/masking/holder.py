@@ -63,7 +63,9 @@ class _HeldRound:
             except EnvelopeError as error:
                 answer.rejections.append(Rejection(envelope.bank, str(error)))
                 continue
-            if envelope.ciphertexts[holder.replica_index : holder.replica_index + 1] == (b"",):
+            is_excluded = envelope.ciphertexts[holder.replica_index : holder.replica_index + 1] == (b"",)
+            # No follower opens the leader's seeds, so an envelope that excludes the leader is rejected.
+            if is_excluded and holder.replica_index != request.leader_index:
                 continue
             if isinstance(result := holder.open_envelope(envelope, request.leader_index), Rejection):
                 answer.rejections.append(result)

@@ -8,7 +8,7 @@ from contextlib import suppress
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
-from fallowmere.replication.election.ranking import can_lead, choose_raft_leader
+from fallowmere.replication.election.ranking import can_lead
 from fallowmere.replication.errors import (
     EtcdError,
     HistoryConflictError,
@@ -22,7 +22,8 @@ from fallowmere.replication.peers import (
     UNSTABLE_POLL_SECONDS,
     Peers,
 )
-from fallowmere.replication.ports import Environment, EtcdApi, EtcdMember, MemberStatus
+from fallowmere.replication.ports import Environment, MemberStatus
+from fallowmere.replication.recovery.membership import Membership, promote_learner
 from fallowmere.replication.recovery.start_rules import (
     Decision,
     Join,
@@ -53,8 +54,6 @@ JOIN_ROUND_TRIP_COUNT = 20
 STALLED_DISK_REASON = "a file operation in the state directory does not return"
 # How long the first start waits for the round-trip times that say which replica should lead.
 MEASUREMENT_TIMEOUT_SECONDS = 0.8
-# etcd drops proposals while it tries to move the Raft leadership, so a failed move is not repeated at once.
-MEMBER_CHANGE_RETRY_SECONDS = 5.0
 
 
 class Supervisor:
@@ -92,6 +91,7 @@ class Supervisor:
         self._peers = peers
         self._signal = signal
         self._get_report = get_report
+        self._membership = Membership(environment, peers, get_report)
         self._backoff = Backoff(RETRY_SECONDS, MAX_RETRY_SECONDS)
         self._skipped_names: set[str] = set()
 
@@ -298,7 +298,7 @@ class Supervisor:
         """Replace this replica's former member by a learner, which gets its vote once it has caught up."""
         cluster = self._etcd.get_client(serving_name)
         self._etcd.set_round_trip(self._peers.get_current_round_trip(serving_name))
-        members = await self._add_learner(cluster)
+        members = await self._membership.add_learner(cluster)
         # The member keeps its election timeout, and the first samples after a start are too long.
         self._etcd.set_round_trip(self._peers.get_current_round_trip(serving_name))
         learner = next(member for member in members if member.is_learner and member.name == self._name)
@@ -308,47 +308,10 @@ class Supervisor:
             if (actual := await cluster.read_value(GENERATION_KEY)) != b"%d" % generation:
                 raise SupersededError(f"the cluster has generation {actual!r}, expected {generation}")
             await _retry_until_started(self._client.get_status)
-            await _retry_until_started(lambda: _promote_learner(cluster, learner.id))
+            await _retry_until_started(lambda: promote_learner(cluster, learner.id))
             # A learner refuses this request, so it succeeds once the member has applied its promotion.
             await _retry_until_started(self._client.list_members)
             await self._serve_generation(generation)
-
-    async def _add_learner(self, cluster: EtcdApi) -> list[EtcdMember]:
-        while True:
-            await self._free_learner_slot(cluster)
-            try:
-                return await cluster.add_learner(self._name)
-            except EtcdError:
-                # Another replica may have taken the slot first.
-                if not any(member.is_learner for member in await cluster.list_members()):
-                    raise
-
-    async def _free_learner_slot(self, cluster: EtcdApi) -> None:
-        """Remove this replica's former member, and wait until etcd's single learner slot is free."""
-        while True:
-            is_slot_taken = False
-            for member in await cluster.list_members():
-                if await self._is_removable(cluster, member):
-                    await cluster.remove_member(member.id)
-                elif member.is_learner:
-                    is_slot_taken = True
-            if not is_slot_taken:
-                return
-            await asyncio.sleep(RETRY_SECONDS)
-
-    async def _is_removable(self, cluster: EtcdApi, member: EtcdMember) -> bool:
-        """Return whether `member` is out of use, and keeps this replica from joining."""
-        if member.name == self._name:
-            return True
-        if member.is_learner:
-            reports = await self._peers.fetch_reports({member.name}.intersection(self._peers.names))
-            is_joining = any(report.phase is Phase.JOINING for report in reports)
-            # It may have been promoted since it was listed.
-            return not is_joining and member in await cluster.list_members()
-        reports = [self._get_report(), *self._peers.reports.values()]
-        is_reachable = any(member.name in (item.name, *item.health.round_trips) for item in reports)
-        # A new member does not start until the host of every other member resolves.
-        return not is_reachable and not await self._etcd.can_resolve(member)
 
     async def _serve_generation(self, generation: int) -> None:
         self.unjoinable_generation = None
@@ -375,7 +338,7 @@ class Supervisor:
                 self.is_trusted, self._history.is_forced = True, False
                 self._revocations.mark_current()
                 self._set_phase(Phase.SERVING)
-                tasks.create_task(self._maintain_members())
+                tasks.create_task(self._membership.maintain_members())
                 tasks.create_task(self._raise_when_unjoinable(generation))
                 await self._monitor_member(follower)
         finally:
@@ -436,39 +399,6 @@ class Supervisor:
             await asyncio.sleep(STABLE_POLL_SECONDS)
             # The bound keeps a pause of this process from counting as a stall.
             leaderless_seconds += min(get_loop_time() - start_time, STALL_SECONDS * 0.6)
-
-    async def _maintain_members(self) -> None:
-        """Remove the members of revoked replicas, and follow `choose_raft_leader`."""
-        removed_names: list[str] = []
-        while True:
-            await asyncio.sleep(STABLE_POLL_SECONDS)
-            revoked_names = list(filter(self._revocations.is_rejected_server, self._peers.names))
-            leader_name = choose_raft_leader(self._get_report(), list(self._peers.reports.values()))
-            targets = list(filter(self._peers.is_responsive, self._peers.names))
-            is_misplaced = self.member_status.is_leader and leader_name in targets
-            if revoked_names == removed_names and not is_misplaced:
-                continue
-            try:
-                for member in await self._client.list_members():
-                    if member.name in revoked_names:
-                        await self._client.remove_member(member.id)
-                        log_event("member_removed", peer=member.name)
-                    elif (
-                        is_misplaced
-                        and member.name == leader_name
-                        and (await self._client.get_status()).is_leader
-                    ):
-                        await self._client.transfer_leadership(member.id)
-                        log_event("raft_leader_moved", peer=member.name)
-                removed_names = revoked_names
-            except EtcdError as error:
-                log_event("member_change_failed", error=str(error))
-                await asyncio.sleep(MEMBER_CHANGE_RETRY_SECONDS)
-
-
-async def _promote_learner(cluster: EtcdApi, member_id: int) -> None:
-    if any(member.id == member_id and member.is_learner for member in await cluster.list_members()):
-        await cluster.promote_learner(member_id)
 
 
 async def _retry_until_started(request: Callable[[], Awaitable[object]]) -> None:
