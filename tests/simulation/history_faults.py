@@ -184,7 +184,7 @@ class ArchiveScript(StreamScript):
         await self._restore_disk(machine.name, machine.read_files() if self._rng.random() < 0.8 else {})
         for kind, paths in (
             ("damaged_record", machine.state_directory.glob(COMMIT_FILE_NAME)),
-            ("damaged_blob", machine.state_directory.glob(f"{BLOB_DIRECTORY_NAME}/*")),
+            ("damaged_blob", machine.state_directory.glob(f"{BLOB_DIRECTORY_NAME}/[!.]*")),
         ):
             for path in sorted(paths):
                 content = bytearray(path.read_bytes())
