@@ -146,10 +146,26 @@ async def test_member_inherits_the_environment_except_for_etcd_and_proxy_setting
     assert [name for name in names if name in message] == ["LD_LIBRARY_PATH"]
 
 
+async def test_slow_lookup_lengthens_the_timeouts(tmp_path, monkeypatch):
+    async def resolve_slowly(*_):
+        await asyncio.sleep(0.7)
+
+    own, peer, _ = provision_replicas(tmp_path, 3).coordinators
+    node = load_replica_node(tmp_path, own.name)
+    node.state_directory.mkdir(parents=True, exist_ok=True)
+    launcher = MemberLauncher(node, find_etcd(), session=None)
+    assert launcher._get_flags(1, ())["election-timeout"] == 500
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_slowly)
+    await launcher.measure_lookup()
+    assert launcher._get_flags(1, ())["election-timeout"] >= 700
+    assert launcher.get_client(peer.name)._get_min_timeout() >= 1.4
+    assert launcher.get_client(own.name)._get_min_timeout() == 0
+
+
 async def test_failed_member_names_a_slow_lookup(tmp_path, monkeypatch):
     monkeypatch.setattr("fallowmere.replication.member.MAX_LOOKUP_SECONDS", 0.0)
     message = await read_member_error(tmp_path, "time.sleep(60)", EtcdError("connection refused"))
-    assert "too long for etcd" in message and "connection refused" in message
+    assert "may be too long for etcd" in message and "connection refused" in message
 
 
 @pytest.mark.parametrize("is_resolved", [False, True])

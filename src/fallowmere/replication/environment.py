@@ -39,12 +39,14 @@ async def _open_environment(node: NodeConfig, compact_chain: CompactChain) -> As
         )
         sessions = [await enter_context(create_session(node.credentials, Role.COORDINATOR)) for _ in range(2)]
         etcd_session = await enter_context(create_etcd_session(node.etcd_credentials))
+        launcher = await asyncio.to_thread(MemberLauncher, node, executable, etcd_session)
+        await launcher.measure_lookup()
         others = (config for config in node.run.coordinators if config.name != node.name)
         yield Environment(
             name=node.name,
             storage=storage,
             peers={config.name: connect_peer(config.url, *sessions) for config in others},
-            etcd=await asyncio.to_thread(MemberLauncher, node, executable, etcd_session),
+            etcd=launcher,
             revocations=node.revocations,
             compact_chain=compact_chain,
             run_cpu_probe=_run_cpu_probe,

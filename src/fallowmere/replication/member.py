@@ -36,7 +36,7 @@ LOG_FILE_NAME = "etcd.log"
 CRL_FILE_NAME = "etcd.crl"
 PORT_WAIT_SECONDS = 5.0
 # A needless Raft election is cheap: it does not change the leading replica (journal/leadership.md).
-MIN_ELECTION_TIMEOUT_SECONDS = 0.5
+MIN_ELECTION_TIMEOUT_SECONDS, MAX_ELECTION_TIMEOUT_SECONDS = 0.5, 30.0
 ELECTION_ROUND_TRIP_COUNT = 1.5
 # The handshakes of TCP and TLS, the request, its forwarding to the Raft leader, and its replication.
 REQUEST_ROUND_TRIP_COUNT = 5
@@ -96,7 +96,7 @@ class MemberLauncher:
         self._executable = executable
         self.version = read_etcd_version(executable)[:2]
         self._session = session
-        self._round_trip_seconds = 0.0
+        self._round_trip_seconds = self._lookup_seconds = 0.0
         self._crl_path = maintain_crl(node.credentials, node.state_directory / CRL_FILE_NAME)
         self._data_directory = node.state_directory / DATA_DIRECTORY_NAME
         self._log_path = node.state_directory / LOG_FILE_NAME
@@ -109,9 +109,19 @@ class MemberLauncher:
         """Return the client for the member of the replica `name`."""
         url = self._get_local_url() if name == self._node.name else get_client_url(self._configs[name])
         peer_urls = {config.name: get_peer_url(config) for config in self._configs.values()}
-        return EtcdClient(
-            self._session, url, peer_urls, lambda: REQUEST_ROUND_TRIP_COUNT * self._round_trip_seconds
-        )
+
+        def get_min_timeout() -> float:
+            lookup_seconds = 0.0 if name == self._node.name else self._lookup_seconds
+            return REQUEST_ROUND_TRIP_COUNT * self._round_trip_seconds + 2 * lookup_seconds
+
+        return EtcdClient(self._session, url, peer_urls, get_min_timeout)
+
+    async def measure_lookup(self) -> bool:
+        """Lengthen the timeouts to fit a lookup of this coordinator's host; return whether it resolves."""
+        start_time = get_loop_time()
+        is_resolved = await _can_resolve(self._config.host)
+        self._lookup_seconds = (get_loop_time() - start_time) * is_resolved
+        return is_resolved
 
     def set_round_trip(self, seconds: float) -> None:
         """Lengthen the timeouts of all clients and of the next member to fit a round trip of `seconds`."""
@@ -149,16 +159,15 @@ class MemberLauncher:
                 watchdog.cancel()
         except EtcdError as error:
             # etcd 3.4.16 looks up its own peer URL before it serves, and logs nothing while that fails.
-            start_time = get_loop_time()
-            if not await _can_resolve(self._config.host):
+            if not await self.measure_lookup():
                 raise EtcdError(
                     f"this coordinator's host {self._config.host} does not resolve on this machine, which "
                     f"etcd may need to start; add it to /etc/hosts. The failure was: {error}"
                 ) from error
-            if (seconds := get_loop_time() - start_time) > MAX_LOOKUP_SECONDS:
+            if self._lookup_seconds > MAX_LOOKUP_SECONDS:
                 raise EtcdError(
-                    f"looking up {self._config.host} took {seconds:.1f} s, which is too long for etcd; add "
-                    f"the hosts of all coordinators to /etc/hosts. The failure was: {error}"
+                    f"looking up {self._config.host} took {self._lookup_seconds:.1f} s, which may be too "
+                    f"long for etcd; add all coordinators' hosts to /etc/hosts. The failure was: {error}"
                 ) from error
             raise
         finally:
@@ -201,7 +210,9 @@ class MemberLauncher:
             "key-file": credentials.key_path,
         }
         election_seconds = max(
-            MIN_ELECTION_TIMEOUT_SECONDS, ELECTION_ROUND_TRIP_COUNT * self._round_trip_seconds
+            MIN_ELECTION_TIMEOUT_SECONDS,
+            ELECTION_ROUND_TRIP_COUNT * self._round_trip_seconds,
+            min(self._lookup_seconds, MAX_ELECTION_TIMEOUT_SECONDS),
         )
         return {
             "election-timeout": round(1000 * election_seconds),
