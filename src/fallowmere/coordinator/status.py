@@ -43,6 +43,7 @@ def list_coordinator_metrics(status: CoordinatorStatus) -> Iterator[Metric]:
     yield create_gauge("committed_round", "The latest run's latest committed round here.", committed_round)
     yield create_gauge("replica_serving", "1 if the replica votes.", replica.report.phase is Phase.SERVING)
     yield create_gauge("replica_missing_blobs", "Retained blobs yet to fetch.", replica.missing_blob_count)
+    yield create_gauge("replica_unverified", "Old records and blobs yet to verify.", replica.unverified_count)
     yield create_gauge("epoch", "The latest leader epoch.", replica.report.epoch)
     yield create_gauge("is_leader", "1 if the replica leads.", scheduler is not None)
     training = GaugeMetricFamily("fallowmere_training", "Metrics of the latest round.", labels=["name"])

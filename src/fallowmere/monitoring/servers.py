@@ -190,6 +190,8 @@ class Monitor:
             note = ": ".join(filter(None, (_PHASE_NOTES[phase], replica.wait_reason)))
         if replica.missing_blob_count:
             note += f"; fetching {format_count(replica.missing_blob_count, 'blob')}"
+        if replica.unverified_count:
+            note += f"; verifying {replica.unverified_count:,} old records and blobs"
         if conflict := status.details.run_conflict:
             is_serving, note = False, "it stores another run than that of its run.toml, and does not lead"
         head_round, leader, origin = (
