@@ -38,6 +38,12 @@ its own etcd member and mirror. Reading it from the mirror [stalled a slow follo
 The openings are ordinary requests, up to eight at a time for each holder, with all envelopes that are waiting. A WebSocket would save their
 headers, but would need its own reconnection and its own model in the simulation.
 
+## Time
+
+On the reference network, with 6 banks, the `full` model and four busy cores, the medians of one run of 17 rounds were 57 ms for the seal and 43 ms
+for the release. The openings' round trip of 30 ms precedes them. That is about 135 ms, against a goal of 150 ms. It was not measured with 60
+banks, whose mask sums take 5 to 9 ms longer.
+
 ## Evidence
 
 `tests/simulation/consensus_streams.py` runs two masked runs at a time on the real replicas and holders. Every leader draws a new cohort, and

@@ -21,7 +21,7 @@ After this and the [change of the election](bugs/leader-ignores-aggregator-reach
 had no violation: 9,400 `mixed` (seeds 40,500 to 43,499 and 50,000 to 56,399), and 150 of each other script (from seed 40,000). They have
 no aggregators, so they do not exercise the distances.
 
-**Still open.**
+**Still open** at that time. [log-streams.md](log-streams.md) and [bounded-start.md](bounded-start.md) settle the first two.
 
 - Only tests give `LogIndex` a base. `CommitLog` reads from 0, and `History.origin` is the digest of entry 0.
 - The states form one chain: a delta applies to the state of the entry before it. Several runs need the index of the base in each entry.
