@@ -144,7 +144,11 @@ def test_each_bank_enters_the_sketch_once(directory, cold, is_masked):
         ),
     ],
 )
-def test_sketch_measures_the_shared_fraud_labels(directory, cold, name, change_table, expected_overlap):
+def test_sketch_measures_the_shared_fraud_labels(
+    directory, cold, monkeypatch, name, change_table, expected_overlap
+):
+    monkeypatch.setattr("fallowmere.stages.row_sketch.MIN_UNSALTED_COUNT", 0)
+
     def sum_sketches(simulator, key):
         caches = (
             client.open_bank(cold.get_model().scaling).train.cache for client in simulator.clients.values()
@@ -156,3 +160,20 @@ def test_sketch_measures_the_shared_fraud_labels(directory, cold, name, change_t
     overlap = measure_novelty(sum_sketches(changed, cold.category_key), parent_sketch).overlap
     assert expected_overlap <= overlap <= expected_overlap + 0.35 * (1 - expected_overlap)
     assert measure_novelty(sum_sketches(changed, CategoryKey.from_seed(1)), parent_sketch).overlap < 0.35
+
+
+def test_key_does_not_reveal_the_fraud_labels_of_a_small_bank(directory, cold):
+    def keep_frauds(frauds):
+        def change_table(table):
+            is_fraud = table["is_fraud"].to_numpy() > 0
+            return pa.concat_tables([table.filter(is_fraud)[frauds], table.filter(~is_fraud)[:100]])
+
+        simulator = create_simulator(copy_tables(directory, f"frauds-{frauds.stop}", change_table))
+        caches = (
+            client.open_bank(cold.get_model().scaling).train.cache for client in simulator.clients.values()
+        )
+        return np.array([compute_row_sketch(cache, cold.category_key)[:-1] for cache in caches])
+
+    # Without a secret, one known fraud among 16 would have a cosine of 0.25 with the bank's sketch.
+    cosines = np.sum(keep_frauds(slice(1)) * keep_frauds(slice(16)), axis=1)
+    assert np.median(cosines) < 0.1

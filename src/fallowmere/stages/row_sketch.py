@@ -12,6 +12,9 @@ from fallowmere.hashing import compute_digest
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.stages.interface import Bank, BankTask
 
+# With fewer fraud labels, a party with the key could find a known transaction in the sketch. Such a bank also
+# mixes in its least hash, which is secret. If that row changes, all of the bank's rows count as new.
+MIN_UNSALTED_COUNT = 2000
 _CHUNK_ROW_COUNT = 4096
 _HAS_REPORTED = "has_reported_sketch"  # A private array.
 
@@ -36,6 +39,8 @@ def compute_row_sketch(cache: TableCache, key: CategoryKey) -> Vector:
     records = cache.sample_extents(np.random.default_rng(0), cache.count_records(1))
     salt = np.uint64(int(compute_digest(b"row sketch", key.secret)[:16], 16))
     keys = mix_bits(number_equal_keys(hash_numbers(records)) ^ salt)
+    if 0 < len(keys) < MIN_UNSALTED_COUNT:
+        keys = mix_bits(keys ^ mix_bits(keys.min(keepdims=True)))
     total = np.zeros(SKETCH_WIDTH)
     for start in range(0, len(keys), _CHUNK_ROW_COUNT):
         words = np.add.outer(

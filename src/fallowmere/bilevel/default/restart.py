@@ -63,7 +63,7 @@ def needs_restart(state: Arrays) -> bool:
     if not has_parent_sketch(state):
         return present_share >= MIN_BLIND_PRESENT_SHARE
     novelty = measure_novelty(state[ROW_SKETCH], state[PARENT_SKETCH])
-    return present_share >= MIN_PRESENT_SHARE and novelty.net_share >= MIN_NEW_SHARE
+    return present_share >= MIN_PRESENT_SHARE and novelty.overlap <= 1 - MIN_NEW_SHARE
 
 
 def restart_training(settings: Settings, previous: Arrays, step: Changes, max_step_count: float) -> Arrays:

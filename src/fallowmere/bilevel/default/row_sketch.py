@@ -25,18 +25,12 @@ class Novelty(NamedTuple):
     """Numbers of banks. One with twice the parent's rows adds 1 - sqrt(1/2) to `new_count`, a lower bound."""
 
     bank_count: int
-    parent_bank_count: int
     new_count: float
 
     @property
     def overlap(self) -> float:
         """The share of the run's fraud labels that the parent has fitted."""
         return max(1 - self.new_count / max(self.bank_count, 1), 0)
-
-    @property
-    def net_share(self) -> float:
-        """What the run has more than the parent minus what its absent banks had, over the parent's banks."""
-        return (self.new_count - max(self.parent_bank_count - self.bank_count, 0)) / self.parent_bank_count
 
 
 def create_empty_sketch() -> Vector:
@@ -59,4 +53,4 @@ def measure_novelty(sketch: Vector, parent_sketch: Vector) -> Novelty:
     count, parent_count = count_banks(sketch), count_banks(parent_sketch)
     distance = float(np.square(sketch[:-1] - parent_sketch[:-1], dtype=np.float64).sum())
     new_count = ((1 - _RELATIVE_MARGIN) * distance + count - parent_count) / 2
-    return Novelty(count, parent_count, max(new_count, count - parent_count, 0))
+    return Novelty(count, max(new_count, count - parent_count, 0))
