@@ -78,7 +78,7 @@ def test_damaged_safetensors_file_is_named(export_directory):
 
 @pytest.mark.parametrize(
     ("text", "damaged_text"),
-    [(b'"format_version":"4"', b'"format_version":"3"'), (b'"digest"', b'"digesu"')],
+    [(b'"format_version":"5"', b'"format_version":"3"'), (b'"digest"', b'"digesu"')],
     ids=["version", "digest key"],
 )
 def test_damaged_export_does_not_pass_as_one_without_a_digest(export_directory, text, damaged_text):

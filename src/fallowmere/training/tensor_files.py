@@ -16,7 +16,8 @@ from fallowmere.hashing import compute_digest
 
 DIGEST_KEY = "digest"
 FORMAT_VERSION_KEY = "format_version"
-EXPORT_FORMAT_VERSION = "4"
+EXPORT_FORMAT_VERSION = "5"  # A reader of version 4 would ignore the trees, and so give wrong scores.
+VERSIONS_WITH_DIGEST = ("4", EXPORT_FORMAT_VERSION)
 VERSIONS_WITHOUT_DIGEST = ("1", "2", "3")
 DAMAGED_EXPORT_ADVICE = "copy or export it again"
 
@@ -54,12 +55,12 @@ def read_tensor_file(path: Path) -> TensorFile:
     except (SafetensorError, TypeError) as error:
         raise InputError(f"cannot read {path}: it is damaged or not a safetensors file: {error}") from error
     version = file.metadata.get(FORMAT_VERSION_KEY)
-    if version not in (None, *VERSIONS_WITHOUT_DIGEST, EXPORT_FORMAT_VERSION):
+    if version not in (None, *VERSIONS_WITHOUT_DIGEST, *VERSIONS_WITH_DIGEST):
         raise InputError(
             f"{path} has export format version {version}, expected 1 to {EXPORT_FORMAT_VERSION}: "
             "it is damaged or from a newer release"
         )
-    has_digest = DIGEST_KEY in file.metadata or version == EXPORT_FORMAT_VERSION
+    has_digest = DIGEST_KEY in file.metadata or version in VERSIONS_WITH_DIGEST
     if has_digest and file.metadata.get(DIGEST_KEY) != file.compute_digest():
         raise DamagedFileError(path, f"its content does not match its digest; {DAMAGED_EXPORT_ADVICE}")
     return file
