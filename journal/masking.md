@@ -181,8 +181,8 @@ fraud labels. The figures are error factors on one data set of 240 banks, and lo
 | **The same with 30% dropout** | **1.86** | **4.6** |
 
 Groups do the work, and independent dropout undoes it: the lists then separate the banks again. That misses the goal of 90% of the factor without
-uploads. Sealing only complete groups would close it, but at 30% dropout 1% of the groups of 12 are complete. Not measured: the groups' effect on AP, 3 and 10
-banks, tree histograms, and several runs with one parent.
+uploads. Sealing only complete groups would close it, but at 30% dropout 1% of the groups of 12 are complete. selection-groups.md and docs/security.md have the later figures, also for
+small consortia, tree histograms and several runs.
 
 ## Masking every stage without another round
 
