@@ -18,7 +18,7 @@ from benchmarks.cluster.workspace import open_output, output_option
 from benchmarks.independent_check import violations
 from benchmarks.independent_check.checks import get_admitted_peaks, get_sent_peaks
 from benchmarks.independent_check.deployment import Deployment
-from benchmarks.independent_check.faults import FaultInjector
+from benchmarks.independent_check.phases import PhaseRunner
 from benchmarks.independent_check.probes import probe_running_servers, probe_starting_aggregator
 from benchmarks.independent_check.record import Record
 from benchmarks.independent_check.scripted_bank import ScriptedBank, iterate_behaviors
@@ -31,7 +31,7 @@ async def run_phases(
     deployment: Deployment, banks: list[ScriptedBank], seconds: float, seed: int, is_masked: bool
 ) -> None:
     """Inject faults for at least `seconds`, revoke members, and let the run end without faults."""
-    injector, recorder = FaultInjector(deployment, seed), deployment.recorder
+    injector, recorder = PhaseRunner(deployment, seed), deployment.recorder
     await probe_running_servers(deployment, await injector.wait_for_recovery(round_count=4))
     if is_masked:
         await injector.force_rejection()

@@ -11,7 +11,6 @@ from collections.abc import Callable
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 
 import psutil
-from cryptography import x509
 
 from benchmarks.independent_check.deployment import AGGREGATORS, ROUNDS, Deployment
 
@@ -57,78 +56,6 @@ class FaultInjector:
         for name in self._replicas if len(self._replicas) > 1 else ():
             await self.wait_for_recovery(round_count=0)
             await self._run_fault(self.corrupt_blobs, name)
-
-    async def force_budget_refusal(self, exhaust_budget: Callable) -> None:
-        """Let a scripted bank use up its budget in a round that lacks its quorum, so that the base stays."""
-        with self._hold_links([(bank, name) for bank in self._deployment.real_banks for name in AGGREGATORS]):
-            await asyncio.wait_for(exhaust_budget(), RECOVERY_TIMEOUT_SECONDS)
-
-    async def force_rejection(self) -> None:
-        """Let the scripted banks go on offering after a hostile payload, in a round that needs them."""
-        deployment = self._deployment
-        with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
-            deployment.forces_rejection = True
-            await self.wait_until(
-                lambda: any(event.get("reason") == "rejected" for event in deployment.recorder.events),
-                "the refusal rejected",
-            )
-        deployment.forces_rejection = False
-        await self._wait_for_rounds(1)
-
-    async def force_skipped_round(self) -> None:
-        """Leave two rounds to one real client and to scripted banks that report tiny norms.
-
-        The default algorithm declares all its norm limits, so only the others skip such a round.
-        """
-        deployment = self._deployment
-        await self.wait_for_recovery(round_count=1)
-        deployment.forces_skipped_round = True
-        with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
-            await self._wait_for_rounds(2)
-        deployment.forces_skipped_round = False
-
-    async def revoke_bank_unknown_to_aggregators(self) -> None:
-        """Revoke a bank whose payload is in the open round, so that only the leader can leave it out."""
-        deployment = self._deployment
-        await self.wait_for_recovery(round_count=1)
-        deployment.forces_plain_uploads = True
-        # The scripted banks alone are fewer than the quorum.
-        with self._hold_links([(bank, name) for bank in deployment.real_banks for name in AGGREGATORS]):
-            await asyncio.sleep(1)
-            uploads = [event for event in deployment.recorder.events if event.get("answer") == "accepted"]
-            bank = next(
-                event["bank"] for event in uploads[::-1] if event["bank"] in deployment.scripted_banks
-            )
-            certificate = (deployment.bundles_directory / bank / "certificate.pem").read_bytes()
-            deployment.relay.hidden_serial = x509.load_pem_x509_certificate(
-                certificate
-            ).serial_number.to_bytes(8)
-            await self._revoke_names([bank])
-        record_count = deployment.count_records()
-        marker = f'"spec_id":"{deployment.recorder.provisioned_run}"'
-        await self.wait_until(
-            lambda: any(
-                marker in line for name in self._replicas for line in deployment.read_log(name)[record_count:]
-            ),
-            f"a round after record {record_count}",
-        )
-        deployment.relay.hidden_serial, deployment.forces_plain_uploads = b"", False
-
-    async def revoke_members(self) -> None:
-        """Revoke a bank and an aggregator while it is cut off, restart everything, and revoke the leader."""
-        deployment, aggregator = self._deployment, AGGREGATORS[-1]
-        await self.wait_for_recovery(round_count=1)
-        upload = await self._wait_for_receipt(deployment.scripted_banks)
-        with self._hold_links(_list_links(upload["aggregator"], self._replicas)):
-            await self._revoke_names([upload["bank"], aggregator])
-        await self.wait_for_recovery(round_count=3)
-        await self.kill_all(aggregator)
-        deployment.recorder.add_event("restart_after_revocation")
-        if (leader := await self.wait_for_recovery(round_count=3)) and len(self._replicas) > 1:
-            await self._revoke_names([leader])
-            # Rounds from before the revocation may still be on their way to the banks.
-            await self._wait_for_rounds(1)
-            deployment.unrevoked_replicas.remove(leader)
 
     async def wait_for_recovery(self, round_count: int) -> str | None:
         """Return the leader once all replicas serve and `round_count` more rounds were served to banks."""
@@ -183,9 +110,9 @@ class FaultInjector:
     async def wipe_behind_stale_aggregator(self, name: str) -> None:
         """Wipe a bank, which then reaches only an aggregator that has missed rounds."""
         stale_aggregator, *others = self._rng.sample(AGGREGATORS, len(AGGREGATORS))
-        with self._hold_links(_list_links(stale_aggregator, self._replicas)):
+        with self._hold_links(list_links(stale_aggregator, self._replicas)):
             await self._wait_for_rounds(2)
-            with self._hold_links(_list_links(name, others)):
+            with self._hold_links(list_links(name, others)):
                 await self.wipe(name)
                 await asyncio.sleep(OUTAGE_SECONDS[1])
 
@@ -219,7 +146,7 @@ class FaultInjector:
         rolled_back, lagging = self._rng.sample(self._list_other_replicas(name), 2)
         restore_backup = await self._copy_disk(rolled_back)
         async with AsyncExitStack() as stack:
-            with self._hold_links(_list_links(lagging, self._list_peers(lagging))):
+            with self._hold_links(list_links(lagging, self._list_peers(lagging))):
                 await self._wait_for_rounds(3)
                 await stack.enter_async_context(self._keep_down(name))
                 await self._restart_nodes([rolled_back, lagging], rolled_back, restore_backup)
@@ -291,7 +218,7 @@ class FaultInjector:
 
     async def isolate(self, name: str) -> None:
         """Hold all traffic between `name` and the servers. An isolated aggregator keeps its banks."""
-        await self._cut_links(_list_links(name, self._list_peers(name)))
+        await self._cut_links(list_links(name, self._list_peers(name)))
 
     async def cut_outbound(self, name: str) -> None:
         """Hold what `name` sends to the servers."""
@@ -305,19 +232,12 @@ class FaultInjector:
         """Hold the traffic between `name` and one other server of its role."""
         role = self._replicas if name in self._replicas else AGGREGATORS
         peer = self._rng.choice([peer for peer in role if peer != name])
-        await self._cut_links(_list_links(name, [peer]))
+        await self._cut_links(list_links(name, [peer]))
 
     async def cut_aggregators(self, name: str) -> None:
         """Hold the traffic between `name` and all aggregators until rounds commit without it."""
-        with self._hold_links(_list_links(name, AGGREGATORS)):
+        with self._hold_links(list_links(name, AGGREGATORS)):
             await self.wait_for_recovery(round_count=2)
-
-    async def _revoke_names(self, names: list[str]) -> None:
-        deployment = self._deployment
-        (await deployment.run_command("provision", "revoke", "consortium", *names)).check_returncode()
-        last_index = deployment.count_records() - 1
-        for name in names:
-            deployment.recorder.add_event("revocation", node=name, index=last_index)
 
     async def _wait_for_rounds(self, round_count: int) -> None:
         recorder = self._deployment.recorder
@@ -429,5 +349,5 @@ class FaultInjector:
         self._deployment.relay.cut_links -= Counter(links)
 
 
-def _list_links(name: str, peers: list[str]) -> list[tuple[str, str]]:
+def list_links(name: str, peers: list[str]) -> list[tuple[str, str]]:
     return [link for peer in peers for link in ((name, peer), (peer, name))]
