@@ -164,6 +164,6 @@ def test_demo_passes_its_audit_and_beats_the_baselines(tmp_path):
     assert "All five promises held" in result.stdout
     assert "hours of its budget" in result.stdout
     assert "rounds of 2 runs" in result.stdout
-    assert len(list(tmp_path.glob("run/clients/*/models/default/current/model.onnx"))) == 20
+    assert len(list(tmp_path.glob("run/clients/*/models/default/current/model.onnx"))) == 12
     ours, fedadam, alone = map(float, re.findall(r"^[EF]\D+(0\.\d+) +0\.\d+$", result.stdout, re.MULTILINE))
     assert ours > max(fedadam, 1.2 * alone)

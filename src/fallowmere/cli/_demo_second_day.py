@@ -13,8 +13,8 @@ from fallowmere.cluster.progress import ProgressListener
 from fallowmere.cluster.resident import run_resident_cluster
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.control.service import Service
-from fallowmere.data.generator import GeneratorSettings
 from fallowmere.data.generator.banks import create_table_generators
+from fallowmere.data.generator.truth import load_truth
 from fallowmere.data.generator.writer import format_bank_id
 from fallowmere.data.layout import TEST, TRAIN, VALIDATION
 from fallowmere.errors import FallowmereError
@@ -28,8 +28,9 @@ POLL_INTERVAL_SECONDS, TIMEOUT_SECONDS = 0.25, 120.0
 MODELS_DIRECTORY_NAME = "models"
 
 
-def write_second_day(first_directory: Path, settings: GeneratorSettings, output_directory: Path) -> None:
+def write_second_day(first_directory: Path, output_directory: Path) -> None:
     """Write the generated tables of `first_directory`, with further training rows of the same banks."""
+    settings = load_truth(first_directory).settings
     for index in range(settings.bank_count):
         source, target = (path / format_bank_id(index) for path in (first_directory, output_directory))
         target.mkdir(parents=True)

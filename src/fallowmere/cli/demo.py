@@ -24,7 +24,7 @@ from fallowmere.monitoring.page import REPORT_FILE_NAME
 from fallowmere.monitoring.service import create_version_table
 from fallowmere.training.quality import Quality
 
-DATA_SETTINGS = api.GeneratorSettings(bank_count=20, min_rows=4_000)
+DATA_SETTINGS = api.GeneratorSettings(bank_count=12, min_rows=6_000)
 ROUND_COUNT = 30
 
 
@@ -56,7 +56,7 @@ def command(output_directory: Path) -> None:
         baselines = train_baselines(data_directory, ROUND_COUNT)
         listener.report_message("Day 2: the banks have more rows, and their clients follow every run")
         if not (second_directory := output_directory / "data-day-2").exists():
-            _write_atomically(second_directory, partial(write_second_day, data_directory, DATA_SETTINGS))
+            _write_atomically(second_directory, partial(write_second_day, data_directory))
         series = run_second_day(run_directory, second_directory, listener)
         listener.report_message("Auditing both runs")
         report = api.audit_run(run_directory)
