@@ -145,7 +145,11 @@ PLANTED_BUGS = {
     ),
     "contributions_of_another_run_are_sealed": PlantedBug(
         "isolation",
-        Mutation(_PARTICIPATION, "member.get_run(run)", "member.get_run(min(member.runs, default=run))"),
+        Mutation(
+            _PARTICIPATION,
+            "for name, view in self._views.items()",
+            "for name, member in members.items() for view in member.runs.values()",
+        ),
         profile="concurrent",
     ),
     "each_run_has_its_own_budget": PlantedBug(

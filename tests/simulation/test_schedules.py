@@ -57,8 +57,9 @@ def test_concurrent_runs_stay_apart_under_one_budget():
     )
 
 
-def test_one_sum_is_unmasked_for_each_masked_round():
-    coverage = run_schedules("masked", 60)
+@pytest.mark.parametrize("first_seed", [0, 30])
+def test_one_sum_is_unmasked_for_each_masked_round(first_seed):
+    coverage = run_schedules("masked", 30, first_seed)
     assert all(
         coverage[path] for path in ("upload_rejected", "fault:restore_replica", "run:pause", "pulled_sum")
     )
