@@ -9,4 +9,4 @@ cancelled read stays queued. The promise waited behind those reads for longer th
 
 **Fix.** Each replica keeps the entries under `masking/` in memory, so a holder reads no file.
 
-**Test.** None of its own: the schedule changed with the workload. `test_consensus_streams.py` runs the same faults.
+**Test.** `test_follower_with_a_slow_disk_delays_no_round_and_has_no_backlog_afterwards`. Before the fix, that follower was at entry 3 of 88.

@@ -194,3 +194,17 @@ def test_new_leader_completes_a_stored_seal(monkeypatch, part_bytes):
         assert workload.skip_reasons == []
 
     check_scenario(inject_faults, 2, 3, StreamWorkload)
+
+
+def test_follower_with_a_slow_disk_delays_no_round_and_has_no_backlog_afterwards():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        slow, first_index = get_machines(replicas)[-1], workload.last_round
+        slow.disk_seconds = 2.0
+        await asyncio.sleep(6.0)
+        slow.disk_seconds = 0.003
+        assert workload.last_round > first_index + 10 and workload.skip_reasons == []
+        await asyncio.sleep(6.0)
+        assert slow.storage.log.tail.index >= workload.last_round - 2
+
+    check_scenario(inject_faults, 2, 3, StreamWorkload)
