@@ -27,5 +27,7 @@ each of 30 banks. Its global run with codes had random ones of the same size.
 | `irregular-110-8` | 0.206 | 0.201 | 0.201 | 0.191 |
 | `irregular-111-8` | | | 0.139 | 0.136 |
 
+A value needs the curvature of about 60 fraud labels: codes for 96 of 200 merchants cost four banks 4% of their AP. The table predates that limit.
+
 Only a global head gets codes. A private head knows its bank's region anyway. Curvature also selects merchants with many false labels, whose codes then
 help to fit them; leaving out rows whose first step is positive gave 0.202 and 0.136 on the last two lines.

@@ -18,7 +18,7 @@ one calibrated head to both. Figures are the mean average precision (AP) of one 
 
 The lowest loss is too low a weight on `typical`, and too high a one on `irregular`, where the trees also learn false labels. The run therefore takes a
 posterior mean under a prior around 0.3. That gives IEEE-CIS about 0.65, which costs it 0.003 to 0.005. At real size (100 banks) the weight was 0.17 and the gain
-under 0.001, in both head modes.
+under 0.001, in both head modes. With 150 small banks, a weight of 0.21 at a loss of one standard error cost 1% of AP, so trees are dropped from half of one.
 
 ## The form
 

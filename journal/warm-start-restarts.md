@@ -66,8 +66,31 @@ rounds. The catch-up step is a Newton step on the part of a gradient beyond two 
 | Those, and the ones that the parent has near 0 | 100% | 0.235 | 0.191 |
 | **The same, but after a restart only if the first step moved them** (masked) | 100% | 0.231 | 0.194 |
 
-A frozen run also reaches 100%, with 0.227 and 0.203 after parents of 0.227 and 0.203. Slow learning is what protects `irregular`: disputed merchants
+A frozen run also reaches 100%, with 0.227 and 0.203 after parents of 0.227 and 0.203. With 100 banks of real size and cohorts of 30, sampling noise
+moved 1,364 effects by 1 or more. The evaluation then took half of the change, and recall was 64%. A frozen run now delivers only changes of 2.5 or more, in full:
+recall 100%, and AP 0.2266 after 0.2267, in 66 rounds instead of 258. Slow learning is what protects `irregular`: disputed merchants
 approach 2 or 3, and a faster step only fits them sooner.
+
+## Drifting data
+
+The thirty-day benchmark ended 10% below a cold start. Its tables grow by 2% to 3% a day, and a bank leaves on day 23. I replayed days 12 to 30 in steps of
+three days, with nine banks:
+
+| Rule | Day 30 against a cold start |
+| --- | --- |
+| New rows must also outweigh absent banks | No restart after the departure, and every continued model was rejected (four seeds, stopped before day 30) |
+| Absent banks only count toward the 80% | +1%, -7% and -5% (seeds 0, 100, 101). The last two had last restarted on day 27. |
+| **And small consortia restart from 0.4% of new rows** | +1%, -3%, -6%, +1% and 0% (seeds 100, 101, 102, 1, 2; days 12, 24, 27 and 30) |
+
+On seed 102 the restarted model was 3% below the cold one, and the evaluation kept its parent, which was significantly better on the held-out rows. Those
+span the whole history, and the test rows only the last day.
+
+## Privacy
+
+The banks of a round that have reported before upload zeros, so a sum can be one bank's sketch. With the category key, a review by a model found a known
+transaction among under 100 fraud labels with an AUC of 0.86 to 0.97. Noise would make equal tables differ, and a bank's own key does not survive from one
+`simulate` to the next. A bank with under 2,000 labels therefore salts with its least hash. That row changes with the probability of the new share, and then
+the whole bank counts as new, which only brings a restart forward.
 
 ## Not done
 

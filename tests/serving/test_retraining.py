@@ -102,7 +102,7 @@ def measure_merchant_recall(simulator, directory, bank_id):
 @pytest.mark.parametrize("min_new_share", [None, 0.5], ids=["restarted", "frozen"])
 def test_new_fraudulent_merchants_are_learned_in_one_retraining(directory, cold, monkeypatch, min_new_share):
     if min_new_share:  # At banks of real size, 30 frauds are too small a share for a restart.
-        monkeypatch.setattr("fallowmere.bilevel.default.restart.MIN_NEW_SHARE", min_new_share)
+        monkeypatch.setattr("fallowmere.bilevel.default.restart.MIN_NEW_SHARES", (min_new_share,) * 2)
     later = copy_tables(
         directory,
         f"later-{min_new_share}",

@@ -12,6 +12,7 @@ import numpy as np
 from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.bilevel.arrays import create_scalar, get_group, get_scalar
 from fallowmere.bilevel.default import server, tables
+from fallowmere.bilevel.default.census import Census
 from fallowmere.bilevel.default.packing import pack_state, unpack_state
 from fallowmere.bilevel.default.row_sketch import count_banks, create_empty_sketch, measure_novelty
 from fallowmere.bilevel.default.settings import Settings
@@ -28,7 +29,9 @@ from fallowmere.bilevel.segments import Changes, RowValues
 
 # Arrays of a warm start's state. A restart empties the first, which is the point of a cold start.
 COLD_POINT, PARENT_SKETCH, PARENT_BANK_COUNT = "cold_point", "parent_sketch", "parent_bank_count"
-MIN_NEW_SHARE = 0.04  # Tables that have grown by a tenth, or have a twentieth of their rows replaced.
+# The share of new rows that restarts a run, at these numbers of fraud labels. A small consortium gains most
+# from each new label, and trains quickly. At 0.04, tables have grown by a tenth or have a twentieth replaced.
+MIN_NEW_SHARES, EXAMPLE_COUNTS = (0.004, 0.04), (30_000, 200_000)
 # A restart forgets absent banks. It needs this share of the parent's, and more if the parent has no sketch.
 MIN_PRESENT_SHARE, MIN_BLIND_PRESENT_SHARE = 0.8, 0.95
 FROZEN_HORIZON_SHARE, MIN_ADOPTED_CHANGE = 0.4, 2.5
@@ -50,9 +53,14 @@ def is_continued(state: Arrays) -> bool:
     return has_parent_sketch(state) and not is_restarted(state)
 
 
+def _get_min_new_share(state: Arrays) -> float:
+    example_count = unpack_state(Census, get_group("census", state)).example_count
+    return float(np.interp(example_count, EXAMPLE_COUNTS, MIN_NEW_SHARES))
+
+
 def is_frozen(state: Arrays) -> bool:
     """Return whether only catch-up steps change the model, because the parent has fitted nearly all rows."""
-    return is_continued(state) and get_scalar(state, ROW_OVERLAP) > 1 - MIN_NEW_SHARE
+    return is_continued(state) and get_scalar(state, ROW_OVERLAP) > 1 - _get_min_new_share(state)
 
 
 def needs_restart(state: Arrays) -> bool:
@@ -63,7 +71,7 @@ def needs_restart(state: Arrays) -> bool:
     if not has_parent_sketch(state):
         return present_share >= MIN_BLIND_PRESENT_SHARE
     novelty = measure_novelty(state[ROW_SKETCH], state[PARENT_SKETCH])
-    return present_share >= MIN_PRESENT_SHARE and novelty.overlap <= 1 - MIN_NEW_SHARE
+    return present_share >= MIN_PRESENT_SHARE and novelty.overlap <= 1 - _get_min_new_share(state)
 
 
 def restart_training(settings: Settings, previous: Arrays, step: Changes, max_step_count: float) -> Arrays:
