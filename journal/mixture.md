@@ -38,6 +38,10 @@ category's term is reduced only up to a size of 1, or a new fraudulent merchant,
 I had expected the fit beside the trees to be best. They have fitted the bank's rows, so it learns from residuals that new rows do not have. The bank now takes
 the network's private head times `1 - weight^2`, and fits only its intercepts to the mixture: 0.538 on `ieee-100`.
 
+That change and wider histogram words made `test_mixture_is_calibrated_and_learns_private_entities` fail, with 0.1849 against twice the network's 0.0936. The gain
+had not gone: the true probabilities reach only 0.1886 there, so the bound had no margin. The test's cards now have a stronger effect, and the ratio is 2.8
+under the same bound.
+
 ## Private statistics
 
 The history is the noisy rows that are not held out. Adding the trusted and the held-out rows would gain 0.002 on `ieee-100`, but those calibrate and weight the
