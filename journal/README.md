@@ -20,6 +20,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Shared boosted trees](shared-trees.md)
 - [Screening the columns of wide tables](screening.md)
 - [Warm starts that restart or freeze](warm-start-restarts.md)
+- [The mixture of the network and the shared trees](mixture.md)
+- [Codes for frequent categories](category-codes.md)
 
 ## References and baselines
 
@@ -74,6 +76,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Recovering from wiped and rolled-back disks](recovery-gate.md)
 - [Restarting a replica while another is down](restart-witness.md)
 - [One log with a stream for each run](log-streams.md)
+- [A start that does not read the whole history](bounded-start.md)
 
 ## Security
 
