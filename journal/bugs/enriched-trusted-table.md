@@ -39,7 +39,7 @@ rate and feature strength, seeds 100 and 101:
 
 **Open.** With weak features, an enriched table beside complete labels and a random table beside incomplete ones are the same data. Refusing would stop
 banks whose tables are as documented, so the documented case keeps the benefit of the doubt. From a probability of 15%, the client and `export` name both
-causes, and the interval covers both. `test_threefold_enrichment_with_25_trusted_frauds_gives_the_right_rate` is expected to fail.
+causes, and the interval covers both. Of about 290 generated banks with random trusted tables, 9 got such a message. `test_threefold_enrichment_with_25_trusted_frauds_gives_the_right_rate` is expected to fail.
 
 **Intervals.** `estimate_rate_interval` gives the 95% credible interval that `export` prints, under a wide prior, because the scores have already
 used the trusted rows. It covers over 90% of simulated banks with 100 and with 5,000 trusted rows. That test assumes a right ranking.
