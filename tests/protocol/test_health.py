@@ -227,3 +227,14 @@ def test_slow_banks_of_a_large_consortium_get_as_many_turns_as_the_others():
 def test_slow_bank_of_a_small_consortium_is_merged_in_half_of_the_rounds():
     rounds = run_timed_rounds(start_round("abs"), {"a": 0.5, "b": 0.5, "s": 1.5}, 32)
     assert sum("s" in banks for banks, _ in rounds) >= 16
+
+
+def test_pause_of_the_leader_does_not_make_the_second_aggregator_to_answer_lag():
+    script = start_round("a", "bc", quorum=3)
+    script.upload("a")
+    script.advance()
+    script.now += 1.0
+    script.send_report("left")
+    script.send_directive("right")
+    script.send_report("right")
+    assert script.get_status().contributed_count == 1

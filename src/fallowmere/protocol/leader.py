@@ -148,6 +148,7 @@ class Leader:
             raise RefusalError(Reason.CERTIFICATE_REVOKED, f"aggregator {aggregator} is revoked")
         report = member.report
         self._directive_number += 1
+        scheduler.membership.observe_directive(now)
         return Directive(
             epoch=self.epoch,
             number=self._directive_number,

@@ -10,6 +10,8 @@ from fallowmere.serial_numbers import is_revoked
 
 HEARTBEAT_SECONDS = 0.25
 LIVENESS_TIMEOUT_SECONDS = 1.5
+# A longer interval between two directives is a pause of the leader.
+MIN_PAUSE_SECONDS = 1.4 * HEARTBEAT_SECONDS
 # An aggregator is left out while it acknowledges directives this much later than another one does.
 MAX_LAG_SECONDS = 0.6
 # It is suspended once that has lasted this long, plus this multiple of the lag that it had at first.
@@ -153,6 +155,15 @@ class Membership:
     def __init__(self, epoch: int) -> None:
         self.members: dict[str, Member] = {}
         self._epoch = epoch
+        self._directive_at = math.inf
+        # The latest interval in which the leader created no directive, although one was due.
+        self._pause_start = self._pause_end = -math.inf
+
+    def observe_directive(self, now: float) -> None:
+        """Note that the leader creates a directive at `now`."""
+        if now > self._directive_at + MIN_PAUSE_SECONDS:
+            self._pause_start, self._pause_end = self._directive_at, now
+        self._directive_at = now
 
     def receive_report(self, aggregator: str, serial: int, report: Report, now: float) -> Member | None:
         """Apply `report` and return its sender, or `None` if a later report has overtaken it."""
@@ -213,7 +224,8 @@ class Membership:
         return {
             member.name: member
             for member in members
-            if member.acknowledged_at + member.recent_round_trip_seconds + MAX_LAG_SECONDS >= latest
+            if self._get_acknowledged_time(member) + member.recent_round_trip_seconds + MAX_LAG_SECONDS
+            >= latest
         }
 
     def record_lags(self, now: float) -> list[str]:
@@ -260,6 +272,11 @@ class Membership:
                 member.late_rounds.clear()
                 late_names.append(member.name)
         return late_names
+
+    def _get_acknowledged_time(self, member: Member) -> float:
+        """Return `acknowledged_at`, without a later pause in which there was nothing to acknowledge."""
+        is_earlier = member.acknowledged_at <= self._pause_start
+        return member.acknowledged_at + (self._pause_end - self._pause_start if is_earlier else 0.0)
 
     def _list_unsuspended_members(self, now: float) -> list[Member]:
         return [member for member in self._iterate_live_members(now) if not self.get_suspension(member, now)]
