@@ -11,6 +11,7 @@ from benchmarks.independent_check.recorder import Event
 from benchmarks.independent_check.service import MODEL_NAME, PERIOD_SECONDS
 
 MAX_RUNNING_COUNT, MAX_LISTED_COUNT = 4, 64
+MAX_RETRY_SECONDS = 120
 
 
 def check_submissions(record: Record) -> Iterator[str]:
@@ -100,9 +101,13 @@ def check_approvals(record: Record) -> Iterator[str]:
     }:
         yield "no bank refused an unapproved run"
     for event in record.select_events("run_refusal"):
-        # A bank tries again if no coordinator could supply the spec.
-        is_transient = event["detail"] == "it cannot load the spec"
-        if event["run"] not in unapproved and event["bank"] in healed["following_banks"] and not is_transient:
+        if event["run"] in unapproved or event["bank"] not in healed["following_banks"]:
+            continue
+        # A fault can fail a run at a bank, which must then try again while the run goes on.
+        enrollments = record.select_events("enroll", bank=event["bank"], run=event["run"])
+        last_time = max((item["time"] for item in record.select_events("disks", run=event["run"])), default=0)
+        has_returned = any(item["time"] > event["time"] for item in enrollments)
+        if event["cause"] != "failed" or not (has_returned or last_time < event["time"] + MAX_RETRY_SECONDS):
             yield f"{event['bank']} refused {event['run']}: {event['detail']}"
 
 

@@ -136,6 +136,12 @@ def _enroll_unapproved(record: Record) -> None:
     ]["id"]
 
 
+def _abandon_run(record: Record) -> None:
+    fields = {"bank": record.real_banks[0], "run": record.chain[0]["spec_id"]}
+    record.events = [event for event in record.events if event["kind"] != "enroll"]
+    record.events.append({"kind": "run_refusal", "time": 0, "cause": "failed", "detail": "planted", **fields})
+
+
 def _repeat_export(**fields) -> Plant:
     return lambda record: record.events.append(record.select_events("export")[-1] | fields)
 
@@ -233,7 +239,7 @@ SERVICE_CHECKS: dict[Callable, list[Plant]] = {
     service_checks.check_concurrency: [
         _change_catalog(lambda catalog: catalog["runs"].extend(5 * [{"status": "running"}]))
     ],
-    service_checks.check_approvals: [_enroll_unapproved],
+    service_checks.check_approvals: [_enroll_unapproved, _abandon_run],
     service_checks.check_current_exports: [
         _repeat_export(tensors=None),
         _repeat_export(tensors=_UNKNOWN_DIGEST),
