@@ -4,7 +4,52 @@
 share one mistake. This check was written separately, from the requirements and `docs/`. Its verdicts use no audit code,
 no decision code and no event log.
 
-    python -m benchmarks.independent_check --seed 11 [--head local] [--algorithm fedbio]
+    python -m benchmarks.independent_check --seed 11 [--service] [--replicas 1|3|5] [--head local] [--algorithm fedbio]
+
+## Several runs, and masking
+
+The [method](#method) of protocol 2 still applies: its checks now run on each run's part of the log, and the budget on all runs together. These are added.
+
+With `--service`, five of the six real clients follow, and an operator keeps four runs going with the commands: a schedule of 15 s, a series that is
+retrained, promoted and rolled back, endless runs that are paused, resumed and cancelled, and runs that no bank approves. Each command has a timeout of 2 s
+and is repeated, so answers get lost. The budget is four times as large. At eight times, the fullest window had 60% of it, so it did not bind.
+
+| promise | check |
+| --- | --- |
+| Submit | Each submission is exactly one listed run. No run fails. |
+| Schedule | No period starts twice, and none while the schedule is stopped. |
+| Pause and cancel | No round after the answer's last one enters the log before `resume` is sent. |
+| Four runs | No catalog has more, and four did overlap. A bank never has two open assignments. |
+| Approval | No bank enrolls in a run that reads a column in another role. A bank that fails a run tries again. |
+| Catalog | It is signed, a revision has one content, and each version is a committed final model. |
+| `current` | Sampled four times a second, it is always a whole export of a version that was current. A rollback restores its tensors. |
+| Masked uploads | The check has all replicas' keys. It opens each envelope itself, recomputes every round, and searches all decrypted traffic and all server disks for each upload's values, masks and seeds. An upload that is almost all zeros has no searchable values. |
+| One sum | On the replicas' links, masks are requested for one seal of a round, the committed one. With one replica there is nothing to see. |
+| Bounded influence | Scripted banks send nine kinds of hostile payload, bad envelopes and a `min_bank_count` of 1,000. None is merged. |
+
+On 3 to 6 cores of a busy 32-vCPU machine:
+
+| commit | options | faults | rounds, runs | slowest recovery | result |
+| --- | --- | --- | --- | --- | --- |
+| 56f1bcc | `--seed 11 --service` | 146 | 299, 44 | 97 s | **A paused run committed four rounds.** The rest held. |
+| 6676c4e | `--seed 12 --replicas 5 --head local` | 82 | 126, 1 | over 120 s | Three stalls, while two other jobs shared its three cores. It recovered once one was paused. The masking checks did not run. |
+| 624c748 | The same, on six cores | 108 | 137, 1 | 37 s | Passed |
+| 624c748 | `--seed 13 --service --replicas 1` | 32 | 142, 12 | 11 s | No violation, but no proof was forged and a planted leak was missed. Both were faults of the check. |
+| 9011ba5 | `--seed 14 --service` | 93 | 243, 31 | 22 s | Passed, once the check allowed a paused bank to fail a run and return |
+| 30cd224 | `--seed 5 --head local --algorithm fedbio` | 73 | 400, 1 | 12 s | Passed |
+| c7edceb | `--seed 13 --service --replicas 1` | 33 | 162, 16 | 21 s | Passed |
+
+The paused run was a real bug: a request that timed out left its write running and let the run start again.
+Before any of these runs, payloads that were built from reading `masking/checks.py` broke its norm checks ([bugs/odd-check-coefficients.md](bugs/odd-check-coefficients.md)).
+After that fix, 9 constructions on 3 layouts under 250 challenges each gave 0 acceptances in 6,750. That cannot confirm probabilities of 1e-5 or less.
+
+`budget_exceeded`, `rejected` and a forged proof are provoked by phases of their own. The flood first waited for an assignment, which a round without a quorum
+never gives. It now uses a connection of its own and declines assignments, because an open one covers the size of each offer.
+
+Not checked: a restore of all replicas, `--force-recovery`, `rekey` and pinned keys, tree rounds, interim versions, logs beyond the 1,024 entries at which
+checkpoints begin, and fairness between runs.
+
+# Protocol 2
 
 ## Method
 
