@@ -118,3 +118,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Simulating the protocol](protocol-simulation.md)
 - [Simulating the real replication code](consensus-simulation.md)
 - [Design review](design-review.md)
+- [Thirty simulated days](thirty-days.md)

@@ -228,3 +228,17 @@ share their sums modulo 7, which saves 45% of a column's bytes.
 **Repeated statistics.** A census that is repeated for a tie of keys keeps the scaling of its first sum, so the histograms are summed once. The evaluation's steps sum
 nearly the same values, so their commits have the metric `next_repeats_sum`, and the leader seals the same banks or at least three others. Batches and rounding come from a new
 secret in each call, so a bank stores none. Two runs still sum the same histograms; only the fixed groups protect those.
+
+## The cost with 600 banks
+
+docs/performance.md, "On one machine", has three alternating runs of each commit. The job takes 1.6 times as long, in wall and in CPU time.
+
+| part | before | after |
+| --- | --- | --- |
+| A round of the network, from the sampled rounds | 0.75 to 0.9 s | 0.9 to 1.1 s, with about 65 banks merged instead of 60 |
+| The 103 rounds of the trees | | 105 to 125 s |
+| Mean AP | 0.349 | 0.345, lower in each of the three pairs |
+
+The trees gain nothing on this data, so two thirds of the added time buys nothing here. They gain 0.06 on IEEE-CIS, and only the evaluation at their end
+tells the two cases apart; an earlier check could end them. The loss of 1% is at the limit of the goal, and larger than the simulator's figure for 60 banks.
+Its cause is not isolated: this comparison includes the fixed groups, the rotating rows and the model's other changes. No round was skipped.
