@@ -15,9 +15,9 @@ def test_selected_events_are_printed_once_and_escaped(caplog, capsys):
         for _ in range(2):
             log_event("gate_waiting", reason="two\nlines")
             log_event("upload_accepted", bank="bank-a")
-        log_event("round_committed", round=3, state="0" * 64)
+        log_event("round_committed", run="a", round=3, state="0" * 64)
     log_event("round_committed", round=4)
-    assert capsys.readouterr().err == "gate_waiting reason='two\\nlines'\nround_committed round=3\n"
+    assert capsys.readouterr().err == "gate_waiting reason='two\\nlines'\nround_committed round=3 run='a'\n"
 
 
 def test_every_echoed_event_is_logged_somewhere():

@@ -57,7 +57,9 @@ class _EchoHandler(logging.StreamHandler[TextIO]):
 
     def format(self, record: logging.LogRecord) -> str:
         event = msgspec.json.decode(record.getMessage())
-        fields = (f"{name}={value!r}" for name, value in event.items() if name not in _OMITTED_FIELDS)
+        # The run comes last, because log filters match the start of a line.
+        names = sorted((name for name in event if name not in _OMITTED_FIELDS), key="run".__eq__)
+        fields = (f"{name}={event[name]!r}" for name in names)
         return " ".join([event["event"], *fields])
 
     def emit(self, record: logging.LogRecord) -> None:

@@ -121,10 +121,14 @@ def _read_result(layout: RunLayout, run: RunConfig) -> RunResult | None:
 
 
 def _read_server(layout: RunLayout, role: Role, name: str, stored_round: int | None) -> ServerHealth:
-    counts = Counter(event["event"] for event in read_events(layout.get_state_directory(role, name)))
-    note = f"started {format_count(counts['process_started'], 'time')}"
-    if epoch_count := counts["term_started"]:
-        note += f"; leader of {format_count(epoch_count, 'epoch')}"
+    start_count, epochs = 0, set()
+    for event in read_events(layout.get_state_directory(role, name)):
+        start_count += event["event"] == "process_started"
+        if event["event"] == "term_started":
+            epochs.add(event["epoch"])
+    note = f"started {format_count(start_count, 'time')}"
+    if epochs:
+        note += f"; leader of {format_count(len(epochs), 'epoch')}"
     return ServerHealth(name, role, False, stored_round, note, is_reachable=False)
 
 
