@@ -37,6 +37,7 @@ On 3 to 6 cores of a busy 32-vCPU machine:
 | 624c748 | `--seed 13 --service --replicas 1` | 32 | 142, 12 | 11 s | No violation, but no proof was forged and a planted leak was missed. Both were faults of the check. |
 | 9011ba5 | `--seed 14 --service` | 93 | 243, 31 | 22 s | Passed, once the check allowed a paused bank to fail a run and return |
 | 30cd224 | `--seed 5 --head local --algorithm fedbio` | 73 | 400, 1 | 12 s | Passed |
+| cac14a2 | `--seed 15 --service --replicas 5` | 193 | 624, 90 | 107 s | No violation in 33 of 34 checks. The search for plain uploads was stopped after 8 minutes. |
 | c7edceb | `--seed 13 --service --replicas 1` | 33 | 162, 16 | 21 s | Passed |
 
 The paused run was a real bug: a request that timed out left its write running and let the run start again.
