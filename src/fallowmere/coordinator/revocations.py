@@ -16,6 +16,7 @@ import platformdirs
 
 from fallowmere.concurrency import open_task_group
 from fallowmere.config import NodeConfig
+from fallowmere.coordinator.directory_identity import is_copy, read_identity
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.files import write_atomically
@@ -90,7 +91,9 @@ class RevocationRecovery:
         self._required_count = 1 if force_recovery else len(self._urls) // 2 + 1
         self._host_copy_path = get_host_copy_path(node)
         self._inode_path = node.state_directory / INODE_FILE_NAME
-        self.is_waiting = self._inode_path.exists() and self._inode_path.read_bytes() != self._read_inodes()
+        self.is_waiting = self._inode_path.exists() and is_copy(
+            node.state_directory, self._inode_path.read_bytes()
+        )
         self._is_complete = self._inode_path.exists() and not self.is_waiting
         with suppress(InputError, OSError):
             if self._host_copy_path.exists():
@@ -171,9 +174,7 @@ class RevocationRecovery:
             await asyncio.sleep(POLL_SECONDS)
 
     def _read_inodes(self) -> bytes:
-        """Return the inode numbers of the state directory and its lock file, which a copy does not keep."""
-        directory = self._node.state_directory
-        return msgspec.json.encode([path.stat().st_ino for path in (directory, directory / "lock")])
+        return msgspec.json.encode(read_identity(self._node.state_directory))
 
     def _write_host_copy(self) -> None:
         """Store a complete list. A copy that cannot be updated is deleted, as it would pass for complete."""
