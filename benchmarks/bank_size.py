@@ -20,10 +20,10 @@ import numpy as np
 from benchmarks.performance.usage import read_peak_bytes
 from fallowmere.cli._tables import format_table
 from fallowmere.data.bank import BankData
-from fallowmere.data.index import BankIndex, open_first_index, open_index
-from fallowmere.data.indexer import BankIndexer
-from fallowmere.data.layout import list_banks
-from fallowmere.data.scaling import create_identity_scaling
+from fallowmere.data.encoding.scaling import create_identity_scaling
+from fallowmere.data.files.layout import list_banks
+from fallowmere.data.indexing.index import BankIndex, open_first_index, open_index
+from fallowmere.data.indexing.indexer import BankIndexer
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 
 REPEAT_COUNT = 3

@@ -22,6 +22,8 @@ CASES: dict[str, dict[str, Any]] = {
     "groups": {"has_groups": True},
     "groups_dropout": {"has_groups": True, "dropout_rate": 0.3},
     "groups_slow_banks": {"has_groups": True, "slow_share": 0.1},
+    "groups_of_120": {"has_groups": True, "cohort_size": 120},
+    "groups_of_240": {"has_groups": True, "cohort_size": 240},
     "four_runs": {"has_groups": True, "run_count": 4},
     **{fault: {"fault": fault} for fault in SERVER_FAULTS},
 }

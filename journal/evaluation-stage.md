@@ -62,8 +62,20 @@ independent test of it. The plain mean of all checkpoints gave 0.459 there, but 
 
 **That did not fix IEEE-CIS.** With the third revision of the method and this temperature, seeds 0, 1 and 100 deliver 0.431, 0.436 and 0.463;
 the best checkpoints that I scored on the first two had 0.458 and 0.440. bf1bf5d delivered 0.432 and 0.439. A likely cause is that a card's frauds
-come in bursts of similar rows, of which some are held out. `tests/stages/test_known_issues.py` has such bursts: the run ends 24% below its fifth
+come in bursts of similar rows, of which some are held out. `tests/stages/test_held_out_times.py` has such bursts: the run ends 24% below its fifth
 round, against 3% without them.
+
+**Long runs.** With 600 small banks and 136 rounds, the average had an expected AP of 0.1714 against 0.1770 for the last model: far-apart weights do not average. Its loss showed
+that, but shows the same on IEEE-CIS, where the average ranks better. Keeping only the checkpoint at 70% in a horizon of over 90 rounds (53b9a38d) was withdrawn:
+four banks with mostly false labels then lost 15% to 25% of their AP on three of four seeds, because they need the early checkpoints. The large network keeps no checkpoints.
+
+## A declared time
+
+Holding out the newest rows would take the most useful labels from training, and those whose frauds are not reported yet. The held-out rows are therefore every 13th hour, and
+their weight falls with their age. Whole days would also separate longer bursts, but on every 13th day a new fraudulent merchant would not be learned.
+
+On the bursts of that test (seeds 0 to 3), the run ends 15%, 14%, 2% and 6% below its fifth round, against 27%, 31%, 23% and 23% without `time`. The three banks hold out
+about ten bursts in all. If a pattern changes for the last third of the history, the weighted loss prefers a model of the new pattern, and the plain loss one of the old.
 
 ## The parent
 
@@ -110,6 +122,21 @@ spare banks such a round waits for all.
 ## Not done
 
 - An evaluation reads one cohort. With 600 banks the correction sees a tenth of the trusted rows.
-- Held-out rows that are later than the training rows would fix the IEEE-CIS case at its cause. That needs a declared time column, and takes the
-  newest labels away from training.
 - Adding the held-out trusted loss to the comparison would catch a proposal that confuses the classes.
+
+## Results before the release of 0.2.0
+
+The manual had these figures at f6df7e14. They were measured on earlier code.
+
+`python -m benchmarks.learning.delivered_model`, in the simulator on an AMD EPYC machine, at commit `403d5bd`. Each cell is the range of the change in
+mean average precision over generator seeds 0 to 4, which were not used for tuning. The best checkpoint is chosen on the test rows, among rounds
+20% apart. Each warm start has another training seed, which alone moves a figure by a few tenths of a percent.
+
+| Banks | Last training round against the best checkpoint | Delivered model against it | After ten warm starts on unchanged tables | After a warm start by 4 banks: at those; at all |
+| --- | --- | --- | --- | --- |
+| 8 | -3.5% to -0.7% | -0.6% to +0.5% | -1.2% to 0.0% | |
+| 22 | -2.9% to 0.0% | -0.4% to +0.9% | 0.0% to +0.2% | -0.2% to +2.5%; -0.2% to +0.5% |
+| 60 | -1.7% to 0.0% | -0.8% to +0.3% | -0.3% to +0.1% | |
+
+One of these warm starts on unchanged tables replaced its parent, and its chain lost the 1.2%. With the `full` model and banks of real size, the four
+rounds cost a bank the CPU time of six training rounds, 3.4 MB of downloads and 32 kB of uploads.

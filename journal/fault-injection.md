@@ -186,3 +186,72 @@ costs were negative. Normal rounds are now 18 to 35. One run's normal round stil
 That first, interrupted run began its faults in round 12 instead of 36. Despite its bias it had worse cases than the second run, which
 the documentation lists: 9.4 s and a ratio of 2.6 for a leaf's slow CPU, 4.5 s and 3.8 s for a leader cut off one way, and 4.4 s for
 a leader's slow CPU. Aggregators are not judged in the first rounds, which may explain the first. The cause was not established.
+
+## Measurements before the release of 0.2.0
+
+The manual had these figures at f6df7e14. They were measured on earlier code.
+
+Each command exits with code 1 if its goal is missed. `tests/cluster/test_faults.py` runs a seeded subset of each. Unless stated
+otherwise, a run had a virtual machine with 8 AMD EPYC vCPUs to itself.
+
+### Random faults
+
+    python -m benchmarks.cluster.campaign
+
+16 banks train the `small` model under a budget of 700 kB in 21 s. Over two faults begin in each round, overlap with earlier ones, and
+hit one node, two coordinators, a region or every process. The audit recomputes every round bit for bit.
+
+| seed | head | faults | on servers | rounds | aborted attempts | fullest window / budget | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | global | 327 | 270 | 146 | 4 | 0.79 | 0 |
+| 1 | local | 327 | 257 | 146 | 1 | 0.91 | 0 |
+| 2 | global | 326 | 254 | 146 | 0 | 0.88 | 0 |
+| 3 | local | 327 | 263 | 146 | 2 | 0.92 | 0 |
+
+The 1,307 faults include 171 slow links and 74 slow processors. No process crashed by itself. All of these faults heal, and none
+provokes the [known issues](../docs/known-issues.md).
+
+### Failover
+
+    python -m benchmarks.cluster.failover --reference-network --model full --banks 20 --cohort-size 6
+
+On the emulated [reference network](../docs/performance.md), where a normal round takes 0.4 s. Each fault lasts 12 rounds, and the ten trials go
+through all phases. A cell has the worst trial's total cost in seconds, which is uncertain by about 1 s, and the worst ratio of the round
+time while the fault lasts. Bold figures miss the goals of 4 s (5 s for a region) and 1.5. No attempt was aborted.
+
+| fault | leader | follower | root aggregator | leaf | region |
+| --- | --- | --- | --- | --- | --- |
+| killed | 2.2, 1.1 | 0.8, 1.1 | 0.4, 1.1 | 0, 1.0 | 4.8, **1.6** |
+| paused | 2.7, 1.4 | 0.3, 1.1 | 0.4, 1.2 | 0.3, 1.0 | |
+| cut off | 2.7, 1.4 | 0.6, 1.4 | 0.2, 1.1 | 0.3, 1.0 | 3.7, 1.1 |
+| cannot receive | 3.8, 1.2 (early) | 0.1, 1.1 | 0.1, 1.1 | 0.6, 1.2 | |
+| cannot send | 2.4, 1.2 | **5.9**, 1.2 | 0.6, 1.1 | 0.2, 1.0 | |
+| a tenth of the CPU | 2.5, 1.3 | 0, 1.0 | 0.1, 1.1 | 0.7, **1.6** | |
+| a tenth of the link | 1.3, **1.7** | 0, 1.0 | 0, 1.0 | 0.4, 1.4 | |
+
+These trials start in round 36. An *early* series from round 12 had worse cases: **9.4 s** for a leaf's slow CPU, and **4.5 s** for a
+leader that cannot send or has a slow CPU.
+
+### Separate machines
+
+One fault of each kind during the [main job](../docs/performance.md#main-job), whose normal round took 0.78 s. Power loss dropped all writes
+without fsync. The audit held over the 376 rounds. These faults came from the machines' host, so the repository has no command for them.
+
+| fault | longest round, s |
+| --- | --- |
+| A leaf is paused, or cannot send | under 1.7 |
+| A leaf's link drops to 100 Mbit/s | 1.8 |
+| The leader's link drops to 100 Mbit/s, or its disk to 50 operations a second | 2.1, 2.4 |
+| The leader loses power | 3.2 |
+| The west region is cut off | 2.6 |
+| All servers lose power | 16.0, of which **about 9** follow their restart (goal: 8) |
+
+Across machines, the audit cannot check that a bank's read came after the commit in time, only that it was a committed state.
+
+### Bytes counted by the proxy
+
+    python -m benchmarks.cluster.traffic --rounds 100
+
+16 banks under the campaign's budget, while the leader or a leaf is killed every third round and a fifth of the uploads are repeated.
+Each bank's meter was within 0.11% above the proxy's count, which was 1.13 to 1.36 times its accepted payloads. The fullest
+sliding window held 0.84 to 0.96 of the budget.

@@ -24,8 +24,8 @@ With 20 to 40 rounds, p99 is close to the worst round.
 | [Soak](#soak) of 2,000 rounds | Flat, apart from the commit records and capped logs. etcd's memory takes about 4,000 rounds to level off, at 80 MB. |
 
 Other pages have the [codec's speed and download sizes](../docs/codec.md), the
-[client's arithmetic](../docs/algorithm.md#client-arithmetic), a [bank with 80M rows](../docs/data.md#sampling-and-the-cache),
-[replication](../docs/replication.md#measurements) and [failover](../docs/faults.md#failover).
+[client's arithmetic](../docs/algorithm.md#client-arithmetic), a [bank with 80M rows](../docs/indexing.md#cost),
+[replication](leadership.md) and [failover](fault-injection.md).
 
 ## Main job
 

@@ -51,6 +51,87 @@ processes were the limit. It does not prove that 10,000 separate banks would joi
 The goals for 10,000 banks were 20 s to join, a pause of 2 s, 0.15 MB a connection and stalls of 50 ms. The bounded run meets the second and the third. The stalls miss theirs. The
 aggregators used 88 CPU seconds for the joins, so by extrapolation a core each would take about 29 s.
 
+## The collapse
+
+`python -m benchmarks.load` hosts banks with the client's own router. With it, 400 banks on a saturated core took 14 s to join, and most handshakes were hedges: a bank that
+has waited for a second also connects to the next aggregator, and after three seconds to the third. A storm thus makes itself up to three times as large.
+
+| option | verdict |
+| --- | --- |
+| Longer or random hedge delays | Rejected. Every bank would then wait longer for a paused aggregator. |
+| A TLS record that says "queued" | Not built. I know of none that a client must ignore before the ServerHello. |
+| **A probe without a byte, which a server with a long queue answers with its seconds** | Chosen. A paused or idle server says nothing, so the bank hedges as before. It costs no budget. A bank behind a proxy cannot probe. |
+
+## The cost of a connection
+
+asyncio computes handshakes in the event loop, and its two memory BIOs keep the size of the largest transfer. `transport/tls_transport.py` replaces its server side.
+The table is for an echo server with 2,000 WebSockets, of which 300 exchange 250 kB. All times are CPU time, with P-384 and a load of about 70 on 32 cores.
+Each figure has three runs, alternately with 8324d74, and depends on one change.
+
+| change | figure | before | after |
+| --- | --- | --- | --- |
+| Handshakes in threads | Event loop, ms a connection | 8.6, 8.3, 7.9 | 3.0, 3.0, 2.9 |
+| | All threads, ms a connection | 8.6, 8.3, 7.9 | **10.3, 10.1, 9.9** |
+| One record at a time through the BIOs | kB that a connection keeps after a transfer, beyond its 50 | 384, 375, 387 | 47, 47, 47 |
+| Objects that survive a slow full collection are frozen | Longest collection, ms | 151, 143, 141 | 76, 80, 72 |
+| At most 32 ready sockets in an iteration | Longest 20 ms of the loop while all 2,000 close, ms | 407, 390, 382 | 41, 44, 40 |
+
+My first bound on the ready sockets sampled them in Python, and so read all of them in each iteration. With 10,000 banks on separate machines, that was about a third of an aggregator's event loop.
+The kernel now applies the bound. The table has the first version.
+
+Threads cost a fifth more CPU time, so they gain nothing on saturated cores: `benchmarks.handshakes` took 19 and 22 s for 1,000 banks before, and 20 and 20 s after, and 18 against 27 s for 1,500.
+A frozen object that dies in a cycle stays until the heap has grown by about 300 MB. The collection that finds it scans everything, and stalls the loop as before.
+Full collections have since been made more frequent, to shorten each. The key exchange is still the host's choice.
+
+## 10,000 banks on separate machines
+
+One run of `benchmarks.load` with the changes above, on the reference network, with 120 processes of banks on 60 machines. A leaf was killed after 45 s. **It collapsed.**
+
+| | goal | measured |
+| --- | --- | --- |
+| Joined | All in 20 s | Half of those that joined after 23 s; 7,316 after 70 s |
+| Longest gap between commits | 2 s | 42 s; one round committed |
+| Longest stall | 50 ms | 0.7 s at an aggregator, and 1.4 s at the leader, which lost its epoch |
+| MB for each joined bank | 0.15 | 0.24; the largest aggregator had 772 |
+| Aggregator CPU for each joined bank | | 34 ms |
+
+| what the logs show | cause | change |
+| --- | --- | --- |
+| The leader stalled at its first selection. | With 450 of 10,000 banks present, it needed 317 groups, and scanned all groups for each. | Availability is computed once, and groups are taken in batches. A reproduction now takes 43 ms; it took 650 under a profiler. |
+| An aggregator completed about 100 handshakes a second, with two of its cores idle. | It began one in each iteration, and probes, heartbeats and the selector made iterations long. | Up to four in an iteration, and a deeper queue for the threads. Idle heartbeats are at most about 300 a second. |
+| 19,000 attempts timed out after 20 s, so most banks had hedged. | Presumably probes, which wait in the same loop, were not answered within 0.5 s. | In a large consortium, a bank waits up to 5 s before it hedges, and 2.5 s for a probe. |
+| Before the kill, 3,000 banks moved to another aggregator. | Presumably those that had hedged returned to their first choice after 4 s, and the newest connection goes first. | They wait up to 100 s. |
+| Round 2 had almost no upload for 28 s. | Presumably its views, of which one chunk was sent in each iteration. The leader also handed over in that time. | Up to eight chunks in an iteration if many wait. |
+
+Only the first change was measured. The others follow from the logs and a profile. Three cores cannot host the banks of such a storm:
+their processes time out before the servers do.
+
+With all changes, one more run on 66 machines had all 10,000 banks joined after 34 s (half after 27 s), for 17 ms and 0.19 MB each, with 4,744 failed attempts. Only three rounds followed round 0 in 65 s:
+one took about 11 s, and commits paused for 21 s when a leaf was killed and 3,626 banks moved. The goals of 20 s, 2 s and stalls of 50 ms (0.47 s) are still missed.
+
+## Why commits paused for 21 s
+
+These are from the logs of that last run. Its cohort was 500, and a bank that joined it needed a view of 1.65 MB. Two aggregators with 1 Gbit/s thus need over 3 s for the views of a new cohort,
+so the goal of 2 s can hold only with a smaller one.
+
+| what the logs show | cause | change | gain by itself |
+| --- | --- | --- | --- |
+| A leaf was suspended for lag after 8 s of joining, and about 2,000 banks moved. Rounds got 382, 522 and 810 further grants; the first 0.7 s after the round began. | Presumably a busy aggregator lagged by 0.6 s, so its working banks did not count. | The allowed lag grows with the consortium above 2,000 banks, to 3 s at 10,000. | Not measured |
+| After the last of those grants, downloads stayed at 45 MB/s. They had reached 300. | Each selected bank got 2.5 heartbeats a second, and was advanced 5 times a second and for each answered query. Timers go before all sockets. In a local profile, those two took 44% of the event loop. | Above 250 selected banks at an aggregator, both share a fixed rate. An answer advances only connections with an open query. | With 660 waiting banks each, an aggregator uses 0.083 cores instead of 0.133 (one run each). |
+| Two aggregators used over three cores each while few uploads arrived. | After the product in an upload's check, the threads of BLAS spin. Local runs set `OPENBLAS_NUM_THREADS=1`, which hid it. | An aggregator limits BLAS to one thread. | 0.9 CPU ms for such a product instead of 91, with four threads and 50 ms between products. |
+
+Three cores could not reproduce the pause: with 3,000 banks, their own processes were the limit. Throttling handshakes during rounds was not built, because waiting banks time out after 20 s.
+
+**With these changes** ([figures](../docs/performance.md#thousands-of-banks)), no aggregator was suspended, and joining took 30 s. With a cohort of 60, commits went on while 3,439 banks moved in 12 s, at
+intervals of up to 4.3 s instead of 1.8 s. With 500, the pause was 31 s, which is no better. The kill came in round 7 instead of round 3, so a new bank needed 4 MB instead of 1.65 MB.
+
+| what the logs of that pause show | cause | change |
+| --- | --- | --- |
+| The round had 1,279 grants. | Replacements are selected at once, in whole groups, and each needs a whole view. | None |
+| One leaf was busy throughout, and the root mostly idle. | Presumably the lost leaf's banks all preferred the same aggregator. | None |
+| For 10 s it sent views at 38 MB/s, and accepted one upload. | Uploads over 400 kB counted as large transfers, and waited for every older view. | Taken back. With uploads of up to 2 MB first (`d103ddb9`), one run on other machines paused for 19 s after the kill, but also for 18 s before it, and committed 7 rounds instead of 9. |
+| Links to the leader ended six times after 3 s without a byte, also before the kill. | Presumably views filled the aggregator's link. | None |
+
 ## No leader
 
 A bank cannot tell an aggregator that is cut off from a deployment without a leader, so it connected to all of them.

@@ -4,7 +4,8 @@
 share one mistake. This check was written separately, from the requirements and `docs/`. Its verdicts use no audit code,
 no decision code and no event log.
 
-    python -m benchmarks.independent_check --seed 11 [--service] [--replicas 1|3|5] [--head local] [--algorithm fedbio]
+    python -m benchmarks.independent_check --seed 11 [--service | --trees] [--replicas 1|3|5] [--quorum 10] [--part K N] [--head local] [--algorithm fedbio]
+    python -m benchmarks.independent_check.migration --previous PROGRAM
 
 ## Several runs, and masking
 
@@ -47,8 +48,121 @@ After that fix, 9 constructions on 3 layouts under 250 challenges each gave 0 ac
 `budget_exceeded`, `rejected` and a forged proof are provoked by phases of their own. The flood first waited for an assignment, which a round without a quorum
 never gives. It now uses a connection of its own and declines assignments, because an open one covers the size of each offer.
 
-Not checked: a restore of all replicas, `--force-recovery`, `rekey` and pinned keys, tree rounds, interim versions, logs beyond the 1,024 entries at which
-checkpoints begin, and fairness between runs.
+## A restore, replaced keys and trees
+
+A restore loses rounds by design, so the checks of one history cannot span it. It therefore runs last, after the first record has passed.
+The backup is one replica's directory from before the revocations. The second record has the events up to that backup, and those after the restore.
+The checks of a run apply to it unchanged, the bit-exact replay included.
+
+| step | check |
+| --- | --- |
+| The backup replaces every replica's directory. The aggregators and five of six banks lose their disks, so a quorum would upload for the open round again. | That round is skipped. No round had two sums requested, in either history. |
+| The sixth bank keeps its disk. | It gets no work below the round that it has seen. |
+| Every bundle gets the backup's `revoked.json`, so only the copies on the coordinators' hosts are current. | No member that was revoked after the backup is served. |
+| `rekey` readmits the revoked coordinator, and replaces one bank's key. The coordinators still pin that bank's old key. | The bank's uploads reach an aggregator, and none is merged until the pin is updated. Then one is. |
+| Another bank pins the coordinator's old key. | It gets an assignment, and uploads nothing. |
+
+With `--trees`, the operator submits runs without `rounds.count` during the faults, on tables with enough frauds for trees. One must publish an
+interim version, grow trees while faults occur, and weight them. Its rounds are replayed like all others.
+
+The check of approvals had let a bank fail a run for any reason if it tried again, which would have hidden an exception in a stage. Now the reason
+must be a late computation, within 40 s of a pause of that bank.
+
+Each on 3 cores of a machine whose load was 50 to 150:
+
+| commit | options | faults | rounds, runs | slowest recovery | result |
+| --- | --- | --- | --- | --- | --- |
+| 31c5426 | `--seed 22 --trees` | 143 | 186, 2 | 86 s | **Failed:** the last 15 rounds took over 120 s, while a second cluster shared its cores. The other checks passed. |
+| ec95d0e | `--seed 23 --service` | 119 | 259, 33 | 60 s | Passed, with the restore |
+| b4d9b35 | `--seed 24 --replicas 5` | 47 | 113, 1 | over 120 s | **Failed:** repeated stalls, in which one or two replicas did not join, beside the test suite. The searches of masking did not run. |
+| 6f9eddb | `--seed 32 --replicas 5`, with the key holders' worker at any quorum | 74 | 114, 1 | over 120 s | **Failed:** one stall. It was stopped in the searches of masking. |
+| 6f9eddb | `--seed 31 --service` | | | | No verdict: a scripted bank crashed on a layout without rotated parts. |
+| 79df682 | `--seed 33 --trees` | 117 | 236, 4 | 41 s | Passed, with the restore |
+
+Both runs on five replicas had etcd's election timeout of 0.35 s, which 475373c raised to 0.5 s again. Their logs were not kept, but a [later reproduction](bugs/slow-elections-end-generations.md) stalled with 0.5 s too, and shows a cause.
+Each also reported one offer that its bank had not stored. In the first, the relay had read the offer after the bank was killed for a rollback, which the check now excuses.
+
+Not checked: `--force-recovery`, logs beyond the 1,024 entries at which checkpoints begin, and fairness between runs. The checks of the restore have failed only on
+planted changes of the record, not on a bug in the product.
+
+## The key holders' workers, the migration, and a ten-minute run
+
+**Workers.** They start at a quorum of 10, and the check had 4. `--quorum 10` runs twelve real clients, and a fourth sequence of faults kills or pauses
+one worker every 2 to 12 s. The run fails unless it has found a worker for both faults. The replay then shows that every sum was still exact.
+
+**`budget_exceeded` was not provoked by construction.** An aggregator checks `rejected` before the size and the budget. If the flooding bank's hostile
+upload had been rejected in the open round, it sent one-byte offers until the timeout. Both first runs on f6df7e14 ended so. That bank now joins only after its flood.
+
+**A starved relay is an undeclared fault.** One event loop carries every link. Each node had a session of its own, and with `sched_autogroup_enabled` Linux
+shares a core by session, so the relay got a quarter of a core. In one stall, all replicas lost each other for 2 to 5 s at a time, while their own event loops lagged by at
+most 0.4 s. The nodes now run with `nice` in the check's session, and the record has the relay's lags. That stall also showed a cycle in the product
+([bugs/slow-elections-end-generations.md](bugs/slow-elections-end-generations.md)). Both changed before the next run on five replicas, so that run does not tell their effects apart.
+
+**Time.** A whole run took 15 to 30 minutes. No limit or fault was changed to shorten it.
+
+| change | by itself |
+| --- | --- |
+| `--part K N` gives a cluster every N-th kind of the replicas' faults, and all scripted phases | A third records in 279 s. Whole runs took 670 to 942 s, on shared cores. |
+| The search for plain uploads looks up its candidates in a dictionary. `np.isin` sorted all markers for each file. | 159 s to 21 s, on two records of similar size |
+| The checks run in forked processes | 181 CPU s in 68 s, on four busy cores |
+
+**Migration.** A real bf1bf5d commits some rounds and is killed. This release is then killed in each node's first eight starts, and continues the run under a sixth of
+the faults. The relay cannot parse the earlier protocol, so the record begins at the upgrade. It has 13 of the checks; the replay, the outcomes and the private states need the earlier payloads.
+
+Each on 4 cores of a machine whose load was 70 to 240, and shared with another cluster unless stated:
+
+| commit | options | faults | rounds, runs | slowest recovery | result |
+| --- | --- | --- | --- | --- | --- |
+| f6df7e14 | `--seed 31 --service` | 131 | 289, 38 | over 120 s | **Failed:** the stall above. The other 35 checks passed. |
+| f6df7e14 | `--seed 33 --trees --quorum 10` | 139 | 202, 2 | 54 s | **Failed:** banks failed a run 12 times, because a computation took over 6 s, and then rejoined it. The other checks passed. |
+| fb4cfcfb | `--seed 34 --service --quorum 10 --part 1 3`, alone | 37 | 125, 13 | 26 s | Passed in 363 s, with the restore |
+| 8cc0ffb8 | `--seed 32 --replicas 5` | 104 | 110, 1 | 45 s | Passed, with the restore |
+| 8cc0ffb8 | `migration --seed 41` | 28 | 49, 1 | | Passed |
+| 62e8f94f | `--seed 35 --trees --quorum 10 --part 2 3` | 54 | 185, 2 | 38 s | **Failed** like seed 33, 15 times |
+| a8480b03 | `--seed 36 --service --part 2 3`, alone | 37 | 138, 15 | 31 s | Passed in 384 s, with the restore |
+| de39ee73 | `--seed 37 --replicas 5 --quorum 10 --part 3 3` | 62 | 73, 1 | 37 s | Passed, with the restore |
+| eaf77ea5 | `--seed 38 --trees --part 1 3` | 32 | 185, 2 | 22 s | **Failed:** a stall of the check's own making. The other checks passed. |
+| 31eff155 | The same with the change below, alone | 24 | 204, 2 | 13 s | Passed in 284 s, with the restore |
+| 14447d18 | `--seed 40 --service --part 3 3`, alone | 34 | 197, 18 | 9 s | Passed in 349 s, with the restore |
+
+In seed 35, those computations were in the trees' first rounds, which took twelve banks 2 to 6 s at the same time. Later ones took 0.1 s. The limit is twice the check's round timeout of 3 s.
+
+In seed 38, a phase held all but one real bank, so that a quorum needed every scripted one. One of those had just been rejected for the open round, and the product rightly waited.
+Such a phase now begins with two rounds without hostile uploads. It also waits for the refusal `stale`.
+
+### Other checks from outside
+
+These used scripts that are not in the repository. Unless stated, they ran on f6df7e14.
+
+| subject | method | result |
+| --- | --- | --- |
+| Migration | Live clusters of bf1bf5d (3 seeds) and 8324d74 (2) with three coordinators, killed in mid-run. This release was killed 39 times in each, just before or after its n-th rename or fsync. | The old records kept their bytes, no round was skipped or repeated, a masked retraining followed, and the audit passed. |
+| Bad payloads | Five patterns at 2, 3 and 10 times the limit in every long part of ten committed layouts of all stages, and eight attacks on the short parts and counters; 25 challenges | At twice the limit, up to 7% passed. Of 11,750 larger ones and 16,250 others, none did. |
+| Dropout and regions | `simulate` with 20 banks and 30 masked rounds: 30% dropout in 15 rounds; a region cut off, another killed, and the leader killed at a seal | No abort, no skipped round, and all rounds recomputed. AP was 0.229 without faults, and 0.225 and 0.230 with them (one run each). |
+| Cost of masks | `benchmarks.privacy.masking` on three data sets of 60 banks | AP +0.2% to +1.8%. A bank takes 7.8 ms in the median round. The slowest encoding and the slowest masking add up to 12.7 ms. |
+| One failing run | Two runs whose column every bank fails to read, and one without its quorum, beside a good one | The good runs finished, and `status` named the causes. |
+| Damaged files | Six kinds of damage to each file of an export and of a bank's state | An error or the same scores, in all 72 cases |
+| Mixed etcd | One or two of three coordinators with 3.5.16, the others with 3.4.16 | Rounds commit. A newer one never seeded in 15 starts. |
+| Scoring kernels (6c2449a7) | 6,008 small tables with booleans, decimals and float codes, and an export with trees | The same bits or the same error as f6df7e14 |
+| New merchants (1821562f) | The tables on which recall had been 23% | 100% after one retraining, and AP on old patterns 0.364 and 0.365 |
+| Warm starts (334d92d2) | Six banks with 38,000 fraud labels, masked, one seed: three warm starts on the same rows, and one with three new merchants | AP 0.275, and then 0.277 each time; recall 97% |
+
+Found on the way, and fixed since: a bank with no or almost no fraud labels got under 1% of its fraud rate, and now gets 74% to 99%. One with hardly any rows got up to 14 times, and now 0.4 to 0.7 times.
+A new rule for subtotals refused cards that are repaid in full. It still does without a declared `id`, and its message names the way out.
+
+### Are the changed tests as strict?
+
+| change | verdict |
+| --- | --- |
+| The lost-disk `preflight` test passes against the connection reserve, and no longer against the exports' share | Weaker. The budget holds, except beside a client that reconnects at its limit, which is a known issue. |
+| A census adopts a key at two thirds | The rule changed. The test has both sides of the new boundary, and keeps the old case for earlier runs. |
+| `test_schedule_outlasts...` kills at the second run, and no longer at the second period | As strict: it still waits for that kill. |
+| The audit accepts a view of an earlier format | Weaker, but only if another release merged the round and its state, layout and model are equal. It says so. |
+| The record check excuses an offer that it reads after the bank's disk was replaced | Sound: the sender was killed before, and has not rejoined. |
+| Process tests get five times the failure timeouts | As strict where tried: the test of outages still fails without the outage detector, and the simulation catches a fifth of the takeover wait. |
+| A finished run needs a majority for each blob, not one for all | That is what durability needs. |
+| A key holder's precomputation no longer counts as a release | Sound: its result stays in that process, and one holder's seeds remove no mask. |
+| `test_trusted_rows` runs masked, without its expected failure | Stricter. It is deterministic, and the seed that failed also passes unmasked. |
 
 # Protocol 2
 

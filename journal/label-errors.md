@@ -28,3 +28,18 @@ trusted rows decide within the bound.
 A source's false-positive rate is taken as constant, unless the source has clearly more fraud labels than its scores admit
 ([bugs/explain-clears-rule-source.md](bugs/explain-clears-rule-source.md)). The noise here is injected; real chargeback errors were not
 available.
+
+## Figures of the manual before 0.2.0
+
+Share of wrong labels among each bank's ten suspects, on the Fraud Detection Handbook data with injected noise, after 30
+rounds, at commit `a4349b8`. Three seeds, each from `python -m benchmarks.learning.label_errors DATA_DIR`:
+
+| Ranking | Labelled fraud | Labelled legitimate |
+| --- | --- | --- |
+| At random | 50%, 49%, 50% | 0.2% |
+| By score alone | 90%, 90%, 93% | 99%, 98%, 93% |
+| `explain` | 98%, 98%, 99% | 100%, 98%, 94% |
+
+The two bounds form a 95% interval, and 0 to 1 means that nothing is known. On six generated consortia of 16 banks, three of them with
+undeclared down-sampling, it covered 549 of 551 shares of fraud labels and all 512 of legitimate labels. At banks with 2,000 trusted
+rows it is nearly 0 to 1 for fraud labels.

@@ -63,3 +63,34 @@ therefore withdraws once a file operation has taken 20 s. A leader that is merel
 One run of the random faults crashed a coordinator. It had been paused while merging round 4, and its successor committed rounds 4 and 5. On resuming, it fetched the successor's round 4 into
 its log, which happens before the mirror takes the new epoch. In that interval its own commit passed the check of the epoch, failed the check of the parent, and raised the error that is meant for
 a programming mistake. Nothing was written, and the audit held. The leader now also resigns when its log ends in a later epoch. The regression test fails on the old code.
+
+## Failover and restarts before the release of 0.2.0
+
+The manual had these figures at f6df7e14. They were measured on earlier code.
+
+All processes shared two or three cores of a busy 32-vCPU machine and one disk. [faults.md](../docs/faults.md) has the figures for a
+whole run at real size.
+
+`python -m benchmarks.cluster.failover --reference-network --banks 6`, with cohorts of 2 or 3 and rounds of about 0.3 s. The cost
+includes the benchmark's own wait for a restarted replica. The table predates the shorter timeout of a leader, which saves up to 1 s if all recent answers were fast.
+
+| Fault | Median cost | Worst cost | Worst round ratio while it lasts | Trials |
+|---|---|---|---|---|
+| Leader killed | 2.8 s | 4.8 s | 1.50 | 10 |
+| Leader paused | 2.0 s | 2.9 s | 1.03 | 10 |
+| Leader cut off: both ways, inbound, outbound | 3.1, 2.0, 1.6 s | 3.6, 3.3, 2.5 s | 1.11 | 10 each |
+| Leader at a tenth of its processor (`--model full`) | 1.5 s | 1.9 s | 1.13 | 4 |
+| Leader at 100 Mbit/s (`--model full`) | 0.8 s | 1.4 s | 1.36 | 4 |
+| Follower cut off, or with a tenth of its processor or link | none | 0.1 s | 1.16 | 3 or 4 each |
+| Region cut off | 0.7 s | 3.7 s | 0.99 | 3 |
+
+On those links, the first commit came 2.2 to 2.9 s after the coordinators of a new run had started, and 3.5 to 4.9 s after a reboot of
+all servers (5 trials). The leader did not change with all coordinators at a tenth of their processor or link, nor in 2,000 rounds
+on two cores without emulated links.
+
+`python -m benchmarks.replication` measures the replication layer alone (`commit`, `failover`, `restart`, `history`, `soak`). A new generation
+takes longer with a large ledger: with `restart --ledger-megabytes 40`, the next commit came after 5.6 s (worst of 3: 6.0 s).
+With `history` (730,000 synthetic rounds with small records and blobs, four cores), a restarted replica served after 7.0 s (worst of 3: 7.5 s) and
+an empty one after 42 s. A commit took 14 ms, as with 20,000 rounds, and a replica 630 MB of memory.
+`stress --faults 40 --seed 3` injects overlapping kills, pauses, wipes and rollbacks into real processes, and lost none of 1,005
+acknowledged writes and commits.

@@ -242,3 +242,12 @@ docs/performance.md, "On one machine", has three alternating runs of each commit
 The trees gain nothing on this data, so two thirds of the added time buys nothing here. They gain 0.06 on IEEE-CIS, and only the evaluation at their end
 tells the two cases apart; an earlier check could end them. The loss of 1% is at the limit of the goal, and larger than the simulator's figure for 60 banks.
 Its cause is not isolated: this comparison includes the fixed groups, the rotating rows and the model's other changes. No round was skipped.
+
+## Payload sizes before the large network
+
+| Payload, kB | Round 1 | Round with second moments | Other round |
+| --- | --- | --- | --- |
+| `small`, 4 banks: plain / masked | 154 / 196 | 53 / 86 | |
+| `full`, 10 banks | 154 / 202 | 85 / 147 | 40 / 86 |
+| `full`, 60 banks | 154 / 225 | 85 / 172 | 40 / 105 |
+| 430 columns, 4 banks | 422 / 1,067 | 66 / 118 | |

@@ -42,6 +42,17 @@ That change and wider histogram words made `test_mixture_is_calibrated_and_learn
 had not gone: the true probabilities reach only 0.1886 there, so the bound had no margin. The test's cards now have a stronger effect, and the ratio is 2.8
 under the same bound.
 
+## The trusted correction
+
+It was added at its full weight, beside a network at `1 - w`. On `ulb` it mostly lowers the logit's scale, so it cancelled much of the network's share: that share alone had an AP
+of 0.686 on `ulb-102`, against 0.769 for the network. With the weight `1 - w`, the mixtures of seeds 100 to 103 rose from 0.784, 0.783, 0.753 and 0.787 to 0.800, 0.810, 0.782 and 0.807.
+
+## Few frauds
+
+Trees needed 2,000 fraud labels. With exact sums they add 0.01 to 0.02 on `ulb` and `claims`, which have 600 to 1,300, and 40 rounds do as well as 100. The limit is now 250.
+On six generated banks (`irregular`, `drifting` and `disputed`, seeds 100 and 101) they change AP by -3.9%, +1.2%, 0%, +2.4%, +4.0% and +4.9%. In the first case they fit
+the false labels of some merchants, which also lowers the held-out loss. Without the merchant's private statistics that case was no better.
+
 ## Private statistics
 
 The history is the noisy rows that are not held out. Adding the trusted and the held-out rows would gain 0.002 on `ieee-100`, but those calibrate and weight the
@@ -57,3 +68,11 @@ In the simulator with masked uploads, before the histograms' precision was raise
 | `ieee-0` | 0.446 | 0.447 | 0.509 |
 | `ieee-1` | 0.441 | 0.440 | 0.491 |
 | `ieee-2` | 0.445 | 0.443 | 0.493 |
+
+## The choice of the entity
+
+The entity was the column whose history gains most over the bank's base rate. On six banks that a tester (a model) wrote, two fraudulent merchants beat 15 compromised cards a bank,
+although the network already had a term for each merchant. The model then found 1 of the cards' 117 test frauds.
+
+A column's gain is now multiplied by the share of the bank's frauds whose value is outside the vocabulary, but at least by 0.02. AP on those tables rose from 0.49 to 0.64. Measuring the gain against
+the network's score would be exact, but needs a forward pass over the whole history. A second entity column would double the private columns, and was not built.

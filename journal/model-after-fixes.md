@@ -69,7 +69,7 @@ round 25. A bank without trusted rows predicted 0.83-1.37 times its frauds.
 ## The global head against 8a9433c
 
 The project lead (a model) had found AP 6-9% below that of 8a9433c on three consortia of 60 small banks. That did not repeat on
-`typical` seeds 31-33: 9d71605 is 5-10% above 8a9433c, and 22792a8 5-12%. The lead's own data was not used, so the finding is not refuted.
+`typical` seeds 31-33: 9d71605 is 5-10% above 8a9433c, and 22792a8 5-12%. The report's own data was not used, so the finding is not refuted.
 
 ## FedNest with a global head
 

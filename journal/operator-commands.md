@@ -18,3 +18,16 @@ must still find the leader, survive a lost answer, and say which of several runs
 - After about 100 rounds of trees, `status` said that the model was unmeasured, because the network's figures were older than 10 rounds. It now counts only training rounds.
 - `simulate` deleted the replicas' witness files at its end. A resumed run therefore looked like a reboot of all replicas, after which a masked run must skip
   its open round: `--rounds 3` and then `--rounds 4` trained nothing. The launcher now keeps the files in the run directory between launches.
+
+## Time from a submission to round 1
+
+The manual had these figures at f6df7e14. They were measured on earlier code.
+
+| Seconds after a submission with `--parent current`, median and worst of 5 | `small` | `full` |
+| --- | --- | --- |
+| The leader has answered | 0.08, 0.12 | 0.08, 0.15 |
+| The first bank has a grant | 0.38, 0.43 | 0.62, 0.79 |
+| Round 1 is committed | 0.69, 0.82 | 0.97, 1.12 |
+
+`python -m benchmarks.cluster.submit_time --model MODEL`: 10 banks and 5 servers on 4 cores of a shared AMD EPYC machine, over loopback. The times begin
+at the call of `api.Service`; the command's own start comes on top.

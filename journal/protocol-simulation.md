@@ -96,3 +96,26 @@ Three older ones needed up to 194 mixed schedules, a number that any change of t
 
 The check that every masked round gets a sum was first unconditional. It now allows the two skips of the design: after a recovery that changes the history id, and while a holder has no key in the round.
 The second occurred in 5 of 1,300 schedules, always in round 1: one replica had not announced its key yet, and another failed. A plain round would have been merged there.
+
+## Two checks that could not fail
+
+| check | gap | now | planted bug |
+| --- | --- | --- | --- |
+| `availability` | It excused a skipped round if the product's history id had changed, or if the product's record listed a holder without a key. A bug in either excused its own skip. | The schedule must also have restored a disk, and the holder must not have had a key earlier in the run. | Every new generation counts as a restore; a new leader skips a sealed round. |
+| The consensus simulation's count of holders | It covered only unfinished runs. | At each commit, a majority has the model of each finished run, and its states unless they may have expired. | A run expires as soon as it finishes. |
+
+In 180 masked schedules, one round was skipped, for a holder without a key; the excuse of a restore never applied. A third planted bug, a catch-up that
+omits finished runs, was not caught in 25 schedules, probably because the background check of the archive repairs the copy.
+
+## Schedules before the release of 0.2.0
+
+The manual had these counts at f6df7e14. `benchmarks.cut_links` then resumed within 8.7 virtual seconds with three replicas, and 7.0 with five.
+
+| profile | schedules | merged rounds | violations |
+| --- | --- | --- | --- |
+| `mixed` | 1,000 | 6,706 | 0 |
+| `concurrent` | 1,000 | 9,821 | 0 |
+| `masked` | 1,000 | 5,871 | 0 |
+| `failover` | 500 | 4,084 | 0 |
+| `masked_failover` | 300 | 1,270 | 0 |
+| `aggregator_loss` | 300 | 2,400 | 0 |

@@ -29,6 +29,20 @@ The test kept all 17 real columns, 18 of the 24 noisy copies of real columns, an
 result is still 8% below the narrow table, against a goal of 3%.** The copies predict the label, so no test of single columns rejects them, and with 31 numbers the network has 4 ramps
 for each instead of 8. Restoring the 8 gave only 0.191 and 0.196.
 
+## Redundant columns
+
+A second round sums the Gram matrix of five basis functions of each selected number, and their products with the label: 44 kB for 28 columns. The server goes through the columns
+by falling effect, and drops one whose score test, given those that it has kept, is no longer significant.
+
+| `wide-100-20`, one run each | numeric columns | network | with the trees |
+| --- | --- | --- | --- |
+| The narrow table | 12 | 0.129 | 0.132 |
+| One round | 28 | 0.119 | 0.124 |
+| Two rounds | 16 | 0.125 | 0.129 |
+
+Without a least number of columns the test dropped all copies, but also `amount`, whose weak effect `amount_to_average` explains. With 16 it stays, and so do four copies.
+`country` fails the first round's test.
+
 ## Limits
 
 - A column that matters only together with another, or with opposite signs at different banks, is dropped. Schemas of up to 128 columns are therefore not screened. `amount` passed with a quantile of only 3.3.

@@ -30,6 +30,23 @@ factors of the fraud count from the effects table, for `typical-0-240`, 150 sums
 Groups meet the goal for one run with little dropout. Over 30 runs, even 2% undoes them. Complete parts help there, but no size meets the goal at both 2% and 5%, and none helps at 30%. The figures are noisy: triples
 look worse for one run than for 30. They would also discard 4 to 18% of the uploads, and most rounds would need a pulled sum, which is another round trip. So it is not built.
 
+## Secret weights
+
+A bank could multiply all its uploads by one secret, log-normal factor, which no number of sums averages out. I compared that with complete parts in the model of
+`tests/privacy/test_sum_regression.py`: one number for each bank, 30 runs, and the means of three seeds. Its noise is set so that it leaks about as much as the recorded uploads above.
+Each cell has the error factor relative to that without uploads, where the goal is 0.9, and the effective share of the uploads that a sum keeps.
+
+| design | 5% absent | 15% absent |
+| --- | --- | --- |
+| As built | 0.68, 100% | 0.59, 100% |
+| Secret factors with a deviation of 1 in the logarithm | 0.78, 37% | 0.75, 37% |
+| The same with 2 | 0.97, 7% | 0.94, 7% |
+| Complete triples, without regard to the quorum | 0.91, 90% | 0.90, 72% |
+| Complete quadruples, likewise | 0.97, 86% | 0.96, 61% |
+
+Secret factors discard nearly all the data before they hide enough. Complete parts are the only design that comes near, and they did worse against the recorded uploads.
+On the reference network 15% of the computed payloads came too late, and there they would discard another 28 to 39%. I did not measure what that costs in average precision, and built neither.
+
 ## Repeated statistics
 
 Two rounds of an evaluation sum nearly the same values, so their difference is the sum of the banks that are in only one of them. Requiring the same cohort

@@ -27,12 +27,29 @@ AP is the banks' mean, from their own `current` exports, on rows with the whole 
 | a94d5cd | 0 | submissions | 137 | 0 | 3 | 0.0865 | 0.0958 |
 | dfa0c8a | 1 | a schedule of 40 s | 142 | 0 | 0 | 0.0339 | 0.0386 |
 | c7edceb | 0 | submissions | 84 | 0 | 0 | 0.0928 | 0.0946 |
+| 04fbcec8 | 0 | submissions | 101 | 0 | 0 | 0.0901 | 0.0959 |
 
 The first audit lacked evidence: only the coordinators' event logs had the number of banks from which the quorum followed, and all three disks had been
 replaced. Commit records now have it.
 
 In both early runs, many days delivered their parent, and the chain ended 10 to 12% below a cold start. cac14a2 changed when a small consortium trains again.
-After it, one run ended 2% below. **So the goal of never being worse than a cold start is still missed**, and the benchmark exits with 1.
+After it, one run ended 2% below, and the latest 6%. Its days 26 to 30 had 0.0895 to 0.0933, all below the cold start. **So the goal of never being worse than a cold start is still missed**, and the benchmark exits with 1.
 
-The banks have 2,000 to 80,000 rows at first, and an evaluation can rest on about 50 frauds, so single runs scatter. Not measured: that scatter, a consortium
-large enough for trees, and the time of a retraining with 600 banks.
+### The last days in the simulator
+
+Eight of these banks without faults, with masked uploads, trees and 1,000 test frauds each: a cold start on day 0, warm starts on days 27 to 30, and two cold starts on day 30.
+A small consortium restarts on most days, so the omitted ones matter little.
+
+| Seed | Day 30 | Cold starts | Against their mean |
+| --- | --- | --- | --- |
+| 101, while the [test of the gain](tree-gain-test.md) could discard the trees | 0.1417 | 0.1481, 0.1453 | -3.4% |
+| 101, at 2a62d6a1 like the next rows | 0.1471 | 0.1481, 0.1521 | -2.0% |
+| 0 | 0.0829 | 0.0829, 0.0834 | -0.3% |
+| 1 | 0.0379 | 0.0373, 0.0400 | -1.9% |
+| 2 | 0.1303 | 0.1319, 0.1301 | -0.5% |
+
+The remaining difference is smaller than that between the two cold starts, but has the same sign on every seed. I did not find its cause. It is not the catch-up steps on new values: without them,
+two restarts of 20 banks were 0.3% and 0.9% lower. A restart is nearly a cold start, so it can only equal one on average. To beat one reliably, it would have to keep the parent as a second member.
+
+The banks have 2,000 to 80,000 rows at first, and an evaluation can rest on about 50 frauds, so single runs scatter. [daily-fine-tuning.md](daily-fine-tuning.md)
+has the retraining of a large consortium.

@@ -39,8 +39,19 @@ With masked uploads and the final code, chains over 40%, 70%, 85%, 97% and 100% 
 A restarted model replaces its parent unless that is significantly better. It is a cold start on more rows, and the held-out loss is too noisy to confirm a
 gain of 2%. Six new small banks did better by continuing from a parent of eight others, so a restart needs 80% of the parent's banks.
 
+### The tables
+
+A restart first kept the category tables, which hold the parent's noise just as its dense layers do. A consortium with under 30,000 fraud labels now clears them, except for effects
+of 2.5 or more. Six banks, a parent on 70% of the rows, no trees, one run each:
+
+| Against a cold start | `irregular-100` | `irregular-101` | `drifting-100` | `drifting-101` | `disputed-100` | `disputed-101` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tables kept | +0.7% | -2.3% | -1.5% | +1.4% | +1.1% | -0.4% |
+| **Tables cleared** | +3.1% | +0.4% | +0.1% | +1.8% | -0.8% | 0.0% |
+
 ## The frozen run
 
+A large consortium's frozen run has since become [fine-tuning](daily-fine-tuning.md).
 Each line is a chain of warm starts on the unchanged tables of `irregular-110`, in which one source has false labels at certain merchants.
 
 | What trains | Cold, then each warm start |
@@ -64,7 +75,9 @@ rounds. The catch-up step is a Newton step on the part of a gradient beyond two 
 | Those above 1.5 | 100% | 0.233 | 0.189 |
 | Those above 2.5 | 50-60% | 0.233 | 0.201 |
 | Those, and the ones that the parent has near 0 | 100% | 0.235 | 0.191 |
-| **The same, but after a restart only if the first step moved them** (masked) | 100% | 0.231 | 0.194 |
+| The same, but after a restart only if the first step moved them (masked) | 100% | 0.231 | 0.194 |
+
+That last rule [often lost the merchants](bugs/restart-forgets-new-merchants.md). **After a restart, new rows now take the step from a quarter of the horizon on.**
 
 A frozen run also reaches 100%, with 0.227 and 0.203 after parents of 0.227 and 0.203. With 100 banks of real size and cohorts of 30, sampling noise
 moved 1,364 effects by 1 or more. The evaluation then took half of the change, and recall was 64%. A frozen run now delivers only changes of 2.5 or more, in full:
@@ -94,5 +107,5 @@ the whole bank counts as new, which only brings a restart forward.
 
 ## Not done
 
-- A restart keeps the category tables, because a view changes only 6,000 rows a round. On `irregular` data that leaves it about 2% below a cold start.
+- A large consortium's restart keeps the category tables, because a view changes only 6,000 rows a round. That was not compared with a cold start.
 - The sketch reads the cached fraud labels, at most 64,000. At a larger bank, a sliding window changes that sample, which counts as new rows.

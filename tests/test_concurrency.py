@@ -1,8 +1,9 @@
 import asyncio
+import socket
 
 import pytest
 
-from fallowmere.concurrency import open_task_group
+from fallowmere.concurrency import MAX_EVENTS_PER_ITERATION, open_task_group, run_until_terminated
 
 
 async def fail_soon():
@@ -37,3 +38,25 @@ async def test_failure_during_teardown_does_not_hide_a_cancellation():
     task.cancel()
     await asyncio.wait([task])
     assert task.cancelled()
+
+
+def test_timers_run_while_many_sockets_are_ready():
+    async def count_reads():
+        loop, read_counts = asyncio.get_running_loop(), []
+        pairs = [socket.socketpair() for _ in range(4 * MAX_EVENTS_PER_ITERATION)]
+        unread = {reader for reader, _ in pairs}
+
+        def read_socket(reader):
+            loop.remove_reader(reader)
+            unread.remove(reader)
+            reader.close()
+
+        for reader, writer in pairs:
+            writer.close()
+            loop.add_reader(reader, read_socket, reader)
+        while previous_count := len(unread):
+            await asyncio.sleep(0)
+            read_counts.append(previous_count - len(unread))
+        assert max(read_counts) == MAX_EVENTS_PER_ITERATION
+
+    run_until_terminated(count_reads())

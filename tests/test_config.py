@@ -152,3 +152,9 @@ def test_banks_beyond_the_limit_are_refused():
     assert len(create_run(banks=names[1:]).banks) == 20_000
     with pytest.raises(InputError, match="20001 banks; the limit is 20000"):
         create_run(banks=names)
+
+
+def test_huge_file_is_refused_without_being_parsed(tmp_path):
+    (path := tmp_path / "run.toml").write_bytes(b"[" * (8 << 20) + b"[")
+    with pytest.raises(InputError, match="the limit for a TOML file is 8388608"):
+        load_run(path)

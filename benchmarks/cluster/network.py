@@ -7,7 +7,7 @@ import click
 
 from fallowmere.cluster.faults.schedule import Slow
 from fallowmere.cluster.settings import ClusterSettings
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 
 REFERENCE_CLUSTER = ClusterSettings(leaf_count=2)
 EAST, CENTRAL, WEST = ("coordinator-1", "leaf-1"), ("coordinator-2", "branch-1"), ("coordinator-3", "leaf-2")

@@ -17,8 +17,8 @@ from benchmarks.learning.reporting import print_table
 from benchmarks.thirty_days.cluster import Cluster
 from benchmarks.thirty_days.data import BankHistory
 from fallowmere import api
-from fallowmere.data.generator import GeneratorSettings
 from fallowmere.events import read_events
+from fallowmere.generator import GeneratorSettings
 
 # Each bank exports the previous run's model before the next submission.
 IDLE_SECONDS = 10.0

@@ -1,37 +1,45 @@
 """Records a real cluster under faults, and checks the record against what the documents promise."""
 
 import asyncio
-import copy
-import dataclasses
 import json
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
-from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import click
 from threadpoolctl import threadpool_limits
 
 from benchmarks.cluster.workspace import open_output, output_option
-from benchmarks.independent_check import violations
 from benchmarks.independent_check.checks import get_admitted_peaks, get_sent_peaks
 from benchmarks.independent_check.deployment import Deployment
 from benchmarks.independent_check.phases import PhaseRunner
 from benchmarks.independent_check.probes import probe_running_servers, probe_starting_aggregator
 from benchmarks.independent_check.record import Record
-from benchmarks.independent_check.scripted_bank import ScriptedBank, iterate_behaviors
-from benchmarks.independent_check.service import Operator, watch_exports
+from benchmarks.independent_check.recording import record_phase
+from benchmarks.independent_check.restore import RestoreRunner
+from benchmarks.independent_check.scripted_bank import ScriptedBank
+from benchmarks.independent_check.service import Operator
+from benchmarks.independent_check.verdicts import report_checks, report_restore_checks
 
 FINAL_ROUND_COUNT = 15
 
 
 async def run_phases(
-    deployment: Deployment, banks: list[ScriptedBank], seconds: float, seed: int, is_masked: bool
+    deployment: Deployment,
+    restorer: RestoreRunner,
+    seconds: float,
+    part: tuple[int, int],
+    seed: int,
+    is_masked: bool,
+    banks: list[ScriptedBank],
 ) -> None:
-    """Inject faults for at least `seconds`, revoke members, and let the run end without faults."""
+    """Start the cluster, inject faults for at least `seconds`, revoke members, and let the run end."""
     injector, recorder = PhaseRunner(deployment, seed), deployment.recorder
+    await probe_starting_aggregator(deployment)
+    for name in deployment.nodes:
+        deployment.start_node(name)
     await probe_running_servers(deployment, await injector.wait_for_recovery(round_count=4))
     if is_masked:
         await injector.force_rejection()
@@ -41,10 +49,11 @@ async def run_phases(
     operator = Operator(deployment, seed)
     async with asyncio.TaskGroup() as group:
         if deployment.following_banks:
-            group.create_task(operator.run())
-        await injector.inject_faults(seconds)
+            group.create_task(operator.grow_trees() if deployment.has_trees else operator.run())
+        await injector.inject_faults(seconds, part)
         operator.is_ending = True
     await injector.force_skipped_round()
+    await restorer.back_up_replica()
     await injector.revoke_bank_unknown_to_aggregators()
     await injector.revoke_members()
     await injector.wait_for_recovery(round_count=3)
@@ -68,33 +77,24 @@ async def run_phases(
     await operator.record_final_state()
 
 
-async def record_run(deployment: Deployment, training: dict[str, str], seconds: float, seed: int) -> Record:
-    """Start the cluster and the scripted banks, call `run_phases`, and store the record."""
+async def check_deployment(
+    deployment: Deployment, training: dict[str, str], seconds: float, part: tuple[int, int], seed: int
+) -> bool:
+    """Record and check the faults and then, if they pass in a masked run, a restore. Return the verdict."""
     await deployment.provision(training)
-    recorder, behaviors = deployment.recorder, iterate_behaviors(seed)
-    banks = [ScriptedBank(name, deployment, behaviors) for name in deployment.scripted_banks]
-    try:
-        await probe_starting_aggregator(deployment)
-        for name in deployment.nodes:
-            deployment.start_node(name)
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(bank.run()) for bank in banks]
-            tasks.append(group.create_task(watch_exports(deployment)))
-            await run_phases(deployment, banks, seconds, seed, training["algorithm"] == "default")
-            for task in tasks:
-                task.cancel()
-    finally:
-        await deployment.kill_nodes(deployment.nodes)
-        for name in deployment.coordinators:
-            with suppress(FileNotFoundError):
-                deployment.delete_witness(name)
-        logs = {name: deployment.read_log(name) for name in deployment.coordinators}
-        fields = {"real_banks": deployment.real_banks, "events": recorder.events, "logs": logs}
-        (deployment.directory / "record.json").write_text(json.dumps(fields))
-    for task in recorder.tasks:
-        if task.done():
-            task.result()
-    return Record(deployment.directory, **fields)
+    is_masked, restorer = training["algorithm"] == "default", RestoreRunner(deployment, seed)
+    run_faults = partial(run_phases, deployment, restorer, seconds, part, seed, is_masked)
+    record = await record_phase(deployment, seed, run_faults, "record.json")
+    for name, value in summarize_record(record).items():
+        click.echo(f"{name}: {json.dumps(value)}")
+    if not (has_passed := report_checks(record, deployment.has_trees)) or not is_masked:
+        return has_passed
+    deployment.forces_plain_uploads = True
+    record = await record_phase(
+        deployment, seed, lambda _: restorer.restore_replicas(), "restored-record.json"
+    )
+    click.echo("After the restore of all replicas:")
+    return report_restore_checks(record)
 
 
 def summarize_record(record: Record) -> dict:
@@ -109,6 +109,7 @@ def summarize_record(record: Record) -> dict:
         "refusals": Counter(event["reason"] for event in record.select_events("refusal")),
         "commands": Counter(event["name"] for event in commands),
         "repeated_commands": Counter(event["name"] for event in commands if event["attempt_count"] > 1),
+        "recorded_seconds": round(record.events[-1]["time"] - record.events[0]["time"]),
         "runs": len(record.runs),
         "committed_rounds": len(record.chain) - len(record.runs),
         "masked_rounds": sum("seal" in commit for commit in record.chain),
@@ -116,62 +117,47 @@ def summarize_record(record: Record) -> dict:
         "aborted_attempts": sum(commit["attempt"] for commit in record.chain),
         "committing_epochs": len({commit["epoch"] for commit in record.chain}),
         "recovery_seconds": [round(event["seconds"]) for event in record.select_events("recovery")],
+        "longest_relay_lags": sorted(round(lag["seconds"], 1) for lag in record.select_events("lag"))[-5:],
         "budget": record.settings["budget"],
         "peak_sent_bytes": get_sent_peaks(record),
         "peak_admitted_bytes": get_admitted_peaks(record),
     }
 
 
-def report_checks(record: Record) -> bool:
-    """Print each check's verdict. Return whether all pass, and all report their planted violations."""
-    run_checks, deployment_checks = violations.RUN_CHECKS, violations.DEPLOYMENT_CHECKS
-    if record.settings["training"]["algorithm"] == "default":
-        run_checks = run_checks | violations.MASKED_RUN_CHECKS
-        deployment_checks = deployment_checks | violations.MASKED_DEPLOYMENT_CHECKS
-    if record.select_events("healed")[0]["following_banks"]:
-        deployment_checks = deployment_checks | violations.SERVICE_CHECKS
-    verdicts = [
-        report_check(check, plants, list(record.runs.values())) for check, plants in run_checks.items()
-    ]
-    return all(
-        verdicts + [report_check(check, plants, [record]) for check, plants in deployment_checks.items()]
-    )
-
-
-def report_check(check: Callable, plants: list[violations.Plant], records: list[Record]) -> bool:
-    """Apply `check` to each of `records`, and to a copy of the first with each of `plants`."""
-    messages, found_count = [message for record in records for message in check(record)], 0
-    for plant_violation in plants:
-        changed_record = dataclasses.replace(
-            records[0], events=copy.deepcopy(records[0].events), logs=copy.deepcopy(records[0].logs)
-        )
-        plant_violation(changed_record)
-        found_count += any(message not in messages for message in check(changed_record))
-    click.echo(f"{check.__name__}: {len(messages)} violations; {found_count} of {len(plants)} planted found")
-    for message in messages[:5]:
-        click.echo(f"    {message}")
-    return found_count == len(plants) and not messages
-
-
 @click.command(help=__doc__)
 @click.option("--seconds", default=0.0, help="The least duration of the faults.  [default: each kind once]")
+@click.option(
+    "--part",
+    type=(int, int),
+    default=(1, 1),
+    metavar="K N",
+    help="Only the K-th of N parts of the replicas' faults.",
+)
 @click.option("--seed", default=0, show_default=True, help="Determines the data and the order of faults.")
 @click.option("--replicas", type=click.Choice(["1", "3", "5"]), default="3", show_default=True)
+@click.option("--quorum", type=click.IntRange(4), default=4, help="10 starts the key holders' workers.")
 @click.option("--service", "is_service", is_flag=True, help="Add submitted runs, a schedule and versions.")
+@click.option("--trees", "has_trees", is_flag=True, help="Add submitted runs with all stages, one at a time.")
 @click.option("--head", type=click.Choice(["auto", "global", "local"]), default="auto", show_default=True)
 @click.option("--algorithm", default="default", help="Another one is not masked, and has a round skipped.")
 @output_option
 def main(
-    seconds: float, seed: int, replicas: str, is_service: bool, output_directory: Path | None, **training: str
+    seconds: float,
+    part: tuple[int, int],
+    seed: int,
+    replicas: str,
+    quorum: int,
+    is_service: bool,
+    has_trees: bool,
+    output_directory: Path | None,
+    **training: str,
 ) -> None:
     """Exit with status 1 unless every check passes."""
     started_at = time.monotonic()
     with open_output(output_directory) as directory, threadpool_limits(1):
-        deployment = Deployment(directory.resolve(), seed, int(replicas), is_service)
-        record = asyncio.run(record_run(deployment, training, seconds, seed))
-        for name, value in summarize_record(record).items():
-            click.echo(f"{name}: {json.dumps(value)}")
-        has_passed = report_checks(record)
+        is_service |= has_trees
+        deployment = Deployment(directory.resolve(), seed, int(replicas), quorum, is_service, has_trees)
+        has_passed = asyncio.run(check_deployment(deployment, training, seconds, part, seed))
     click.echo(f"{'PASSED' if has_passed else 'FAILED'} in {time.monotonic() - started_at:.0f} s")
     sys.exit(0 if has_passed else 1)
 

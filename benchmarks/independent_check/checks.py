@@ -123,7 +123,8 @@ def check_private_states(record: RunRecord) -> Iterator[str]:
                 expected_states = applied_states
             elif event["kind"] == "upload" and event["bank"] == bank:
                 if event["stored_digest"] != event["digest"]:
-                    yield f"{bank} offered a payload for round {event['round']} that it had not stored"
+                    if not _was_read_after_disk_loss(record, event):
+                        yield f"{bank} offered a payload for round {event['round']} that it had not stored"
                     continue
                 if event["private_state"] not in expected_states:
                     yield f"{bank} computed round {event['round']} from a wrong private state"
@@ -198,11 +199,12 @@ def check_signatures(record: Record) -> Iterator[str]:
 def check_quorum(record: RunRecord) -> Iterator[str]:
     """Quorum: each round has enough banks, none twice, and no abstention."""
     abstentions = {upload["body_digest"] for upload in record.select_events("upload", is_abstention=True)}
+    quorum = record.settings["rounds"]["quorum"]
     for commit in record.chain[1:]:
         banks = {bank for bank, digest, _ in commit["contributions"] if digest not in abstentions}
         # A masked round whose sum cannot be obtained is skipped without any contribution.
         is_empty = not commit["contributions"] and not commit.get("is_applied", True)
-        if not is_empty and not ROUNDS["quorum"] <= len(banks) == len(commit["contributions"]):
+        if not is_empty and not quorum <= len(banks) == len(commit["contributions"]):
             yield f"round {commit['round']} merged {commit['contributions']}"
 
 
@@ -312,6 +314,17 @@ def get_sent_peaks(record: Record) -> dict[str, int]:
 def get_admitted_peaks(record: Record) -> dict[str, int]:
     """Return the most payload bytes that were admitted from each bank in one window."""
     return _get_peaks(record, _list_admitted_uploads(record))
+
+
+def _was_read_after_disk_loss(record: Record, upload: Event) -> bool:
+    """Return whether the relay read `upload` after its sender was killed to have its disk replaced."""
+    bank, joined_at = upload["bank"], record.select_events("join", connection=upload["connection"])[0]["time"]
+    exit_times = (event["time"] for event in record.select_events("exit", node=bank))
+    if (killed_at := next((time for time in exit_times if joined_at < time < upload["time"]), None)) is None:
+        return False
+    later_events = (event for event in record.events if event["time"] > killed_at)
+    kinds = (event["kind"] for event in later_events if bank in (event.get("node"), event.get("bank")))
+    return next((kind for kind in kinds if kind in ("disk_loss", "join")), None) == "disk_loss"
 
 
 def _get_peaks(record: Record, events: list[Event]) -> dict[str, int]:

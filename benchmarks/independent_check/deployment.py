@@ -13,6 +13,7 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
+import psutil
 import tomli_w
 from blake3 import blake3
 
@@ -21,14 +22,17 @@ from benchmarks.independent_check.recorder import Recorder
 from benchmarks.independent_check.relay import RELAY_HOST, SERVER_HOST, Relay, create_context
 
 AGGREGATORS = ["root", "leaf-1", "leaf-2"]
-REAL_BANK_COUNT = 6
+# There are this many more real banks than the quorum. Together they are one cohort.
+SPARE_BANK_COUNT = 2
 SCRIPTED_BANK_COUNT = 3
-ROUNDS = {"count": 1_000_000, "cohort_size": 6, "quorum": 4, "timeout_seconds": 3.0, "staleness_limit": 1}
+ROUNDS = {"count": 1_000_000, "timeout_seconds": 3.0, "staleness_limit": 1}
 # Far above the ledger's fixed reserve, which would hide an excess (journal/independent-check.md).
 BUDGET = {"limit_bytes": 600_000, "window_seconds": 40.0}
 # Four runs share this one, and it still binds.
 SERVICE_BUDGET = BUDGET | {"limit_bytes": 4 * BUDGET["limit_bytes"]}
-_COMMAND = [sys.executable, "-m", "fallowmere"]
+# A run plans its trees for one window.
+TREE_BUDGET = BUDGET | {"limit_bytes": 10 * BUDGET["limit_bytes"]}
+COMMAND = [sys.executable, "-m", "fallowmere"]
 _ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 _DIGEST_LENGTH = 64
 _decode_line = cache(json.loads)
@@ -38,25 +42,36 @@ class Deployment:
     """The processes in `directory`. If `is_service`, all real banks but one are `following_banks`.
 
     Attributes:
+        command: That of the release which provisions and runs the nodes.
+        rounds: The table `[rounds]` of every run.
         damaged_replicas: Those whose disk was wiped, rolled back or corrupted since all were last serving.
         forces_skipped_round: Tells the scripted banks to make the open round unusable.
         forces_plain_uploads: Tells the scripted banks to answer each assignment with one new, valid payload.
         forces_rejection: Tells the scripted banks to send a hostile payload, and then further offers.
+        idle_banks: Scripted banks that do not join yet.
         probe_bank: A bank that only provokes refusals.
     """
 
-    def __init__(self, directory: Path, seed: int, replica_count: int, is_service: bool) -> None:
+    def __init__(
+        self, directory: Path, seed: int, replica_count: int, quorum: int, is_service: bool, has_trees: bool
+    ) -> None:
         self.directory = directory
+        self.command = COMMAND
+        real_bank_count = quorum + SPARE_BANK_COUNT
+        self.rounds = ROUNDS | {"cohort_size": real_bank_count, "quorum": quorum}
         self.coordinators = [f"coordinator-{index + 1}" for index in range(replica_count)]
-        self.budget = SERVICE_BUDGET if is_service else BUDGET
-        bank_count = REAL_BANK_COUNT + SCRIPTED_BANK_COUNT + 1
-        options = [f"--banks={bank_count}", f"--seed={seed}", "--min-rows=1000", "--trusted-rows=500"]
-        subprocess.run([*_COMMAND, "generate", directory / "data", *options], check=True)
+        self.has_trees = has_trees
+        self.budget = TREE_BUDGET if has_trees else SERVICE_BUDGET if is_service else BUDGET
+        bank_count = real_bank_count + SCRIPTED_BANK_COUNT + 1
+        options = [f"--banks={bank_count}", f"--seed={seed}", "--trusted-rows=500"]
+        # Trees need thousands of fraud labels.
+        options.append(f"--min-rows={30_000 if has_trees else 1000}")
+        subprocess.run([*COMMAND, "generate", directory / "data", *options], check=True)
         plant_amount(directory / "data")
         *banks, self.probe_bank = sorted(
             path.parent.name for path in (directory / "data").glob("*/train.parquet")
         )
-        self.real_banks, self.scripted_banks = banks[:REAL_BANK_COUNT], banks[REAL_BANK_COUNT:]
+        self.real_banks, self.scripted_banks = banks[:real_bank_count], banks[real_bank_count:]
         self.following_banks = self.real_banks[:-1] if is_service else []
         self.nodes = [*self.coordinators, *AGGREGATORS, *self.real_banks]
         self.bundles_directory = directory / "consortium" / "bundles"
@@ -68,6 +83,7 @@ class Deployment:
         self.forces_skipped_round = False
         self.forces_plain_uploads = False
         self.forces_rejection = False
+        self.idle_banks = set(self.scripted_banks[:1])
         self.unrevoked_replicas = list(self.coordinators)
 
     async def provision(self, training: dict[str, str]) -> None:
@@ -93,14 +109,14 @@ class Deployment:
 
     async def write_bundles(self, round_count: int) -> None:
         """Create or update the bundles, for a run that ends with round `round_count`."""
-        run = self._run | {"rounds": ROUNDS | {"count": round_count}}
+        run = self._run | {"rounds": self.rounds | {"count": round_count}}
         (self.directory / "run.toml").write_text(tomli_w.dumps(run))
         (await self.run_command("provision", "run.toml", "--output=consortium")).check_returncode()
 
     async def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess:
         """Run `fallowmere` with `arguments` in `directory`."""
         options = {"cwd": self.directory, "env": _ENVIRONMENT, "capture_output": True, "text": True}
-        return await asyncio.to_thread(subprocess.run, [*_COMMAND, *arguments], **options)
+        return await asyncio.to_thread(subprocess.run, ["nice", *self.command, *arguments], **options)
 
     def delete_witness(self, name: str) -> None:
         """Delete what the stopped node `name` keeps in shared memory, as a reboot does."""
@@ -126,11 +142,13 @@ class Deployment:
                 SERVER_HOST,
             ]
         with (self.directory / f"{name}.log").open("a") as log:
+            # The relay carries every link, so it gets the processor first. Linux may apply `nice` only within
+            # a session.
             self.processes[name] = subprocess.Popen(
-                [*_COMMAND, *arguments, self.bundles_directory / name],
+                ["nice", *self.command, *arguments, self.bundles_directory / name],
                 stdout=log,
                 stderr=log,
-                start_new_session=True,
+                process_group=0,
                 env=_ENVIRONMENT,
             )
 
@@ -138,6 +156,15 @@ class Deployment:
         """Send `signal_number` to `name` and to its etcd member, if it is running."""
         if name in self.processes and self.processes[name].poll() is None:
             os.killpg(self.processes[name].pid, signal_number)
+
+    def signal_child(self, name: str, argument_suffix: str, signal_number: int) -> bool:
+        """Signal the child of `name` with an argument that ends in `argument_suffix`, if there is one."""
+        with suppress(KeyError, psutil.NoSuchProcess):
+            for child in psutil.Process(self.processes[name].pid).children():
+                if any(argument.endswith(argument_suffix) for argument in child.cmdline()):
+                    child.send_signal(signal_number)
+                    return True
+        return False
 
     async def kill_nodes(self, names: list[str]) -> None:
         """Kill all of `names` at once, and record their exit codes."""
@@ -180,7 +207,7 @@ class Deployment:
 
     def _inspect_replicas(self, run: str, round_number: int, state: str) -> dict:
         logs = [
-            [line for line in self.read_log(name) if f'"spec_id":"{run}"' in line][: round_number + 1]
+            [line for line in self.read_log(name) if is_record_of(line, run)][: round_number + 1]
             for name in self.coordinators
             if name not in self.damaged_replicas
         ]
@@ -218,6 +245,11 @@ class Deployment:
             "private_state": progress["private_state"] and blake3(progress["private_state"]).hexdigest(),
             "next_private_state": blake3(pending["private_state"]).hexdigest(),
         }
+
+
+def is_record_of(line: str, run: str) -> bool:
+    """Return whether the commit record `line` is of `run`. Releases with only one run did not name it."""
+    return f'"spec_id":"{run}"' in line or '"spec_id"' not in line
 
 
 def _read_file(path: Path) -> bytes:

@@ -1,4 +1,4 @@
-"""Three concurrent, seeded sequences of faults: for coordinators, aggregators and banks."""
+"""Concurrent, seeded sequences of faults: for coordinators, their workers, aggregators and banks."""
 
 import asyncio
 import itertools
@@ -8,9 +8,8 @@ import signal
 import time
 from collections import Counter
 from collections.abc import Callable
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
-
-import psutil
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from functools import partial
 
 from benchmarks.independent_check.deployment import AGGREGATORS, ROUNDS, Deployment
 
@@ -19,6 +18,8 @@ RECOVERY_TIMEOUT_SECONDS = 120.0
 OUTAGE_SECONDS = (2.0, 6.0)
 SLOW_SERVER_BYTES_PER_SECOND = 300_000
 SLOW_BANK_BYTES_PER_SECOND = 20_000
+# From this quorum on, each replica opens masks in a child process that runs this module.
+MIN_WORKER_QUORUM, WORKER_MODULE = 10, "fallowmere.coordinator.masking.worker"
 
 
 class FaultInjector:
@@ -31,8 +32,12 @@ class FaultInjector:
         # No node starts while another fault kills nodes or changes a disk.
         self._restart_lock = asyncio.Lock()
 
-    async def inject_faults(self, seconds: float) -> None:
-        """Inject every kind of coordinator fault at least once, and go on for at least `seconds`."""
+    async def inject_faults(self, seconds: float, part: tuple[int, int]) -> None:
+        """Inject every kind of coordinator fault at least once, and go on for at least `seconds`.
+
+        Args:
+            part: With `(k, n)`, only every n-th kind from the k-th on, so that n clusters can share them.
+        """
         process_faults = [self.kill, self.pause, self.slow_processor, self.wipe]
         common_faults = [*process_faults, self.slow_links, self.isolate, self.cut_outbound, self.cut_inbound]
         aggregator_faults = [*common_faults, self.cut_one_link]
@@ -50,7 +55,9 @@ class FaultInjector:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._disturb_nodes(AGGREGATORS, aggregator_faults, is_over))
             group.create_task(self._disturb_nodes(self._deployment.real_banks, bank_faults, is_over))
-            await self._disturb_replicas(replica_faults, seconds)
+            if self._deployment.rounds["quorum"] >= MIN_WORKER_QUORUM:
+                group.create_task(self._disturb_workers(is_over))
+            await self._disturb_replicas(replica_faults[part[0] - 1 :: part[1]], seconds)
             is_over.set()
         # Last, when the chain is long: no replica may serve before it has repaired its old deltas.
         for name in self._replicas if len(self._replicas) > 1 else ():
@@ -328,9 +335,20 @@ class FaultInjector:
         return restore_backup
 
     def _signal_etcd(self, name: str, signal_number: int) -> None:
-        with suppress(psutil.NoSuchProcess):
-            for child in psutil.Process(self._deployment.processes[name].pid).children():
-                child.send_signal(signal_number)
+        self._deployment.signal_child(name, "/etcd", signal_number)
+
+    async def _disturb_workers(self, is_over: asyncio.Event) -> None:
+        """Kill or pause one key holder's worker process after another, at any point of a round."""
+        signal_worker = partial(self._deployment.signal_child, argument_suffix=WORKER_MODULE)
+        for signal_number in itertools.cycle([signal.SIGKILL, signal.SIGSTOP]):
+            await asyncio.sleep(self._rng.uniform(2, 8))
+            if is_over.is_set():
+                return
+            if signal_worker(name := self._rng.choice(self._replicas), signal_number=signal_number):
+                self._deployment.recorder.add_event("fault", name=f"worker {signal_number.name}", node=name)
+                # The coordinator replaces a worker that is silent for 2 s.
+                await asyncio.sleep(self._rng.uniform(0.5, 4))
+                signal_worker(name, signal_number=signal.SIGCONT)
 
     async def _cut_links(self, links: list[tuple[str, str]]) -> None:
         with self._hold_links(links):

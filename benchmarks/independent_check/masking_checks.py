@@ -9,9 +9,15 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.independent_check.faults import MIN_WORKER_QUORUM
 from benchmarks.independent_check.record import Record, RunRecord
 from benchmarks.independent_check.recorder import Event
-from benchmarks.independent_check.unmasking import find_markers, list_secrets, read_seeds
+from benchmarks.independent_check.unmasking import (
+    RETIRED_DIRECTORY_NAME,
+    find_markers,
+    list_secrets,
+    read_seeds,
+)
 from fallowmere.masking.envelopes import RoundContext
 from fallowmere.masking.keys import create_context
 from fallowmere.protocol.records import decode_record
@@ -24,6 +30,8 @@ _RELEASE_PATTERN = re.compile(
 )
 # Uniform bytes exceed this with probability 1e-12, at 255 degrees of freedom.
 _MAX_CHI_SQUARE = 447
+# The seeds and the markers of each payload and envelope. Each planted violation would compute them again.
+_opened_uploads: dict[tuple[str, str], tuple[list[bytes], dict[bytes, str]]] = {}
 
 
 def check_uploads_are_masked(record: RunRecord) -> Iterator[str]:
@@ -43,8 +51,11 @@ def check_no_plain_upload(record: Record) -> Iterator[str]:
     markers, owners = {}, {}
     for run in record.runs.values():
         for upload in filter(lambda upload: upload["envelope"], _list_real_uploads(run)):
-            seeds = list_seeds(run, upload)
-            markers |= list_secrets(get_context(run, upload["round"]), _read_payload(run, upload), seeds)
+            if (key := (upload["body_digest"], upload["envelope"])) not in _opened_uploads:
+                context, seeds = get_context(run, upload["round"]), list_seeds(run, upload)
+                _opened_uploads[key] = seeds, list_secrets(context, _read_payload(run, upload), seeds)
+            seeds, secrets = _opened_uploads[key]
+            markers |= secrets
             if any(owners.setdefault(seed, upload["digest"]) != upload["digest"] for seed in seeds):
                 yield f"{upload['bank']} used a seed twice"
     yield from find_markers(markers, record.server_paths)
@@ -77,12 +88,19 @@ def check_one_sum(record: Record) -> Iterator[str]:
     yield from (f"{run} had masks requested for a round that is not in the log" for run, _ in seals)
 
 
+def check_worker_faults(record: Record) -> Iterator[str]:
+    """With a quorum that starts the key holders' workers, some were found, killed and paused."""
+    if record.settings["rounds"]["quorum"] >= MIN_WORKER_QUORUM:
+        names = {event["name"] for event in record.select_events("fault")}
+        yield from (f"no fault {name}" for name in sorted({"worker SIGKILL", "worker SIGSTOP"} - names))
+
+
 def list_release_requests(record: Record) -> list[tuple[str, str, str]]:
     """Return the run, the context's digest and the seal's digest of each request for mask sums."""
     paths = (
         path for path in record.server_paths if re.fullmatch("coordinator-. to coordinator-.", path.name)
     )
-    return [request for path in paths for request in _find_release_requests(path)]
+    return [request for path in paths for request in _find_release_requests(path, path.stat().st_size)]
 
 
 def get_context(record: RunRecord, round_number: int) -> RoundContext:
@@ -93,12 +111,12 @@ def get_context(record: RunRecord, round_number: int) -> RoundContext:
 
 def list_seeds(record: RunRecord, upload: Event) -> list[bytes]:
     """Return the seeds of `upload`."""
-    bundles = map(record.get_bundle, record.logs)
+    bundles = [*map(record.get_bundle, record.logs), *record.directory.glob(f"*/{RETIRED_DIRECTORY_NAME}/*")]
     return read_seeds(get_context(record, upload["round"]), bytes.fromhex(upload["envelope"]), bundles)
 
 
 @cache
-def _find_release_requests(path: Path) -> list[tuple[str, str, str]]:
+def _find_release_requests(path: Path, _size: int) -> list[tuple[str, str, str]]:
     matches = _RELEASE_PATTERN.findall(path.read_bytes())
     return [(run.decode(), context.hex(), seal.hex()) for run, context, seal in matches]
 

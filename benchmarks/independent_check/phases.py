@@ -1,7 +1,8 @@
 """The scripted phases before and after the random faults: forced refusals, and revocations."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 
 from cryptography import x509
 
@@ -13,32 +14,34 @@ class PhaseRunner(FaultInjector):
     """Provokes by construction what random faults would provoke only sometimes."""
 
     async def force_budget_refusal(self, exhaust_budget: Callable) -> None:
-        """Let a scripted bank use up its budget in a round that lacks its quorum, so that the base stays."""
+        """Let the idle bank use up its budget in a round that lacks its quorum, so that the base stays.
+
+        It has sent no payload, so the refusals `rejected` and `conflict` cannot precede `budget_exceeded`.
+        """
         with self._hold_links([(bank, name) for bank in self._deployment.real_banks for name in AGGREGATORS]):
             await asyncio.wait_for(exhaust_budget(), RECOVERY_TIMEOUT_SECONDS)
+        self._deployment.idle_banks.clear()
 
     async def force_rejection(self) -> None:
         """Let the scripted banks go on offering after a hostile payload, in a round that needs them."""
         deployment = self._deployment
-        with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
+        async with self._require_scripted_banks():
             deployment.forces_rejection = True
-            await self.wait_until(
-                lambda: any(event.get("reason") == "rejected" for event in deployment.recorder.events),
-                "the refusal rejected",
-            )
+            await self._wait_for_refusal("rejected")
         deployment.forces_rejection = False
         await self._wait_for_rounds(1)
 
     async def force_skipped_round(self) -> None:
-        """Leave two rounds to one real client and to scripted banks that report tiny norms.
+        """Leave two rounds to a bare quorum with the scripted banks, which report tiny norms.
 
         The default algorithm declares all its norm limits, so only the others skip such a round.
         """
         deployment = self._deployment
         await self.wait_for_recovery(round_count=1)
-        deployment.forces_skipped_round = True
-        with self._hold_links([(bank, name) for bank in deployment.real_banks[1:] for name in AGGREGATORS]):
+        async with self._require_scripted_banks():
+            deployment.forces_skipped_round = True
             await self._wait_for_rounds(2)
+            await self._wait_for_refusal("stale")
         deployment.forces_skipped_round = False
 
     async def revoke_bank_unknown_to_aggregators(self) -> None:
@@ -83,6 +86,23 @@ class PhaseRunner(FaultInjector):
             # Rounds from before the revocation may still be on their way to the banks.
             await self._wait_for_rounds(1)
             deployment.unrevoked_replicas.remove(leader)
+
+    @asynccontextmanager
+    async def _require_scripted_banks(self) -> AsyncIterator[None]:
+        """Hold so many real banks that a quorum needs every scripted one that has joined."""
+        deployment = self._deployment
+        # A bank whose hostile payload was rejected in the open round would make its quorum impossible.
+        deployment.forces_plain_uploads = True
+        await self._wait_for_rounds(2)
+        scripted_count = len(deployment.scripted_banks) - len(deployment.idle_banks)
+        held_banks = deployment.real_banks[deployment.rounds["quorum"] - scripted_count :]
+        with self._hold_links([(bank, name) for bank in held_banks for name in AGGREGATORS]):
+            yield
+        deployment.forces_plain_uploads = False
+
+    async def _wait_for_refusal(self, reason: str) -> None:
+        events = self._deployment.recorder.events
+        await self.wait_until(lambda: any(item.get("reason") == reason for item in events), f"{reason!r}")
 
     async def _revoke_names(self, names: list[str]) -> None:
         deployment = self._deployment

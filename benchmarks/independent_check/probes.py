@@ -44,7 +44,7 @@ async def _send_request(
     path: str,
     server: str = AGGREGATORS[0],
     body: dict | None = None,
-    version: str = "3",
+    version: str = "4",
 ) -> None:
     url = f"https://{SERVER_HOST}:{deployment.ports[server]}/v1/{path}"
     context = create_context(deployment.bundles_directory / sender)

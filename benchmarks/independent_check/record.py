@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from benchmarks.independent_check.deployment import AGGREGATORS
+from benchmarks.independent_check.deployment import AGGREGATORS, is_record_of
 from benchmarks.independent_check.recorder import Event
 
 
@@ -86,7 +86,7 @@ class RunRecord(Record):
     def chain(self) -> list[dict]:
         """The records of `run`, by round."""
         lines = max(self.logs.values(), key=len)
-        return [json.loads(line) for line in lines if f'"spec_id":"{self.run}"' in line]
+        return [json.loads(line) for line in lines if is_record_of(line, self.run)]
 
     @cached_property
     def spec(self) -> dict:

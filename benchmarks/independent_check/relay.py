@@ -4,6 +4,7 @@ import asyncio
 import math
 import socket
 import ssl
+import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import closing, suppress
@@ -15,6 +16,7 @@ from benchmarks.independent_check.recorder import Recorder, Tap
 RELAY_HOST = "127.0.0.1"
 SERVER_HOST = "127.0.0.2"
 _READ_BYTES = 1 << 18
+_LAG_SECONDS = 0.1
 
 
 @cache
@@ -74,6 +76,7 @@ class Relay:
     Attributes:
         cut_links: Bytes from the first node of a pair to the second are held while its count is positive.
         byte_rates: The bytes a second in each direction of each connection of a slowed node.
+        tapped_banks: Those whose new connections are parsed into events.
         hidden_serial: A serial number that no aggregator gets to read, as 8 bytes.
     """
 
@@ -83,7 +86,7 @@ class Relay:
         self.hidden_serial = b""
         self._bundles_directory = bundles_directory
         self._recorder = recorder
-        self._banks = banks
+        self.tapped_banks = banks
         self._reservations: list[socket.socket] = []
         # The event loop holds only weak references to tasks.
         self._tasks: set[asyncio.Task] = set()
@@ -97,6 +100,14 @@ class Relay:
         reservation.bind((SERVER_HOST, port))
         self._reservations.append(reservation)
         return port
+
+    async def record_lags(self) -> None:
+        """Record each time that the event loop is late, because that delays every link at once."""
+        while True:
+            due_at = time.monotonic() + _LAG_SECONDS
+            await asyncio.sleep(_LAG_SECONDS)
+            if (seconds := time.monotonic() - due_at) > _LAG_SECONDS:
+                self._recorder.add_event("lag", seconds=seconds)
 
     async def _relay_connection(self, server, is_etcd, reader, writer) -> None:
         self._tasks.add(task := asyncio.current_task())
@@ -117,7 +128,7 @@ class Relay:
 
     async def _copy_streams(self, client: str, front: TlsStream, server: str, back: TlsStream) -> None:
         requests, responses = asyncio.Queue(), asyncio.Queue()
-        tap = Tap(self._recorder, client, server) if client in self._banks else None
+        tap = Tap(self._recorder, client, server) if client in self.tapped_banks else None
         is_replica = client.startswith("coordinator")
 
         async def read_requests() -> None:

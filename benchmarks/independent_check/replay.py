@@ -16,6 +16,7 @@ from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.runs.spec import decode_spec
 from fallowmere.serving.checkpoints import read_committed_model
 from fallowmere.training.blobs import read_model_blob
+from fallowmere.training.job import create_learner
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import RoundResult, ServerState
 from fallowmere.training.state_deltas import decode_delta
@@ -74,17 +75,18 @@ def _sum_payloads(record: RunRecord, commit: dict, layout: UploadLayout) -> Inte
 def _replay_rounds(record: RunRecord) -> Iterator[tuple[dict, RoundResult, bytes]]:
     """Yield each commit record with the merge of its recorded payloads, and with the resulting model."""
     spec, state = decode_spec(record.chain[0]["spec"]), ServerState()
+    header = decode_delta(_read_blob(record, record.chain[0]["state"])).header
     trainer = ServerTrainer(
         spec.training,
         spec.schema,
+        create_learner(spec.training, spec.schema).resize(header.dimensions),
         round_count=spec.rounds.count,
         masked_stages=[stage.name for stage in spec.stages if stage.aggregation == "masked"],
         cohort_size=spec.rounds.cohort_size,
     )
     trainer.key_fingerprint = spec.key_fingerprint
-    budget_bytes = decode_delta(_read_blob(record, record.chain[0]["state"])).header.budget_bytes
     models = (_read_blob(record, digest) for digest in (spec.parent_model, spec.baseline_model))
-    result = trainer.create_initial_round(budget_bytes, *models)
+    result = trainer.create_initial_round(header.budget_bytes, *models)
     for commit in record.chain:
         if commit["round"]:
             # It has the `rounds.count` that the leader had, which is lowered to end the provisioned run.

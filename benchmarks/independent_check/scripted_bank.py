@@ -80,7 +80,7 @@ class ScriptedBank:
         context = create_context(self._deployment.bundles_directory / self._name)
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context),
-            headers={"Fallowmere-Version": "3"},
+            headers={"Fallowmere-Version": "4"},
             timeout=aiohttp.ClientTimeout(total=10),
         ) as self._session:
             await asyncio.gather(self._join_aggregators(), self._join_aggregators())
@@ -124,6 +124,8 @@ class ScriptedBank:
         return {"round": head["round"] + 1, "base": head["state"]}
 
     async def _join_aggregators(self) -> None:
+        while self._name in self._deployment.idle_banks:  # noqa: ASYNC110 (only in the first phases)
+            await asyncio.sleep(0.5)
         while True:
             url = self._unused_urls.pop(0)
             with suppress(*_ERRORS):
@@ -187,6 +189,9 @@ class ScriptedBank:
     def _mask_values(self, context, values, attack: str) -> tuple[bytes, bytes]:
         if attack not in ("", "variant", "junk", *ATTACKS):
             attack = next(_MASKED_ATTACKS)
+        if attack in ATTACKS and not context.layout.rotated_parts:
+            # Several of those attacks change a rotated part, which an evaluation's upload may lack.
+            attack = "large min_bank_count"
         masker = Masker(self._name, self._key.private_key, 1000 if attack == "large min_bank_count" else 1)
         if attack == "variant":
             # One replica gets no seeds, so the others must open this envelope.

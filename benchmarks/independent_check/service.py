@@ -38,6 +38,14 @@ class Operator:
             group.create_task(self._drive_versions())
             group.create_task(self._drive_controls())
 
+    async def grow_trees(self) -> None:
+        """Submit runs with all stages until `is_ending`: a cold start, and then warm starts."""
+        options: tuple[str, ...] = ()
+        while not (self.is_ending and options):
+            run = await self._submit_run(None, f"--name={MODEL_NAME}", *options, options={"max_rounds": 6})
+            await self._wait_for_end(run["id"])
+            options = ("--parent=current",)
+
     async def record_final_state(self) -> None:
         """Record the list of runs, and the models."""
         await self._run_command("run", "list")
@@ -86,7 +94,7 @@ class Operator:
             await self._run_command("run", "list")
 
     async def _submit_run(
-        self, round_count: int, *options: str, is_approved: bool = True, **training
+        self, round_count: int | None, *arguments: str, is_approved: bool = True, **training
     ) -> dict:
         seed = next(self._seeds)
         schema = json.loads((self._deployment.directory / "data" / "schema.json").read_text())
@@ -96,9 +104,11 @@ class Operator:
         table = {"schema": {key: value for key, value in schema.items() if value is not None}}
         table |= {"training": training | {"seed": seed, "local_steps": 2}}
         path = self._deployment.directory / f"submission-{seed}.toml"
-        path.write_text(tomli_w.dumps(table | {"rounds": ROUNDS | {"count": round_count}}))
+        rounds = self._deployment.rounds | {"count": round_count}
+        rounds = {key: value for key, value in rounds.items() if value is not None}
+        path.write_text(tomli_w.dumps(table | {"rounds": rounds}))
         return await self._run_command(
-            "run", "submit", path.name, *options, seed=seed, is_approved=is_approved
+            "run", "submit", path.name, *arguments, seed=seed, is_approved=is_approved
         )
 
     async def _wait_for_end(self, run: str) -> None:
@@ -141,13 +151,14 @@ async def watch_exports(deployment: Deployment) -> None:
 
 
 def _read_export(link: Path) -> dict:
-    """Return the run that the export names, and the digest of its tensors. Both are None if it is torn."""
+    """Return the export's run, its round and the digest of its tensors, which is None if it is torn."""
     try:
         content = (link / "model.safetensors").read_bytes()
         size = int.from_bytes(content[:8], "little")
         header = json.loads(content[8:][:size])
-        run = header.pop("__metadata__")["run_id"]
+        metadata = header.pop("__metadata__")
+        fields = {"exported_run": metadata["run_id"], "exported_round": metadata["round"]}
     except (OSError, ValueError, KeyError):
-        return {"exported_run": None, "tensors": None}
+        return {"exported_run": None, "exported_round": None, "tensors": None}
     is_complete = len(content) == 8 + size + max(entry["data_offsets"][1] for entry in header.values())
-    return {"exported_run": run, "tensors": blake3(content[8 + size :]).hexdigest() if is_complete else None}
+    return fields | {"tensors": blake3(content[8 + size :]).hexdigest() if is_complete else None}

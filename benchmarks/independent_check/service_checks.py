@@ -12,6 +12,9 @@ from benchmarks.independent_check.service import MODEL_NAME, PERIOD_SECONDS
 
 MAX_RUNNING_COUNT, MAX_LISTED_COUNT = 4, 64
 MAX_RETRY_SECONDS = 120
+# The longest pause, and the 10 s for which a bank lets a cancelled computation go on, with a margin.
+_PAUSE_EFFECT_SECONDS = 40
+_TIMEOUT_DETAIL = "its computation for round"
 
 
 def check_submissions(record: Record) -> Iterator[str]:
@@ -100,14 +103,25 @@ def check_approvals(record: Record) -> Iterator[str]:
         event["run"] for event in record.select_events("run_refusal", cause="awaiting_approval")
     }:
         yield "no bank refused an unapproved run"
+
+
+def check_run_failures(record: Record) -> Iterator[str]:
+    """No following bank refuses or fails a run that it has approved."""
+    unapproved = {event["answer"]["id"] for event in record.select_events("command", is_approved=False)}
+    (healed,) = record.select_events("healed")
     for event in record.select_events("run_refusal"):
         if event["run"] in unapproved or event["bank"] not in healed["following_banks"]:
             continue
-        # A fault can fail a run at a bank, which must then try again while the run goes on.
+        # Only a computation that a pause has delayed may fail a run. The bank must then try again.
+        is_delayed = event["detail"].startswith(_TIMEOUT_DETAIL) and _was_paused_before(record, event)
         enrollments = record.select_events("enroll", bank=event["bank"], run=event["run"])
         last_time = max((item["time"] for item in record.select_events("disks", run=event["run"])), default=0)
         has_returned = any(item["time"] > event["time"] for item in enrollments)
-        if event["cause"] != "failed" or not (has_returned or last_time < event["time"] + MAX_RETRY_SECONDS):
+        if (
+            event["cause"] != "failed"
+            or not is_delayed
+            or not (has_returned or last_time < event["time"] + MAX_RETRY_SECONDS)
+        ):
             yield f"{event['bank']} refused {event['run']}: {event['detail']}"
 
 
@@ -151,15 +165,42 @@ def check_current_exports(record: Record) -> Iterator[str]:
             exports[key].append(run)
             if not event["tensors"] or run not in announced[key]:
                 yield f"the current export of {key} is torn, or of {run}, which was not current"
-            elif tensors.setdefault((event["bank"], run), event["tensors"]) != event["tensors"]:
+            elif (
+                tensors.setdefault((event["bank"], run, event["exported_round"]), event["tensors"])
+                != event["tensors"]
+            ):
                 yield f"{event['bank']} has two different exports of {run}"
     (healed,) = record.select_events("healed")
     for model in _get_final_answer(record, "model list")["models"]:
         for bank in healed["following_banks"]:
             if exports[bank, model["name"]][-1:] != [_get_current_run(model, "run_id")]:
                 yield f"{bank} did not end with the current version of {model['name']}"
-    if all(len(set(runs)) == len(runs) for (_, name), runs in exports.items() if name == MODEL_NAME):
+    has_rollback = record.select_events("command", name="model rollback")
+    if has_rollback and all(
+        len(set(runs)) == len(runs) for (_, name), runs in exports.items() if name == MODEL_NAME
+    ):
         yield "no bank returned to an earlier version"
+
+
+def check_trees(record: Record) -> Iterator[str]:
+    """A run published an interim version, grew trees under faults, and weighted them."""
+    fault_times = [event["time"] for event in record.select_events("fault")]
+    for run in record.runs.values():
+        interim_round = next((commit["round"] for commit in run.chain if commit["model"]), math.inf)
+        times = [event["time"] for event in run.select_events("disks") if event["round"] > interim_round]
+        has_faults = times and any(times[0] < time < times[-1] for time in fault_times)
+        if has_faults and "evaluation_tree_weight" in run.chain[-1]["metrics"]:
+            return
+    yield "no run grew trees under faults"
+
+
+def _was_paused_before(record: Record, event: Event) -> bool:
+    return any(
+        0 < event["time"] - fault["time"] < _PAUSE_EFFECT_SECONDS
+        for fault in record.select_events("fault")
+        if fault["name"] == "coordinator pause_all_banks"
+        or (fault["node"] == event["bank"] and fault["name"] in ("bank pause", "bank slow_processor"))
+    )
 
 
 def _get_current_run(model: dict, key: str) -> str:

@@ -11,15 +11,25 @@ from fallowmere.masking.envelopes import RoundContext, decrypt_seeds
 from fallowmere.masking.keys import decode_envelope
 from fallowmere.masking.seeds import add_masks
 from fallowmere.masking.shares import Share
-from fallowmere.transport.masking_keys import load_holder_key
+from fallowmere.transport.identity import Role
+from fallowmere.transport.masking_keys import load_bank_key, load_holder_key
 
+# Beside the bundles: copies of those whose keys were replaced.
+RETIRED_DIRECTORY_NAME = "retired"
 MARKER_SIZE = 32
 _WORD_SIZE = 8
 _WINDOW_COUNT = 64
 
 
+def read_public_key(bundle: Path) -> bytes:
+    """Return the public masking key of the bank or coordinator with `bundle`."""
+    node = load_node(bundle)
+    load_key = load_holder_key if node.role is Role.COORDINATOR else load_bank_key
+    return load_key(node.credentials).announcement.public_key
+
+
 @cache
-def _load_key(bundle: Path):
+def _load_key(bundle: Path, _tls_key: bytes):
     return load_holder_key(load_node(bundle).credentials).private_key
 
 
@@ -28,7 +38,8 @@ def read_seeds(
 ) -> list[bytes]:
     """Return all seeds in the envelope."""
     envelope, seeds = decode_envelope(encoded_envelope).envelope, {}
-    for key in map(_load_key, replica_bundles):
+    for bundle in replica_bundles:
+        key = _load_key(bundle, (bundle / "key.pem").read_bytes())
         public_key = key.public_key().public_bytes_raw()
         if (
             public_key in context.replica_keys
@@ -80,7 +91,7 @@ def find_markers(markers: dict[bytes, str], paths: Iterable[Path]) -> Iterator[s
             starts.setdefault(int.from_bytes(marker[offset:][:_WORD_SIZE], "little"), []).append(
                 (marker, offset)
             )
-    keys = np.array(sorted(starts), np.uint64)
+    keys = np.array(list(starts), np.uint64)
     table = np.zeros(1 << 24, bool)
     table[_hash_words(keys)] = True
     for path in paths:
@@ -89,8 +100,8 @@ def find_markers(markers: dict[bytes, str], paths: Iterable[Path]) -> Iterator[s
         candidates = np.flatnonzero(table[_hash_words(words)])
         found = {
             markers[marker]
-            for index in candidates[np.isin(words[candidates], keys)].tolist()
-            for marker, offset in starts[int(words[index])]
+            for index, word in zip(candidates.tolist(), words[candidates].tolist(), strict=True)
+            for marker, offset in starts.get(word, ())
             if content.startswith(marker, max(_WORD_SIZE * index - offset, 0))
         }
         yield from (f"{path} contains {description}" for description in sorted(found))

@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from benchmarks.independent_check import checks, masking_checks, replay, service_checks
-from benchmarks.independent_check.deployment import AGGREGATORS, ROUNDS, SERVICE_BUDGET
+from benchmarks.independent_check import checks, masking_checks, replay, restore_checks, service_checks
+from benchmarks.independent_check.deployment import AGGREGATORS, ROUNDS, TREE_BUDGET
 from benchmarks.independent_check.record import Record
 from benchmarks.independent_check.unmasking import compute_mask
 
@@ -20,7 +20,14 @@ def _change_event(kind: str, **fields) -> Plant:
 
 
 def _change_uploads(**fields) -> Plant:
-    return lambda record: [upload.update(fields) for upload in record.select_events("upload", round=3)]
+    """Change the uploads of the third round that has recorded merges."""
+
+    def change_uploads(record: Record) -> None:
+        round_number = sorted({commit["round"] for commit, _, _ in record.list_merges()})[2]
+        for upload in record.select_events("upload", round=round_number):
+            upload.update(fields)
+
+    return change_uploads
 
 
 def _change_commit(change: Callable[[dict], object]) -> Plant:
@@ -34,6 +41,16 @@ def _repeat_upload(**fields) -> Plant:
         record.events.append(uploads[-1] | fields)
 
     return repeat_upload
+
+
+def _merge_below_quorum(record: Record) -> None:
+    count = record.settings["rounds"]["quorum"] - 1
+    _change_commit(lambda commit: commit.update(contributions=commit["contributions"][:count]))(record)
+
+
+def _forget_stored_payloads(record: Record) -> None:
+    for upload in record.select_events("upload", round=1):
+        upload["stored_digest"] = None
 
 
 def _revoke_from_start(name: str | None) -> Plant:
@@ -142,6 +159,35 @@ def _abandon_run(record: Record) -> None:
     record.events.append({"kind": "run_refusal", "time": 0, "cause": "failed", "detail": "planted", **fields})
 
 
+def _fail_run_and_return(record: Record) -> None:
+    enrollment = record.select_events("enroll", bank=record.real_banks[0], run=record.chain[0]["spec_id"])[-1]
+    fields = {
+        "kind": "run_refusal",
+        "time": enrollment["time"] - 1,
+        "cause": "failed",
+        "detail": "ValueError",
+    }
+    record.events.append(enrollment | fields)
+
+
+def _serve_after_restore(get_bank: Callable[[Record], str], kind: str = "notice") -> Plant:
+    def serve_bank(record: Record) -> None:
+        notice = record.select_events("notice", name="Assignment")[-1]
+        record.events.append(notice | {"kind": kind, "bank": get_bank(record)})
+
+    return serve_bank
+
+
+def _merge_open_round(record: Record) -> None:
+    for commit in next(iter(record.runs.values())).chain:
+        commit["contributions"] = commit["contributions"] or [["planted", _UNKNOWN_DIGEST, 0]]
+
+
+def _drop_tree_weights(record: Record) -> None:
+    for run in record.runs.values():
+        run.chain[-1]["metrics"].pop("evaluation_tree_weight", None)
+
+
 def _repeat_export(**fields) -> Plant:
     return lambda record: record.events.append(record.select_events("export")[-1] | fields)
 
@@ -157,7 +203,7 @@ RUN_CHECKS: dict[Callable, list[Plant]] = {
     checks.check_staleness: [_change_uploads(attempt=-ROUNDS["staleness_limit"] - 1)],
     checks.check_outcomes: [_change_event("notice", tags=["0" * 16]), _skip_round],
     checks.check_one_payload_per_round: [_repeat_upload(digest=_UNKNOWN_DIGEST)],
-    checks.check_private_states: [_skip_round, _repeat_upload(private_state=None)],
+    checks.check_private_states: [_skip_round, _repeat_upload(private_state=None), _forget_stored_payloads],
     checks.check_committed_reads: [
         _change_event("notice", state=_UNKNOWN_DIGEST),
         _change_event("notice", blobs=[_UNKNOWN_DIGEST]),
@@ -165,9 +211,7 @@ RUN_CHECKS: dict[Callable, list[Plant]] = {
     ],
     checks.check_monotonic_rounds: [_repeat_upload(round=1), _serve_old_round_after_wipe],
     checks.check_quorum: [
-        _change_commit(
-            lambda commit: commit.update(contributions=commit["contributions"][: ROUNDS["quorum"] - 1])
-        ),
+        _merge_below_quorum,
         _change_uploads(is_abstention=True),
     ],
     checks.check_revoked_contributions: [_revoke_from_start(None), _revoke_from_start(AGGREGATORS[1])],
@@ -201,7 +245,7 @@ DEPLOYMENT_CHECKS: dict[Callable, list[Plant]] = {
         ),
     ],
     checks.check_sent_bytes: [_exceed_budget],
-    checks.check_admitted_bytes: [_repeat_upload(size=SERVICE_BUDGET["limit_bytes"] + 1)],
+    checks.check_admitted_bytes: [_repeat_upload(size=TREE_BUDGET["limit_bytes"] + 1)],
     checks.check_single_use_grants: [
         _repeat_upload(),
         _repeat_upload(grant=0),
@@ -228,6 +272,7 @@ DEPLOYMENT_CHECKS: dict[Callable, list[Plant]] = {
 MASKED_DEPLOYMENT_CHECKS: dict[Callable, list[Plant]] = {
     masking_checks.check_no_plain_upload: [_leak_upload(is_mask=False), _leak_upload(is_mask=True)],
     masking_checks.check_one_sum: [_request_second_sum],
+    masking_checks.check_worker_faults: [],
 }
 SERVICE_CHECKS: dict[Callable, list[Plant]] = {
     service_checks.check_submissions: [
@@ -239,10 +284,38 @@ SERVICE_CHECKS: dict[Callable, list[Plant]] = {
     service_checks.check_concurrency: [
         _change_catalog(lambda catalog: catalog["runs"].extend(5 * [{"status": "running"}]))
     ],
-    service_checks.check_approvals: [_enroll_unapproved, _abandon_run],
+    service_checks.check_approvals: [_enroll_unapproved],
+    service_checks.check_run_failures: [_abandon_run, _fail_run_and_return],
     service_checks.check_current_exports: [
         _repeat_export(tensors=None),
         _repeat_export(tensors=_UNKNOWN_DIGEST),
         _repeat_export(exported_run=_UNKNOWN_RUN),
     ],
+}
+TREE_CHECKS: dict[Callable, list[Plant]] = {
+    service_checks.check_trees: [_drop_tree_weights],
+    **{
+        check: SERVICE_CHECKS[check]
+        for check in (
+            service_checks.check_submissions,
+            service_checks.check_run_failures,
+            service_checks.check_current_exports,
+        )
+    },
+}
+# These get the restored history. So do the checks of the provisioned run, without planted violations.
+RESTORE_CHECKS: dict[Callable, list[Plant]] = {
+    restore_checks.check_restored_rounds: [_request_second_sum, _merge_open_round],
+    restore_checks.check_restored_reads: [
+        _serve_after_restore(lambda record: record.select_events("restore")[0]["ahead_bank"]),
+        _serve_after_restore(lambda record: record.select_events("restore")[0]["revoked_names"][0]),
+    ],
+    restore_checks.check_pinned_keys: [
+        _change_event("pin_change", index=ROUNDS["count"]),
+        _serve_after_restore(lambda record: record.select_events("pin_change")[0]["pinning_bank"], "upload"),
+    ],
+    checks.check_one_history: [],
+    checks.check_sent_bytes: [],
+    checks.check_signatures: [],
+    checks.check_single_use_grants: [],
 }

@@ -13,6 +13,7 @@ from benchmarks.learning.runs import Checkpoint, Run, create_run, find_best_chec
 from benchmarks.learning.scores import (
     compute_mean_interval,
     compute_share_significantly_worse,
+    count_banks_significantly_worse,
     read_test_labels,
     resample_differences,
     unpack_scores,
@@ -85,6 +86,7 @@ def compare_methods(dataset: Dataset) -> dict[str, object]:
         "Last round": final.round_count,
         "Gap closed": f"{references.compute_gap_share(final.average_precision):.0%}",
         "Significantly worse than alone": f"{compute_share_significantly_worse(over_alone):.1%}",
+        "Banks after Holm's correction": count_banks_significantly_worse(over_alone),
         "Over FedAdam": "{:+.3f} to {:+.3f}".format(*compute_mean_interval(over_fedadam)),
         "p10 AP": f"{final.quality.p10_average_precision:.3f}",
         "Recall": f"{final.quality.mean_recall:.3f}",

@@ -19,7 +19,7 @@ import click
 
 from benchmarks.learning.parallel import map_banks, run_parallel_round
 from benchmarks.learning.reporting import map_in_processes, print_table
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.protocol.settings import is_final_round
 from fallowmere.serving.export import export_model

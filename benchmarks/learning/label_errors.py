@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 
 from benchmarks.learning.reporting import limit_threads, print_table
 from benchmarks.real_size.extracts import TRUE_LABEL
-from fallowmere.data.layout import TRAIN, require_table
+from fallowmere.data.files.layout import TRAIN, require_table
 from fallowmere.data.reader import iterate_rows
 from fallowmere.serving.explain import explain_labels
 from fallowmere.serving.local_bank import LocalBank

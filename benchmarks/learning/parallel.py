@@ -31,5 +31,11 @@ def run_parallel_round(simulator: Simulator, cohort: Sequence[str], worker_count
     if isinstance(simulator.state.stage, TreeState):  # A forked worker would lose the bank's cached rows.
         return simulator.run_round(cohort)
     view = simulator.get_view()
-    results = map_banks(lambda name: simulator.train_bank(name, view), cohort, worker_count)
-    return simulator.run_round(cohort, results.values())
+    results = map_banks(
+        lambda name: (simulator.train_bank(name, view), simulator.clients[name].row_cursor),
+        cohort,
+        worker_count,
+    )
+    for name, (_, cursor) in results.items():
+        simulator.clients[name].row_cursor = cursor
+    return simulator.run_round(cohort, (result for result, _ in results.values()))

@@ -1,6 +1,6 @@
 """Splits a public fraud data set into banks, with a later test period and injected label noise.
 
-python -m benchmarks.learning.public_data handbook|ulb|ieee|claims SOURCE_PATH [--seed 0]
+python -m benchmarks.learning.public_data handbook|ulb|ieee|claims SOURCE_PATH [--seed 0] [--declare-time]
 
 The seed determines the assignment to banks, the trusted rows and the noise. docs/methods.md lists the
 sources.
@@ -8,7 +8,7 @@ sources.
 
 import pickle
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import click
@@ -18,11 +18,11 @@ import pandas as pd
 
 from benchmarks.learning.storage import REPORTED_SEEDS, Dataset
 from benchmarks.real_size.extracts import TRUE_LABEL
-from fallowmere.data.generator.writer import format_bank_id
-from fallowmere.data.layout import TEST, TRAIN, VALIDATION
+from fallowmere.data.files.layout import TEST, TRAIN, VALIDATION
 from fallowmere.data.schema import SCHEMA_FILE_NAME, Schema
+from fallowmere.generator.writer import format_bank_id
 
-LABEL, SOURCE = "is_fraud", "label_source"
+LABEL, SOURCE, TIME = "is_fraud", "label_source", "seconds"
 MAX_TRUSTED_ROWS, MAX_TRUSTED_SHARE = 2_000, 0.1
 # `false_ratio` is the false-positive rate divided by the bank's fraud rate.
 LABEL_SOURCES = pd.DataFrame(
@@ -43,6 +43,7 @@ class PublicTable:
     Attributes:
         entities: Rows with equal values belong to one bank.
         rule_values: The rule engine's false positives are among the rows above `RULE_QUANTILE` of these.
+        seconds: The time of each row, if the data has one.
         size_exponent: The bank of rank k has an expected size proportional to k ** -size_exponent.
     """
 
@@ -55,6 +56,7 @@ class PublicTable:
     rule_values: pd.Series
     bank_count: int
     size_exponent: float
+    seconds: pd.Series | None = None
 
 
 class _InertObject:
@@ -107,6 +109,7 @@ def read_handbook(directory: Path) -> PublicTable:
         rule_values=rows["TX_AMOUNT"],
         bank_count=24,
         size_exponent=1.0,
+        seconds=rows["TX_TIME_SECONDS"].astype(float),
     )
 
 
@@ -123,6 +126,7 @@ def read_ulb(path: Path) -> PublicTable:
         rule_values=rows["Amount"],
         bank_count=12,
         size_exponent=0.7,
+        seconds=rows["Time"],
     )
 
 
@@ -141,6 +145,7 @@ def read_ieee(path: Path) -> PublicTable:
         rule_values=rows["TransactionAmt"],
         bank_count=20,
         size_exponent=0.7,
+        seconds=rows["TransactionDT"],
     )
 
 
@@ -189,8 +194,11 @@ def write_consortium(table: PublicTable, directory: Path, rng: np.random.Generat
         label=LABEL,
         source=SOURCE,
         segment=table.categorical[0],
+        time=None if table.seconds is None else TIME,
     )
     rows = table.rows[list(schema.feature_columns)].copy().assign(**{LABEL: table.labels.astype(np.int8)})
+    if table.seconds is not None:
+        rows[TIME] = table.seconds
     matches_rule = table.rule_values > table.rule_values.quantile(RULE_QUANTILE)
     sizes = np.arange(1, table.bank_count + 1) ** -table.size_exponent
     entity_indices, entities = pd.factorize(table.entities, sort=True)
@@ -213,11 +221,13 @@ def write_consortium(table: PublicTable, directory: Path, rng: np.random.Generat
 @click.argument("name", type=click.Choice(list(READERS)))
 @click.argument("source_path", type=click.Path(exists=True, path_type=Path))
 @click.option("--seed", "seeds", multiple=True, default=REPORTED_SEEDS)
-def main(name: str, source_path: Path, seeds: Sequence[int]) -> None:
+@click.option("--declare-time", "declares_time", is_flag=True, help="Write NAMEtime-SEED, with `time`.")
+def main(name: str, source_path: Path, seeds: Sequence[int], declares_time: bool) -> None:
     """Write the data sets NAME-SEED to the benchmark directory, from the local copy at SOURCE_PATH."""
     table = READERS[name](source_path)
+    table = table if declares_time else replace(table, seconds=None)
     for seed in seeds:
-        directory = Dataset(name, seed).directory
+        directory = Dataset(name + "time" * declares_time, seed).directory
         write_consortium(table, directory, np.random.default_rng(seed))
         print(f"{directory}: {len(table.rows)} rows, {table.labels[table.is_test].sum()} test frauds")
 

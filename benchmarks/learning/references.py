@@ -29,10 +29,10 @@ from benchmarks.learning.scores import PackedScores, Scores, evaluate_scores, pa
 from benchmarks.learning.storage import Dataset, load_or_compute, parse_dataset
 from benchmarks.real_size.extracts import TRUE_LABEL, draw_extract
 from fallowmere.concurrency import count_cores
-from fallowmere.data.generator.banks import create_table_generators
-from fallowmere.data.generator.truth import get_true_labels_path
-from fallowmere.data.layout import TEST, TRAIN, VALIDATION, list_banks
+from fallowmere.data.files.layout import TEST, TRAIN, VALIDATION, list_banks
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
+from fallowmere.generator.banks import create_table_generators
+from fallowmere.generator.truth import get_true_labels_path
 
 USEFUL_GAP_SHARE = 0.8
 # Positive and negative rows of each real-size bank.

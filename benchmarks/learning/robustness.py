@@ -20,7 +20,7 @@ from benchmarks.learning.runs import (
     measure_run,
 )
 from benchmarks.learning.storage import Dataset, parse_dataset
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.protocol.settings import MAX_AUTOMATIC_ROUND_COUNT
 
 DROPOUT_RATE = 0.3

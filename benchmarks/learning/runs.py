@@ -8,21 +8,23 @@ import statistics
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import TypeVar
 
 import click
 import msgspec
 import numpy as np
 
+from benchmarks.learning.expected_precision import measure_expected_precision
 from benchmarks.learning.parallel import map_banks, run_parallel_round
 from benchmarks.learning.reporting import map_in_processes
 from benchmarks.learning.scores import PackedScores, evaluate_scores, pack_scores, read_test_labels
 from benchmarks.learning.storage import Dataset, load_or_compute, parse_dataset
 from fallowmere.bilevel.registry import complete_options
 from fallowmere.concurrency import count_cores
-from fallowmere.data.generator.settings import REGIMES
-from fallowmere.data.layout import TEST, list_banks, require_table
+from fallowmere.data.files.layout import TEST, list_banks, require_table
 from fallowmere.data.reader import iterate_rows
+from fallowmere.generator.settings import REGIMES
 from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE, is_final_round
 from fallowmere.training.blobs import SharedModel
 from fallowmere.training.quality import Quality
@@ -45,6 +47,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
         bank_seconds: The median over the rounds of the simulator's CPU time for each contributor. It
             includes the servers' work, so it is an upper bound on the time of a bank.
         scores: The scores of the test rows, in the last checkpoint of a run only.
+        expected_precision: The mean of `benchmarks.learning.expected_precision`, on generated data.
     """
 
     round_count: int
@@ -52,6 +55,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     bank_seconds: float
     quality: Quality
     scores: PackedScores = {}
+    expected_precision: float | None = None
 
     @property
     def average_precision(self) -> float:
@@ -106,18 +110,24 @@ def create_simulator(run: Run) -> Simulator:
         round_count=round_count,
         is_masked=True,
         has_trees=run.stops_itself,
-        cohort_size=run.cohort_size,
+        cohort_size=min(run.cohort_size, len(list_banks(run.dataset.directory))),
     )
 
 
-def compute_test_scores(
+def evaluate_bank(
     simulator: Simulator, dataset: Dataset, model: SharedModel, bank_id: str
-) -> np.ndarray:
-    """Return the scores that a bank gives its test rows."""
+) -> tuple[np.ndarray, float | None]:
+    """Return the scores that a bank gives its test rows and, on generated data, its expected precision."""
     parameters = simulator.clients[bank_id].personalize_model(model, simulator.private_states.get(bank_id))
-    path = require_table(dataset.directory / bank_id, TEST)
-    batches = iterate_rows(path, simulator.schema, model.scaling, with_label=True)
-    return np.concatenate([simulator.learner.model.score(parameters, rows) for rows in batches])
+
+    def score_table(path: Path) -> np.ndarray:
+        batches = iterate_rows(path, simulator.schema, model.scaling, with_label=True)
+        return np.concatenate([simulator.learner.model.score(parameters, rows) for rows in batches])
+
+    scores = score_table(require_table(dataset.directory / bank_id, TEST))
+    if dataset.regime not in REGIMES:
+        return scores, None
+    return scores, measure_expected_precision(dataset, simulator.bank_ids.index(bank_id), score_table)
 
 
 def get_cpu_seconds() -> float:
@@ -143,14 +153,17 @@ def iterate_checkpoints(run: Run, simulator: Simulator, worker_count: int = 1) -
         round_limit = None if run.stops_itself else run.evaluated_rounds[-1]
         is_final = is_final_round(round_limit, simulator.round, metrics)
         if is_final or simulator.round in run.evaluated_rounds:
-            score_bank = partial(compute_test_scores, simulator, run.dataset, simulator.get_model())
-            scores = map_banks(score_bank, list(labels), worker_count)
+            score_bank = partial(evaluate_bank, simulator, run.dataset, simulator.get_model())
+            results = map_banks(score_bank, list(labels), worker_count)
+            scores = {bank_id: values for bank_id, (values, _) in results.items()}
+            precisions = [precision for _, precision in results.values() if precision is not None]
             yield Checkpoint(
                 simulator.round,
                 max(simulator.uploaded_bytes.values()),
                 statistics.median(bank_seconds),
                 evaluate_scores(labels, scores),
                 pack_scores(scores) if is_final else {},
+                statistics.fmean(precisions) if precisions else None,
             )
 
 
@@ -178,8 +191,10 @@ def find_best_checkpoint(checkpoints: Sequence[Checkpoint]) -> Checkpoint:
 def print_run(run: Run, worker_count: int) -> None:
     """Train `run` and print a line for each checkpoint. Nothing is stored."""
     for checkpoint in iterate_checkpoints(run, create_simulator(run), worker_count):
+        expected = checkpoint.expected_precision
         print(
             f"{run.dataset.name} round {checkpoint.round_count}: AP {checkpoint.average_precision:.4f}, "
+            f"{'' if expected is None else f'expected AP {expected:.4f}, '}"
             f"p10 {checkpoint.quality.p10_average_precision:.4f}, "
             f"{checkpoint.bank_seconds:.3f} s for each bank and round, "
             f"busiest bank {checkpoint.busiest_bytes / 1e6:.2f} MB",

@@ -4,9 +4,10 @@ from collections.abc import Mapping
 
 import numpy as np
 import pyarrow.parquet as pq
+from scipy.special import ndtr
 
 from benchmarks.learning.storage import Dataset, select_evaluated_banks
-from fallowmere.data.layout import TEST, list_banks
+from fallowmere.data.files.layout import TEST, list_banks
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.training.quality import Quality, compute_bank_quality, has_both_classes, summarize_quality
 
@@ -14,7 +15,7 @@ Scores = Mapping[str, np.ndarray]
 PackedScores = dict[str, bytes]
 
 RESAMPLE_COUNT = 400
-CONFIDENCE_QUANTILES = (0.025, 0.975)
+CONFIDENCE_QUANTILES, SIGNIFICANCE_LEVEL = (0.025, 0.975), 0.05
 
 
 def pack_scores(scores: Scores) -> PackedScores:
@@ -67,6 +68,17 @@ def resample_differences(labels: Scores, scores: Scores, other_scores: Scores) -
 def compute_share_significantly_worse(differences: np.ndarray) -> float:
     """Return the share of the banks whose 95% interval of the resampled `differences` is below zero."""
     return float(np.mean(np.quantile(differences, CONFIDENCE_QUANTILES[1], axis=1) < 0))
+
+
+def count_banks_significantly_worse(differences: np.ndarray) -> int:
+    """Return how many banks' resampled `differences` are below zero after Holm's correction.
+
+    The tests are one-sided at 5%. They are normal approximations, since the resamples are too few for a tail.
+    """
+    p_values = np.sort(ndtr(differences.mean(axis=1) / differences.std(axis=1).clip(1e-12)))
+    return int(
+        np.logical_and.accumulate(p_values <= SIGNIFICANCE_LEVEL / np.arange(len(p_values), 0, -1)).sum()
+    )
 
 
 def compute_mean_interval(differences: np.ndarray) -> list[float]:

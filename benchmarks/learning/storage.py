@@ -17,12 +17,12 @@ import platformdirs
 from benchmarks.learning.reporting import map_in_processes
 from benchmarks.real_size.extracts import write_extract
 from fallowmere.concurrency import count_cores
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.generator.settings import REGIMES
-from fallowmere.data.generator.writer import get_schema
 from fallowmere.data.schema import SCHEMA_FILE_NAME
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
+from fallowmere.generator import GeneratorSettings, generate_data
+from fallowmere.generator.settings import REGIMES
+from fallowmere.generator.writer import get_schema
 from fallowmere.hashing import compute_digest
 
 REFERENCE_BANK_COUNT = 600
@@ -30,7 +30,8 @@ REPORTED_SEEDS = (0, 1, 2)
 REAL_SIZE_MIN_ROWS = 2_000_000
 EVALUATED_BANK_COUNT = 120
 # Positive and negative rows of an extract. An evaluated bank has more, because it also fits a final head.
-EXTRACT_ROW_LIMITS, EVALUATED_EXTRACT_ROW_LIMITS = (16_000, 40_000), (48_000, 112_000)
+# 60% of the banks have fewer fraud labels, and keep all of them.
+EXTRACT_ROW_LIMITS, EVALUATED_EXTRACT_ROW_LIMITS = (80_000, 90_000), (80_000, 120_000)
 
 T = TypeVar("T")
 

@@ -57,7 +57,7 @@ def main(model: str) -> None:
         client.train_on_view(view, private_state)
     # A backward pass has two products for each layer.
     row_count = sum(len(call.args[2]) for call in forward.call_args_list)
-    row_count += sum(2 * call.args[2].shape[1] for call in backward.call_args_list)
+    row_count += sum(2 * call.args[0].features.shape[1] for call in backward.call_args_list)
     product_seconds, update_seconds = [], []
     with threadpool_limits(1):
         for _ in range(REPEAT_COUNT):

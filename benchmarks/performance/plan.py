@@ -12,8 +12,8 @@ from fallowmere.cluster.addresses import PortReservations
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.settings import SimulationSettings, override_settings
 from fallowmere.cluster.topology import plan_run
-from fallowmere.data.generator.transactions import SCHEMA
-from fallowmere.data.generator.writer import format_bank_id
+from fallowmere.generator.transactions import SCHEMA
+from fallowmere.generator.writer import format_bank_id
 from fallowmere.provisioning.provision import provision
 from fallowmere.toml_files import encode_toml
 

@@ -30,6 +30,8 @@ WHOLE_ROUND = "whole round"
 STAGE_EVENTS = {
     "grant, download, train, upload": "round_sealed",
     "fetch the sums": "round_summed",
+    "check the uploads, store the seal": "seal_stored",
+    "release the masks": "round_unmasked",
     "merge": "round_merged",
     "store on a majority": "round_stored",
     "commit": "round_committed",
@@ -43,9 +45,9 @@ def read_timed_records(run_path: Path) -> list[CommitRecord]:
     return CommitHistory(RunDirectory(run_path)).read_new_records()[FIRST_TIMED_ROUND:-1]
 
 
-def measure_stages(run_path: Path) -> dict[str, list[float]]:
-    """Return the seconds of each stage, and of the whole round, in every timed round."""
-    records = read_timed_records(run_path)
+def measure_stages(run_path: Path, records: list[CommitRecord] | None = None) -> dict[str, list[float]]:
+    """Return the seconds of each stage and of the whole round in `records`, by default the timed rounds."""
+    records = records or read_timed_records(run_path)
     ends = [
         _find_latest_times(iterate_events(run_path, Role.COORDINATOR, name), lambda event: event["round"])
         for name in STAGE_EVENTS.values()
@@ -53,8 +55,10 @@ def measure_stages(run_path: Path) -> dict[str, list[float]]:
     commits = ends[-1]
     starts = {number + 1: time for number, time in commits.items()}
     last_uploads = _find_last_uploads(run_path, records)
+    # An unmasked run lacks the events of masking.
+    stages = {stage: times for stage, times in zip(STAGE_EVENTS, ends, strict=True) if times}
     intervals = {
-        **dict(zip(STAGE_EVENTS, pairwise([starts, *ends]), strict=True)),
+        **dict(zip(stages, pairwise([starts, *stages.values()]), strict=True)),
         WHOLE_ROUND: (starts, commits),
         "last upload to seal": (last_uploads, ends[0]),
         "last upload to commit": (last_uploads, commits),
@@ -76,17 +80,17 @@ def find_peak_bytes(run_path: Path) -> dict[tuple[str, str], int]:
     return peaks
 
 
-def print_stages(run_path: Path) -> None:
-    """Print the distribution of each stage's seconds."""
-    records = read_timed_records(run_path)
+def print_stages(run_path: Path, records: list[CommitRecord] | None = None) -> None:
+    """Print the distribution of each stage's seconds in `records`, by default the timed rounds."""
+    records = records or read_timed_records(run_path)
     counts = [len(record.contributions) for record in records]
     print_table(
         f"Seconds in {len(records)} rounds with {min(counts)} to {max(counts)} contributions",
-        ["stage", "p50", "p99", "worst"],
+        ["stage", "p50", "p99", "worst", "sum"],
         [
-            (stage, *format_distribution(values))
-            for stage, values in measure_stages(run_path).items()
-            if values
+            (stage, *format_distribution(values), f"{sum(values):.1f}")
+            for stage, values in measure_stages(run_path, records).items()
+            if len(values) > 1
         ],
     )
 

@@ -3,8 +3,8 @@
 import os
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -43,18 +43,25 @@ class Sample(msgspec.Struct, frozen=True):
     processes: list[ProcessUsage]
 
 
-@contextmanager
-def record_usage(run_path: Path, interval_seconds: float, name: str = "local") -> Iterator[None]:
+def record_usage(
+    run_path: Path, interval_seconds: float, name: str = "local"
+) -> AbstractContextManager[None]:
     """Append a `Sample` to the file `name` of the run every `interval_seconds`."""
-    directory = run_path / USAGE_DIRECTORY_NAME
-    directory.mkdir(parents=True, exist_ok=True)
+    return record_samples(run_path / USAGE_DIRECTORY_NAME / name, interval_seconds, _take_sample)
+
+
+@contextmanager
+def record_samples(path: Path, interval_seconds: float, take_sample: Callable[[], object]) -> Iterator[None]:
+    """Append the result of `take_sample` to `path` as a line of JSON, now and every `interval_seconds`."""
+    path.parent.mkdir(parents=True, exist_ok=True)
     is_stopped = threading.Event()
 
     def write_samples() -> None:
-        with (directory / name).open("ab") as file:
-            while not is_stopped.wait(interval_seconds):
-                file.write(msgspec.json.encode(_take_sample()) + b"\n")
+        with path.open("ab") as file:
+            while not is_stopped.is_set():
+                file.write(msgspec.json.encode(take_sample()) + b"\n")
                 file.flush()
+                is_stopped.wait(interval_seconds)
 
     thread = threading.Thread(target=write_samples)
     thread.start()

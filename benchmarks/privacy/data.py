@@ -9,10 +9,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.rows import hash_category
 from fallowmere.data.schema import Schema
+from fallowmere.generator import GeneratorSettings, generate_data
 
 MERCHANT_COLUMN, CARD_COLUMN = "merchant_id", "card_id"
 ROWS_PER_CARD = 10
@@ -50,7 +50,7 @@ def generate_banks(directory: Path, settings: GeneratorSettings) -> None:
 def _generate_extracts(directory: Path, settings: GeneratorSettings) -> None:
     # Release 8a9433c, on which the rest of this module runs too, cannot import this.
     from benchmarks.real_size.extracts import write_extract
-    from fallowmere.data.generator.writer import get_schema
+    from fallowmere.generator.writer import get_schema
 
     for index in range(settings.bank_count):
         write_extract(directory, settings, (index, EXTRACT_ROW_LIMITS))

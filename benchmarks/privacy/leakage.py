@@ -23,7 +23,7 @@ from benchmarks.privacy.label_attacks import (
 )
 from benchmarks.privacy.membership import MembershipAttack
 from benchmarks.privacy.recording import RecordedRound, RecordedRun
-from fallowmere.data.generator import GeneratorSettings
+from fallowmere.generator import GeneratorSettings
 from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE
 from fallowmere.training.settings import TrainingSettings
 

@@ -1,6 +1,6 @@
 """Generates one machine's share of the full tables.
 
-python -m benchmarks.real_size.data DATA_DIR --share INDEX COUNT [--seed 0]
+python -m benchmarks.real_size.data DATA_DIR --share INDEX COUNT [--seed 0] [--regime typical]
 """
 
 from functools import partial
@@ -11,11 +11,11 @@ import msgspec
 
 from benchmarks.learning.reporting import map_in_processes
 from benchmarks.learning.storage import REAL_SIZE_MIN_ROWS, REFERENCE_BANK_COUNT
-from fallowmere.data.generator.banks import draw_bank_sizes
-from fallowmere.data.generator.settings import GeneratorSettings
-from fallowmere.data.generator.truth import get_truth_path
-from fallowmere.data.generator.writer import get_schema, write_bank
 from fallowmere.data.schema import SCHEMA_FILE_NAME
+from fallowmere.generator.banks import draw_bank_sizes
+from fallowmere.generator.settings import REGIMES, GeneratorSettings
+from fallowmere.generator.truth import get_truth_path
+from fallowmere.generator.writer import get_schema, write_bank
 
 
 def assign_banks(row_counts: list[int], machine_count: int) -> list[list[int]]:
@@ -32,9 +32,12 @@ def assign_banks(row_counts: list[int], machine_count: int) -> list[list[int]]:
 @click.option("--banks", "bank_count", default=REFERENCE_BANK_COUNT, help="On all machines together.")
 @click.option("--min-rows", default=REAL_SIZE_MIN_ROWS, help="The largest bank has 40 times as many.")
 @click.option("--seed", default=0, help="Of the data.")
-def main(directory: Path, share: tuple[int, int], bank_count: int, min_rows: int, seed: int) -> None:
+@click.option("--regime", type=click.Choice(list(REGIMES)), default="typical", help="Of the label noise.")
+def main(
+    directory: Path, share: tuple[int, int], bank_count: int, min_rows: int, seed: int, regime: str
+) -> None:
     """Write the same tables as `fallowmere generate`, for some of the banks."""
-    settings = GeneratorSettings(bank_count=bank_count, seed=seed, min_rows=min_rows)
+    settings = GeneratorSettings(bank_count=bank_count, seed=seed, min_rows=min_rows, regime=regime)
     get_truth_path(directory).parent.mkdir(parents=True)
     indices = assign_banks(draw_bank_sizes(settings), share[1])[share[0]]
     map_in_processes(partial(write_bank, directory, settings), indices)

@@ -12,10 +12,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fallowmere.data.generator.banks import TableGenerator, create_table_generators
-from fallowmere.data.generator.settings import GeneratorSettings
-from fallowmere.data.generator.writer import format_bank_id, write_table
-from fallowmere.data.layout import TEST, TRAIN, VALIDATION
+from fallowmere.data.files.layout import TEST, TRAIN, VALIDATION
+from fallowmere.generator.banks import TableGenerator, create_table_generators
+from fallowmere.generator.settings import GeneratorSettings
+from fallowmere.generator.writer import format_bank_id, write_table
 
 CLASS_ROW_COUNTS_KEY = b"fallowmere.class_row_counts"
 TRUE_LABEL = "true_label"

@@ -7,7 +7,7 @@ import click
 
 from benchmarks.cluster.workspace import open_output, output_option
 from benchmarks.thirty_days.month import Day, Plan, play_month
-from fallowmere.data.generator import GeneratorSettings
+from fallowmere.generator import GeneratorSettings
 
 
 def print_day(label: int | str, day: Day) -> None:

@@ -8,11 +8,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fallowmere.data.generator import GeneratorSettings
-from fallowmere.data.generator.banks import TableGenerator, create_table_generators
-from fallowmere.data.generator.noise import SOURCES
-from fallowmere.data.generator.transactions import SCHEMA
-from fallowmere.data.layout import TEST, TRAIN, VALIDATION
+from fallowmere.data.files.layout import TEST, TRAIN, VALIDATION
+from fallowmere.generator import GeneratorSettings
+from fallowmere.generator.banks import TableGenerator, create_table_generators
+from fallowmere.generator.noise import SOURCES
+from fallowmere.generator.transactions import SCHEMA
 
 DAY_SECONDS = 86_400
 FIRST_DAY = 20_000

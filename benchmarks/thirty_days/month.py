@@ -13,8 +13,8 @@ import tomli_w
 from benchmarks.thirty_days.cluster import Cluster
 from benchmarks.thirty_days.data import DAILY_SCHEMA, BankHistory
 from fallowmere import api
-from fallowmere.data.generator import GeneratorSettings
-from fallowmere.data.generator.writer import format_bank_id
+from fallowmere.generator import GeneratorSettings
+from fallowmere.generator.writer import format_bank_id
 from fallowmere.runs.entries import RunEntry
 from fallowmere.training.quality import compute_bank_quality, summarize_quality
 from fallowmere.training.tensor_files import read_tensor_file

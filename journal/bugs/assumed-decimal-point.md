@@ -11,7 +11,7 @@ locale, but got the default of comma-separated files.
 **Fix.** With tabs or pipes, `12.500` is a fraction only if a numeric column proves the decimal point, as `0.250`, `1200.000` or `0.5`
 does. Otherwise the error names the file, column and row.
 
-**Not changed.** In a comma-separated file and in Parquet text, `12.500` stays a fraction unless the numeric columns contradict that.
+**Not changed then;** [table-metadata-guessed.md](table-metadata-guessed.md) has the later rules. In a comma-separated file and in Parquet text, `12.500` stays a fraction unless the numeric columns contradict that.
 An ordinary table of latitudes or dinars has exactly these bytes, so no rule can refuse the one and read the other.
 The only other evidence is the model's magnitude for the column, and `predict`, `check-data` and the client warn of that factor of 1,000.
 A refusal on it was considered and rejected: a short file of small payments would be refused, and the same file would be valid for

@@ -19,3 +19,6 @@ Preferring the key of `provision` is wrong where half of the banks forgot to ins
 
 **Test.** `test_run_adopts_neither_of_two_tied_keys_and_trains_once_they_are_corrected` in `tests/privacy/test_deployed_key.py`, and
 `test_tie_between_two_keys_binds_the_run_to_neither` in `tests/privacy/test_census.py`.
+
+**Later.** The rule became unanimity for a key that the spec does not expect. One bank that forgot `category_key_path` then stopped all others of round 1.
+Two thirds of the census now suffice, and only the other banks exit. `adopts_common_key` in the stage's state keeps stored rounds replayable.

@@ -20,6 +20,6 @@ later export changes. Half of the loss on `ieee-0` was at one bank, where a sing
 the fixed factor, because an aggregator could average it out.
 
 **Open.** Frauds in bursts of similar rows count as independent, so the count is too high for them even when it is exact:
-`tests/stages/test_known_issues.py`.
+`tests/stages/test_held_out_times.py`.
 
 **Test.** `test_only_masked_rounds_average_out_the_secret_factors_of_the_census`.

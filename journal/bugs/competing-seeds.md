@@ -7,7 +7,7 @@ and nothing committed. A related lead: with the leader's main port cut to one fo
 nobody led.
 
 **Cause.** Each of A and B had the newest disk that it could see. C promised every higher generation, which is quicker than
-a join. In the lead, the leader kept serving a generation that one follower could not join.
+a join. In the reported case, the leader kept serving a generation that one follower could not join.
 
 **Fix.** A replica's report names the seed that it follows, and a peer that cannot reach that seed waits. So that this cannot
 become a hang itself, a replica stops naming a seed whose cluster it failed to join. A generation that has had no leader

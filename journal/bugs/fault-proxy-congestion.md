@@ -1,6 +1,6 @@
 # A run with injected faults stalled in the fault proxy
 
-**Found by.** The full test run on a loaded machine, read by the lead engineer (a model). One test of 129f74c had
+**Found by.** The full test run on a loaded machine, read by a developer (a model). One test of 129f74c had
 stalled in a similar way.
 
 **Symptom.** `test_leader_that_reaches_no_aggregator_hands_over` committed nothing for 580 s. The first blob took 7 s,

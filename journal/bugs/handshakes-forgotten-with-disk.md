@@ -56,6 +56,12 @@ A rolled-back disk looks like a current one, so covering it needs the same wait 
 promise that a client tries at least every 30 s, and the waits were not built. The ledger's reserve for control requests has room for
 about 9 handshakes at 200 kB, and 190 at 40 MB.
 
-**Test.** `tests/client/test_unknown_usage.py`, where the small budget and `preflight` after a lost disk are expected to fail, and the last two tests of
+**Later: `preflight` pays from the connection reserve.** The 150 s above come from its small share. The connection reserve is 27 times as large, and no client
+draws on it while none runs. A new meter of `preflight` now waits until its age pays for its connections at that reserve's rate: 3.9 s for each aggregator, once.
+A container that repeats `preflight` on an empty disk thus sends at most the reserve; before, it had no bound. The test's bound changed from the share to the
+reserve for that reason. A running client that exhausts its own bucket at the same time can still double the draw. A separate reserve of half
+the size would close that, for 3.8% of every bank's uploads, and was not built.
+
+**Test.** `tests/client/test_unknown_usage.py`, where the small budget after a lost disk is expected to fail, and the last two tests of
 `tests/protocol/test_charges.py`. The first of those replaces one that required the ledger to know bytes of which no process
 had a record; it checks that those bytes and the uploads together fit the budget.

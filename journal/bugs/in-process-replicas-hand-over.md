@@ -1,6 +1,6 @@
 # A test of in-process replicas failed when its leader handed over
 
-**Found by.** The full test run, read by the lead engineer (a model).
+**Found by.** The full test run, read by a developer (a model).
 
 **Symptom.** `test_corrupt_deltas_are_repaired_before_the_replica_serves` failed in one of two full runs, before it
 had injected any fault. Its leader had handed over, because its processor probe took 0.111 s against 0.022 s.

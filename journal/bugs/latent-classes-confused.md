@@ -57,3 +57,8 @@ seeds 0 and 100 differ by under 6%. With 85% or more false labels and about 100 
 0.6 to 2.2 times its frauds.
 
 **Test.** `tests/models/test_latent_classes.py`, in which those cases are expected to fail, and `test_source_assignment.py`.
+
+**Sources that meet at a threshold.** The case `almost_no_trusted_frauds` kept flipping with unrelated changes. On training seeds 0 to 5, with and without masks, it passed once in twelve runs, and that run
+was the test's. The small frauds usually got a fifth of their share, because three trusted frauds cannot show a partition. The labels can: along the amount, one source ends where the
+other begins, at about the same rate. False labels would do that only by coincidence. `source_assignment.py` now accepts such a column, and ten of ten runs give both sizes 0.92 to 1.11 of their shares.
+A source that overlaps another, or a categorical partition, still needs trusted frauds.

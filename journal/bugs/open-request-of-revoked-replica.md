@@ -9,6 +9,6 @@ written, and was answered. A revoked leader could so have counted a lagging foll
 
 **Fix.** A coordinator's certificate is checked again before the answer.
 
-**Wrong guess.** The lead was that a leader gets the write of its own revocation acknowledged. A test of that passed without the fix.
+**Wrong guess.** The suspicion was that a leader gets the write of its own revocation acknowledged. A test of that passed without the fix.
 
 **Test.** `test_request_that_is_open_during_its_senders_revocation_is_not_acknowledged` in `tests/replication/test_revoked_replica.py`.

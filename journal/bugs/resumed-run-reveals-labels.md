@@ -1,6 +1,6 @@
 # A resumed run of 8a9433c went on revealing labels
 
-Found by the project lead's review of the journal (a model).
+Found by a model's review of the journal.
 
 **Symptom.** Its uploads still had a gradient for each card's and merchant's table row, which tells an aggregator whether that value had a
 fraud (journal/label-privacy.md).

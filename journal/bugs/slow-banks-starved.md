@@ -1,6 +1,6 @@
 # Slow banks were rarely or never merged
 
-**Found by.** The project lead's checks (a model). A developer (a model) then saw three of 20 banks with a tenth of a CPU merged in
+**Found by.** Acceptance checks (by a model). A developer (a model) then saw three of 20 banks with a tenth of a CPU merged in
 5, 3 and 1 of 77 rounds.
 
 **Symptom.** In scripted rounds, a single bank that needed 4 to 25 times the time to the quorum, *Q*, was never merged.

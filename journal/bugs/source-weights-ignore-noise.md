@@ -12,7 +12,7 @@ a full step. The server's shrinkage also limited the logits' norm to half the ro
 
 **Fix.** The weights also minimize the trusted loss of a head that takes the weighted labels as true. The likelihood gives
 that head in closed form (`models/fraud/source_weights.py`). A Kullback-Leibler penalty at the banks replaces most of the
-server's shrinkage. The lead's case now gives about 4.0, 0.7 and 0.2 for the clean, the mixed and the noisy source.
+server's shrinkage. The reported case now gives about 4.0, 0.7 and 0.2 for the clean, the mixed and the noisy source.
 
 The factor on the shrinkage is part of the state. A run that 9d71605 began lacks it and keeps the strong shrinkage, with
 the new direction. A constant in the code would have changed the merge, and the audit of such a run would have failed.

@@ -1,6 +1,6 @@
 # A stored run of 8a9433c exported other scores
 
-Found by the independent tester of the operator's tools (a model); the private heads by the project lead's checks (a model).
+Found by the independent tester of the operator's tools (a model); the private heads by acceptance checks (by a model).
 
 **Symptom.** After the upgrade, a bank's export of the same round scored 6 to 11% higher with a global head. With private heads, one of
 three banks fell from an average precision of 0.226 to 0.159.
@@ -9,8 +9,8 @@ three banks fell from an average precision of 0.226 to 0.159.
 are now held out, and their fit ignores the bank's stored residual.
 
 **Fix.** A round of format version 1 is personalized and calibrated as that release did it, with the run's options
-(`training/version_one_heads.py`). The first attempt drew its batches from the present cache, and single scores of a private head were still off by
-8%. That release's shuffle was seeded, so `training/version_one_rows.py` recomputes it from the labels. On three generated banks of up to
+(`training/migration/heads.py`). The first attempt drew its batches from the present cache, and single scores of a private head were still off by
+8%. That release's shuffle was seeded, so `training/migration/rows.py` recomputes it from the labels. On three generated banks of up to
 320,000 rows, with two options changed, no score then differed by more than a relative 2.1e-6.
 
 **Cost.** The first export of such a round reads the bank's tables twice.

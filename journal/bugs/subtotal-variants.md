@@ -21,7 +21,14 @@ For the same reason, terms that mostly cancel do not count, and a row with many 
 the tolerance, the sum of all rows above it, and the category `average` counted as a label. A sum with one dominant term is now no evidence,
 `average` and `count` label no sum, and even a labelled sum needs three digits.
 
-**Limits.** A subtotal with an unknown label is read as a transaction if it has no blank cell (an expected failure), or too few terms.
+**Subtotals without a blank.** A row that is the sum of all rows above it now starts a search for a second sum, that of the rows since then.
+One sum was rejected on paper: a repayment is such a sum, and I estimate that a lognormal column with deviation 2 has one by chance in
+6 of a million files. With 600 banks, 12 columns and daily files, that would refuse a valid file every month.
+
+The independent tester (a model) then had 18 of 18 valid tables refused: they were sorted by card, and each holder repaid the balance in full. The rule now
+skips files with the declared id, and `check_totals = false` lets a bank turn off all guesses about totals.
+
+**Limits.** A single total with an unknown label is read as a transaction if it has no blank cell (an expected failure), or too few terms.
 
 **Cost.** Every read of a CSV file parses its numeric columns once more. Encoding 500,000 rows with 12 of them took
 2.2, 3.3 and 3.2 s of CPU time instead of 2.1, 1.3 and 1.5 s, on a loaded machine.

@@ -24,6 +24,16 @@ seconds. Small numbers that span less than a day are now refused.
 alternately on a loaded machine, with equal records.
 
 **Limits.** Without `id`, a lost cache can still change the guessed column, and a subtotal whose cells all look like a purchase is read. Both are
-expected failures. An undeclared file with commas whose grouped numbers never end in 0, such as the single value `12.501`, is read as fractions.
+expected failures.
+
+**Later: `1.125` needs a proof too.** The exception for fractions that never end in 0 read `12.501` and `7.342` as fractions. It mattered only
+for short files: `n` distinct values avoid a final 0 with probability 0.9^n, under either reading. A comma-separated file now needs the same proof as
+one with tabs. That refuses a clean file whose only fractions have three decimals. Text in Parquet and in memory keeps the exception, because
+a table in memory has no declaration, and a single row of it must not fail where its batch is read.
+
+**Later: dates and misspelled keys.** In 191 rewritten forms of a table, a schema, a `run.toml` and a file of scores, the reader refused four spellings of
+dates, and offered no way to declare them. `time_formats` now does. Guessing the order from a day above 12 was rejected, since a daily file has
+one date. A format must give back an example date, which refuses two contradicting orders and a missing year. The schema ignored every unknown key, so
+`label_delay` silently turned the delay off. A key that resembles an absent one is now an error; other keys stay allowed as comments.
 
 **Tests.** `tests/data/test_declared_formats.py`, `test_held_out_ids.py`, `test_subtotal_sums.py` and `test_ages.py`.

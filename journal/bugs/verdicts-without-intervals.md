@@ -55,6 +55,11 @@ check needs no new statistic and works for stored exports.
 column's nonzero values, which the summed histograms already had. A share beyond 85% gives a usual sign. The stage's state says whether
 round 1 stores it, so that earlier rounds still replay bit for bit.
 
+**Third fix.** A skewed column around zero has no usual sign. It is now reported if its 5th, 50th and 95th percentiles are skewed against those
+that the scaling implies, and its negated quantiles are twice as near to them. On three skewed distributions and seeds 100 to 139, that reported 600 of 600 negated
+samples of 2,000 rows. It reported none of 6,400 unchanged samples of eight distributions. My first version only compared the fit before and after a negation, and
+reported 40 of 800 samples of a skewed column that each bank shifts. Without labels, no check can tell a symmetric column from its negation.
+
 ## Causes on the dashboard
 
 A refused bank became "missing" a minute after its last attempt, and one word described all absent banks. The stall said that it
@@ -63,4 +68,4 @@ refusals, since a bank that is offline is never refused. A revoked client exits 
 aggregator could end any client, and `revoke`, `rekey` and a copy of the certificate would need a restart.
 
 **Test.** `tests/monitoring/test_error_rates.py` and `test_evidence.py`; `test_comparison.py`, `test_own_scores.py` and `test_signs.py` in
-`tests/serving/`; `tests/client/test_connection_gate.py`.
+`tests/serving/`; `tests/client/test_connection_limiter.py`.

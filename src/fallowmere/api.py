@@ -13,6 +13,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta
 
+from fallowmere import generator
 from fallowmere.audit import checker
 from fallowmere.audit.report import AuditReport, Verdict
 from fallowmere.cluster import simulation
@@ -23,11 +24,10 @@ from fallowmere.cluster.progress import ProgressListener
 from fallowmere.cluster.settings import ClusterSettings, SimulationSettings
 from fallowmere.cluster.summary import Summary
 from fallowmere.control.service import NoLeaderError, Service
-from fallowmere.data import generator
-from fallowmere.data.generator import GeneratorSettings
-from fallowmere.data.generator.truth import Truth
 from fallowmere.data.reader import SCORE_COLUMN
 from fallowmere.errors import FallowmereError, InputError
+from fallowmere.generator import GeneratorSettings
+from fallowmere.generator.truth import Truth
 from fallowmere.protocol.settings import (
     BudgetSettings,
     NonNegativeInt,

@@ -2,15 +2,29 @@
 
 import asyncio
 import os
+import select
+import selectors
 import signal
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
-from typing import Any
+from typing import Any, TypeVar
+
+_Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
+
+MAX_EVENTS_PER_ITERATION = 32
 
 
 def count_cores() -> int:
     """Return the number of cores on which this process may run."""
     return len(os.sched_getaffinity(0))
+
+
+def map_in_threads(function: Callable[[_Item], _Result], items: Iterable[_Item]) -> list[_Result]:
+    """Return `function` of each item, with a thread for each core. Raise the first error in order."""
+    with ThreadPoolExecutor(count_cores()) as executor:
+        return list(executor.map(function, items))
 
 
 def get_loop_time() -> float:
@@ -80,6 +94,32 @@ async def open_task_group() -> AsyncIterator[asyncio.TaskGroup]:
         raise error from error.__cause__
 
 
+class BoundedSelector(selectors.EpollSelector):
+    """Reports only a few of the ready sockets. The kernel reports the others first in later iterations.
+
+    Timers, and so heartbeats, then do not wait for thousands of connections that end at once.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._poller = select.epoll.fromfd(os.dup(self.fileno()))
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        """Return at most `MAX_EVENTS_PER_ITERATION` events. An error or a hangup counts as both kinds."""
+        ready, keys = [], self.get_map()
+        for descriptor, flags in self._poller.poll(timeout and max(timeout, 0), MAX_EVENTS_PER_ITERATION):
+            if key := keys.get(descriptor):
+                events = selectors.EVENT_READ if flags & ~select.EPOLLOUT else 0
+                events |= selectors.EVENT_WRITE if flags & ~select.EPOLLIN else 0
+                ready.append((key, events & key.events))
+        return ready
+
+    def close(self) -> None:
+        """Close both descriptors of the epoll instance."""
+        self._poller.close()
+        super().close()
+
+
 def run_until_terminated(main: Coroutine[Any, Any, None]) -> None:
     """Run `main`; SIGTERM and SIGINT cancel it, which counts as a normal exit."""
 
@@ -90,4 +130,5 @@ def run_until_terminated(main: Coroutine[Any, Any, None]) -> None:
         with suppress(asyncio.CancelledError):
             await task
 
-    asyncio.run(run_main())
+    with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(BoundedSelector())) as runner:
+        runner.run(run_main())

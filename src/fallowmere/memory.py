@@ -1,17 +1,55 @@
-"""Settings of the allocator and the garbage collector that keep a node's latency steady."""
+"""Files in memory, and settings of the allocator and the garbage collector that keep latency steady."""
 
 import ctypes
 import gc
+import os
+import sys
+import time
 
 # The parameters of glibc's `mallopt`.
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _M_MMAP_MAX = -4
 _M_ARENA_MAX = -8
+_MFD_CLOEXEC = 1
 
 MAX_IDLE_HEAP_BYTES = 512 << 20
 # A table is larger, so its rows of zeros occupy no memory.
 MAX_CLIENT_HEAP_BLOCK_BYTES = 16 << 20
+
+# What survives a longer full collection is left out of the next ones.
+MAX_COLLECTION_SECONDS = 0.01
+# The allocated blocks of about 8,000 connections, or 300 MB.
+MAX_FROZEN_GROWTH_BLOCKS = 4_000_000
+
+
+class CollectionLimiter:
+    """A callback of `gc` that keeps full collections short, however many connections a server holds.
+
+    A frozen object is still freed by its reference count, but not if it dies in a cycle. All objects are
+    therefore scanned again once the number of allocated blocks has grown enough (journal/handshakes.md).
+    """
+
+    def __init__(self) -> None:
+        self._started_at = 0.0
+        self._max_block_count = sys.getallocatedblocks() + MAX_FROZEN_GROWTH_BLOCKS
+        self._is_thawed = False
+
+    def __call__(self, phase: str, info: dict[str, int]) -> None:
+        """Note the start or the stop of a collection."""
+        if info["generation"] < 2:
+            return
+        if phase == "start":
+            self._started_at = time.thread_time()
+            if sys.getallocatedblocks() > self._max_block_count:
+                gc.unfreeze()
+                self._is_thawed = True
+            return
+        if self._is_thawed:
+            self._max_block_count = sys.getallocatedblocks() + MAX_FROZEN_GROWTH_BLOCKS
+        if self._is_thawed or time.thread_time() > self._started_at + MAX_COLLECTION_SECONDS:
+            gc.freeze()
+        self._is_thawed = False
 
 
 def tune_server_memory() -> None:
@@ -23,6 +61,9 @@ def tune_server_memory() -> None:
         libc.mallopt(parameter, value)
     # A full collection would block the event loop for over 100 ms to scan numba's modules.
     gc.freeze()
+    # With the frozen objects left out, frequent full collections are the shorter ones.
+    gc.set_threshold(*gc.get_threshold()[:2], 2)
+    gc.callbacks.append(CollectionLimiter())
 
 
 def tune_client_memory() -> None:
@@ -37,3 +78,11 @@ def tune_client_memory() -> None:
 def trim_heap() -> None:
     """Return the free pages of the heap to the kernel."""
     ctypes.CDLL(None).malloc_trim(0)
+
+
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of a new file in memory. conda's builds of Python lack `os.memfd_create`."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+    return descriptor

@@ -13,10 +13,15 @@ from fallowmere.struct_fields import check_value
 
 T = TypeVar("T")
 
+# Twice the longest list of banks. Parsing takes about a second for each 5 MB.
+MAX_FILE_BYTES = 8 << 20
+
 
 def read_toml(path: Path) -> dict[str, Any]:
     """Parse the TOML file `path`."""
     try:
+        if (size := path.stat().st_size) > MAX_FILE_BYTES:
+            raise InputError(f"{path} has {size} bytes; the limit for a TOML file is {MAX_FILE_BYTES}")
         return tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except UnicodeDecodeError as error:
         raise InputError(f"cannot read {path}: a TOML file must be encoded in UTF-8 ({error})") from error

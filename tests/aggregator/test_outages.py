@@ -2,17 +2,24 @@
 
 import asyncio
 import signal
+import socket
 from pathlib import Path
 
+import pytest
+
+from tests.support.bundles import HOST
 from tests.support.proxied_deployment import BANKS, FAULTS
 
 
 def count_connections(port):
     """Return the established connections that the server at `port` has accepted."""
     rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
-    return sum(row[1].endswith(f":{port:04X}") and row[3] == "01" for row in rows)
+    # Other tests may use the same port number on other loopback addresses.
+    address = f"{socket.inet_aton(HOST)[::-1].hex().upper()}:{port:04X}"
+    return sum(row[1] == address and row[3] == "01" for row in rows)
 
 
+@pytest.mark.usefixtures("long_timeouts")
 async def test_banks_open_no_connection_without_a_leader_and_move_to_where_it_returns(deployment, stack):
     (proxy,) = await deployment.start_run(
         stack, [("leaf", "coordinator-0")], [*deployment.server_roles, *BANKS]

@@ -1,6 +1,6 @@
 """The fork server of a local cluster, with one of `PLANTED_BUGS` in all its processes.
 
-Its first argument is the name of the bug; the others are those of `fallowmere.cluster.children`.
+Its first argument is the name of the bug; the others are those of `fallowmere.cluster.fork_program`.
 """
 
 import runpy
@@ -73,4 +73,4 @@ if __name__ == "__main__":
     with ExitStack() as stack:
         for mutation in PLANTED_BUGS[sys.argv.pop(1)]:
             stack.enter_context(mutation.apply())
-        runpy.run_module("fallowmere.cluster.children", run_name="__main__", alter_sys=True)
+        runpy.run_module("fallowmere.cluster.fork_program", run_name="__main__", alter_sys=True)

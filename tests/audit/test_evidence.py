@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fallowmere import api
 from fallowmere.audit.budget import Transfer, compute_peak_bytes
 from fallowmere.cluster.faults.schedule import Kill
-from fallowmere.data import scaling
+from fallowmere.data.encoding import scaling, scaling_fit
 from fallowmere.protocol.records import compute_record_digest, encode_record
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.replication.mirror import STAGED_FILE_NAME
@@ -195,7 +195,8 @@ def set_other_arithmetic(run):
 
 
 def test_first_round_with_an_earlier_encoding_is_excused_only_for_another_release(run, monkeypatch):
-    monkeypatch.setattr(scaling, "SPLIT_VERSION", scaling.SPLIT_VERSION + 1)
+    for module in (scaling_fit, scaling):
+        monkeypatch.setattr(module, "SPLIT_VERSION", scaling.SPLIT_VERSION + 1)
     assert_audit(run, 1, "round 1 is not the merge")
     set_other_arithmetic(run)
     assert_audit(run, 0, "an earlier release merged it: round 1")

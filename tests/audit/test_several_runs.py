@@ -136,12 +136,26 @@ def test_every_round_of_every_run_is_recomputed(service):
     assert [run["id"] for run in report["runs"]] == list(service.runs.values())
     checked = report["promises"][1]["checked"]
     assert checked["recomputed rounds"] == report["committed_rounds"] <= checked["released sums"]
+    assert checked["recomputed initial states"] == len(service.runs)
     assert not any(entry["gaps"] for entry in report["promises"])
     records = [
         get_record(service.directory, service.runs["child"], number) for number in (1, ROUND_COUNT - 1)
     ]
     assert all(record.layout.is_masked for record in records)
     assert records[1].metrics["evaluation_has_parent"]
+
+
+@pytest.mark.parametrize("has_other_parent", [False, True])
+def test_run_that_did_not_begin_from_the_parent_in_its_spec_is_a_violation(
+    service, directory, has_other_parent
+):
+    child = service.runs["child"]
+    spec = json.loads(get_record(directory, child, 0).spec)
+    spec["parent_model"] = None
+    if has_other_parent:
+        spec |= {"parent_run": service.runs["endless"], "parent_round": 3}
+    change_record(directory, child, 0, spec=json.dumps(spec))
+    assert any("round 0 does not follow" in line for line in list_violations(directory, child))
 
 
 def test_one_run_is_selected_by_its_id(service):

@@ -14,7 +14,7 @@ from benchmarks.learning.scores import (
     resample_differences,
 )
 from benchmarks.learning.storage import Dataset, parse_dataset
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.training.quality import Quality, compute_bank_quality
 
 

@@ -6,10 +6,10 @@ import pyarrow.parquet as pq
 
 from benchmarks.real_size import data
 from benchmarks.real_size.extracts import draw_extract, write_extract
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.generator.banks import create_table_generators, draw_bank_sizes
-from fallowmere.data.generator.transactions import SCHEMA
-from fallowmere.data.generator.truth import get_true_labels_path
+from fallowmere.generator import GeneratorSettings, generate_data
+from fallowmere.generator.banks import create_table_generators, draw_bank_sizes
+from fallowmere.generator.transactions import SCHEMA
+from fallowmere.generator.truth import get_true_labels_path
 
 SETTINGS = GeneratorSettings(bank_count=2, seed=100, min_rows=6000)
 ROW_LIMITS = (50, 110_000)

@@ -20,11 +20,11 @@ from fallowmere.bilevel.problem import (
 from fallowmere.bilevel.registry import ALGORITHMS, complete_options, create_algorithm, parse_options
 from fallowmere.bilevel.segments import SparseRows
 from fallowmere.data.bank import BankData, compute_histograms
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.layout import list_banks
-from fallowmere.data.scaling import fit_scaling
+from fallowmere.data.encoding.scaling_fit import fit_scaling
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.errors import InputError
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.models.fraud import restore_fraud_model
 from fallowmere.training.quality import compute_bank_quality
 from tests.support.federation import Federation

@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from fallowmere import cli
 from fallowmere.cli.main import COMMAND_SUMMARIES
 from tests.support.tables import write_bank
@@ -44,3 +46,13 @@ def test_user_without_a_writable_kernel_cache_gets_advice(tmp_path):
     assert result.stderr.splitlines()[-1].startswith(
         "Error: there is no writable directory for the compiled kernels"
     )
+
+
+def test_client_starts_without_pandas_and_can_still_import_it():
+    pytest.importorskip("pandas")
+    script = (
+        "import gc, sys; from fallowmere.cli.main import main; main.get_command(None, 'client');"
+        "print('pandas' in sys.modules, gc.isenabled());"
+        "import pyarrow as pa; print(pa.table({'a': [1, 2]}).to_pandas().shape)"
+    )
+    assert run_python("-c", script).stdout.splitlines() == ["False True", "(2, 1)"]

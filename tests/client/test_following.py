@@ -1,14 +1,16 @@
 """`client --follow` on real processes: versions, rollbacks, and banks that were away."""
 
+import re
 import shutil
 import signal
 import sys
 
 import numpy as np
 import pyarrow.parquet as pq
+import pytest
 from pyarrow import csv
 
-from fallowmere.api import load_scorer
+from fallowmere.api import InputError, load_scorer
 from fallowmere.client.storage import read_progress
 from fallowmere.events import read_events
 from fallowmere.serving.export import read_export
@@ -49,13 +51,18 @@ async def test_banks_follow_versions_and_a_rollback_restores_their_scores(tmp_pa
         assert exit_code == 0, output
         np.testing.assert_array_equal(pq.read_table(tmp_path / "scores.parquet")["score"], second.scores)
 
-        # `export --run` gives the same head.
-        arguments = "--data", deployment.get_data_directory("bank-a"), "--output", tmp_path / "export"
-        exit_code, output = await run_command(
-            "export", deployment.get_bundle("bank-a"), "--run", run, *arguments
-        )
-        assert exit_code == 0, output
-        np.testing.assert_array_equal(load_scorer(tmp_path / "export").score_rows(ROWS).scores, second.scores)
+        async def export_scores(*options):
+            arguments = "--data", deployment.get_data_directory("bank-a"), "--output", tmp_path / "export"
+            exit_code, output = await run_command(
+                "export", deployment.get_bundle("bank-a"), *options, *arguments
+            )
+            assert exit_code == 0, output
+            return load_scorer(tmp_path / "export").score_rows(ROWS).scores
+
+        # `export` gives the same head, by default that of the current version.
+        np.testing.assert_array_equal(await export_scores(), second.scores)
+        with pytest.raises(InputError, match=f"is not an export; pass {re.escape(str(current_path))}$"):
+            load_scorer(current_path.parent.parent)
 
         deployment.start_banks("away")
         await deployment.wait_for_version(2, "away")
@@ -75,6 +82,8 @@ async def test_banks_follow_versions_and_a_rollback_restores_their_scores(tmp_pa
         assert restored.version == first.version
         np.testing.assert_array_equal(restored.scores, first.scores)
         np.testing.assert_array_equal(deployment.score_rows("bank-b").scores, expected_scores)
+        np.testing.assert_array_equal(await export_scores(), first.scores)
+        np.testing.assert_array_equal(await export_scores("--run", run), second.scores)
 
         status = await deployment.read_bank_status("bank-a")
         assert [(item["status"], item["round"]) for item in status["runs"]] == 2 * [("finished", 3)]
@@ -104,6 +113,8 @@ async def test_bank_that_was_killed_before_its_last_outcome_fits_the_same_head(t
         await deployment.wait_for_version(1, "bank-b")
         deployment.start_banks("bank-a")
         await deployment.wait_for_version(1, "bank-a")
+        # The bank logs this after it has switched the link.
+        await deployment.wait_until(lambda: deployment.list_events("bank-a", "version_installed"))
         progress = read_progress(deployment.get_state_directory("bank-a"))
         assert deployment.list_commits()[ROUND_COUNT].includes("bank-a", pending.digest)
         assert (progress.pending, progress.private_state) == (None, pending.private_state)
@@ -161,6 +172,7 @@ async def test_each_version_has_the_threshold_for_the_banks_alert_rate(tmp_path)
         assert first.threshold != second.threshold
         assert first.alerts.sum() == second.alerts.sum() == 100
 
+        await deployment.wait_until(lambda: len(deployment.list_events("bank-a", "version_installed")) == 2)
         await deployment.stop_process("bank-a")
         deployment.start_banks("bank-a", options=("--alert-rate", "0.1"))
         await deployment.wait_until(lambda: len(deployment.list_events("bank-a", "version_installed")) == 3)

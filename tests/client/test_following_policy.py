@@ -27,9 +27,9 @@ def run_statement(name):
         exec(path.read_text())
 
 
-def open_bank(*arguments, open_bank=ClientTrainer.open_bank):
+def open_bank(*arguments, open_bank=ClientTrainer.open_bank, **keywords):
     run_statement("compute.py")
-    return open_bank(*arguments)
+    return open_bank(*arguments, **keywords)
 
 
 def create_model(schema):

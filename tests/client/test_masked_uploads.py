@@ -15,6 +15,7 @@ from fallowmere.errors import InputError
 from fallowmere.masking.keys import decode_envelope
 from fallowmere.provisioning.provision import get_bundle_directory, provision
 from fallowmere.stages.states import TrainingState
+from fallowmere.training.settings import TrainingSettings
 from tests.client.following import ROUND_COUNT, start_following
 from tests.support.bundles import create_run
 from tests.support.records import create_record
@@ -62,3 +63,30 @@ def test_bank_computes_nothing_for_a_plain_round_that_it_has_not_approved(tmp_pa
     view = SimpleNamespace(header=SimpleNamespace(layout=record.layout), stage=TrainingState())
     with pytest.raises(InputError, match=r"round 1 of run \w+ is not masked, .* its stage 'training'"):
         UploadBuilder(run, None, lambda: policy).compute_upload(view, record, None, 0, 1.0, False)
+
+
+@pytest.mark.parametrize("model", ["small", "tests.support.table_model:create_model"])
+def test_bank_refuses_a_plain_round_of_its_own_masked_run_unless_it_lists_the_stage(tmp_path, model):
+    provision(create_run(training=TrainingSettings(model=model)), tmp_path)
+    run = get_provisioned_run(load_node(get_bundle_directory(tmp_path, "bank-a")))
+    run.check_approval()
+    record = create_record(None, 1, "state")
+    view = SimpleNamespace(header=SimpleNamespace(layout=record.layout), stage=TrainingState())
+    trainer = SimpleNamespace(train_on_view=lambda *_: (b"payload", b""))
+    builder = UploadBuilder(run, trainer, lambda: Approvals(run.node).get_policy(run.id, "default"))
+    with pytest.raises(InputError, match="is not masked"):
+        builder.compute_upload(view, record, None, 0, 1.0, False)
+    with (run.node.bundle_directory / "node.toml").open("a") as file:
+        file.write('[approval]\nunmasked_stages = ["training"]\n')
+    assert builder.compute_upload(view, record, None, 0, 1.0, False).payload == b"payload"
+
+
+def test_bundle_of_a_run_from_an_earlier_release_allows_plain_rounds_after_it_is_provisioned_again(tmp_path):
+    provision(create_run(), tmp_path)
+    path = tmp_path / "authority" / "runs.json"
+    path.write_text(path.read_text().replace(',"masks_uploads":true', ""))
+    provision(create_run(), tmp_path)
+    node = load_node(get_bundle_directory(tmp_path, "bank-a"))
+    spec = node.run.get_spec()
+    assert "training" in Approvals(node).get_policy(spec.id, spec.name).unmasked_stages
+    assert not Approvals(node).requires_masks(spec, "training")

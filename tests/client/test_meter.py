@@ -31,7 +31,7 @@ def create_meter(directory, window_seconds=3600.0):
 
 
 async def send_bytes(meter, byte_count):
-    await meter.wait_for_room(byte_count)
+    await meter.wait_for_budget(byte_count)
     meter.count_bytes(byte_count)
 
 
@@ -100,7 +100,7 @@ async def test_wiped_meter_adopts_the_ledger_and_leaves_room_for_another_start(t
     meter.catch_up([(3000.0, 30_000), (0.0, 40_000)])
     room = BUDGET_BYTES - 70_000 - get_start_reserve(BUDGET_BYTES)
     with pytest.raises(TimeoutError):
-        await asyncio.wait_for(meter.wait_for_room(room + 1), 0.1)
+        await asyncio.wait_for(meter.wait_for_budget(room + 1), 0.1)
     await send_bytes(meter, room)
     meter.close()
 

@@ -15,8 +15,10 @@ from fallowmere.config import AggregatorConfig, load_node
 from fallowmere.protocol.bank_messages import Heartbeat, Offer
 from fallowmere.protocol.routing import SilenceEstimator, rank_aggregators
 from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.transport import handshake_queue
 from fallowmere.transport.diagnosis import UplinkTimeoutError
 from fallowmere.transport.frames import send_frame
+from fallowmere.transport.handshake_queue import HandshakeQueue
 from fallowmere.transport.routes import SESSION_PATH
 from fallowmere.transport.server import serve
 from tests.support.bundles import HOST, create_run, get_member_credentials
@@ -53,6 +55,8 @@ class ScriptedAggregator:
 async def cluster(tmp_path, monkeypatch):
     """The router of a bank that is connected to its first choice, and both aggregators."""
     monkeypatch.setattr(router_module, "MIN_FAILBACK_SECONDS", 0.2)
+    # The aggregators share this process, so a stall of it would look like their silence.
+    monkeypatch.setattr("fallowmere.protocol.routing.MIN_SILENCE_MARGIN_SECONDS", 5.0)
     aggregators = [ScriptedAggregator(name) for name in NAMES]
     async with AsyncExitStack() as stack:
         ports = stack.enter_context(PortReservations())
@@ -194,3 +198,18 @@ def test_timeout_follows_late_bytes_and_recovers():
     for _ in range(100):
         silences.observe_message()
     assert silences.get_timeout(0.4) == pytest.approx(initial_timeout, abs=0.01)
+
+
+@pytest.mark.parametrize(("min_reported_count", "expected_count"), [(1, 1), (2, 2)])
+async def test_bank_does_not_hedge_an_aggregator_that_reports_a_queue(
+    cluster, monkeypatch, min_reported_count, expected_count
+):
+    router, _, second = cluster
+    used_queues = set()
+    with monkeypatch.context() as patches:
+        patches.setattr(handshake_queue, "_MIN_REPORTED_COUNT", min_reported_count)
+        patches.setattr(HandshakeQueue, "_start_next_handshake", lambda queue: used_queues.add(queue))
+        (await router.wait_for_channel()).fail(UplinkTimeoutError("no byte arrives"))
+        await asyncio.sleep(4 * router_module.HEDGE_SECONDS)
+        assert len(used_queues) == expected_count
+    await wait_for_aggregator(router, second)

@@ -14,6 +14,7 @@ from fallowmere.client.meter import (
     METER_FILE_NAME,
     Meter,
     get_export_share,
+    get_preflight_delay,
     get_start_reserve,
     open_client_meter,
     open_export_meter,
@@ -71,7 +72,7 @@ def test_bank_keeps_trying_before_its_catch_up_and_is_not_limited_after_it(tmp_p
         assert len(list_connection_times(meter, clock, 900)) >= 10
         meter.catch_up([])
         assert len(list_connection_times(meter, clock, 100)) == 100
-        meter.forget_usage()
+        meter.discard_usage()
         assert len(list_connection_times(meter, clock, 100)) < 60
 
 
@@ -112,20 +113,48 @@ def test_connections_fit_the_reserve_however_often_the_disk_is_lost(
     assert len(times) * HANDSHAKE_BYTES <= get_reserve(limit_bytes)
 
 
-@pytest.mark.parametrize(
-    "is_disk_lost",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="this looks like a first run"))],
-)
-def test_repeated_preflights_fit_their_share(tmp_path, clock, is_disk_lost):
+def test_repeated_preflights_fit_their_share(tmp_path, clock):
     policy, byte_count = create_policy(40_000_000), 0
     for _ in range(60):
         with suppress(FallowmereError), open_export_meter(tmp_path, policy) as meter:
             meter.count_bytes(HANDSHAKE_BYTES)
             byte_count += HANDSHAKE_BYTES
-        if is_disk_lost:
-            shutil.rmtree(tmp_path / EXPORT_METER_DIRECTORY_NAME)
         clock[0] += 10
     assert 0 < byte_count <= get_export_share(policy.budget_bytes)
+
+
+@pytest.mark.parametrize("checks_per_disk", [1, 3, 40])
+@pytest.mark.parametrize(
+    "limit_bytes",
+    [
+        40_000_000,
+        6_500_000,
+        pytest.param(200_000, marks=pytest.mark.xfail(strict=True, reason="no connection reserve")),
+    ],
+)
+def test_preflights_fit_the_reserve_however_often_the_disk_is_lost(
+    tmp_path, clock, limit_bytes, checks_per_disk
+):
+    policy, byte_count, ends_at = create_policy(limit_bytes), 0, clock[0] + WINDOW_SECONDS
+    while clock[0] < ends_at:
+        for _ in range(checks_per_disk):
+            with suppress(FallowmereError), open_export_meter(tmp_path, policy) as meter:
+                clock[0] += get_preflight_delay(meter, policy, connection_count=2)
+                meter.count_bytes(2 * HANDSHAKE_BYTES)
+                byte_count += 2 * HANDSHAKE_BYTES
+        shutil.rmtree(tmp_path / EXPORT_METER_DIRECTORY_NAME)
+        clock[0] += 10 if limit_bytes < 1_000_000 else 1
+    assert 0 < byte_count <= get_reserve(limit_bytes)
+
+
+def test_preflight_with_an_older_meter_does_not_wait(tmp_path, clock):
+    policy = create_policy(40_000_000)
+    with open_export_meter(tmp_path, policy) as meter:
+        assert 7 < get_preflight_delay(meter, policy, connection_count=2) < 8
+        meter.count_bytes(2 * HANDSHAKE_BYTES)
+    clock[0] += 15
+    with open_export_meter(tmp_path, policy) as meter:
+        assert get_preflight_delay(meter, policy, connection_count=2) == 0
 
 
 def test_rolled_back_meter_pays_for_one_connection_at_once(tmp_path, clock):

@@ -145,3 +145,26 @@ async def test_signed_round_is_stored_although_no_payload_follows(tmp_path, noti
         assert "no valid coordinator signature" in str(channel.error)
         stored = read_progress(tmp_path)
     assert (stored.highest_round, stored.run_id, stored.pending) == (4, RECORD.run_id, None)
+
+
+@pytest.mark.parametrize(("work_share", "expected_count"), [(1.0, 2), (0.5, 1)])
+async def test_bank_prepares_batches_unless_it_has_reduced_its_work(tmp_path, work_share, expected_count):
+    async with ScriptedBank(tmp_path) as bank:
+        run, proof, trainer = bank.run.id, bank.sign_record(RECORD), mock.Mock()
+        progress = add_pending(Progress(job=bank.policy.job, highest_round=4), RECORD.state, 0, b"", b"head")
+        notices = create_catch_up(bank, RECORD), Prefetch(run, proof), Assignment(run, proof, 1, 1)
+        channel = ScriptedChannel(bank.charges, *notices, Outcome(run, b"ends the connection"))
+        bank.start_session(channel)
+        worker = bank.create_worker(progress, preparing_trainer=trainer)
+        with (
+            mock.patch.object(worker, "_update_view"),
+            mock.patch.object(worker, "_views", round=-1) as views,
+            mock.patch.object(worker, "uploads", **{"compute_upload.return_value": None}),
+            mock.patch.object(worker, "_check_category_key"),
+            mock.patch.object(worker._work_shares, "get_work_share", return_value=work_share),
+        ):
+            bank.start_task(worker.run_rounds())
+            await wait_until(lambda: channel.error)
+    assert "no valid coordinator signature" in str(channel.error)
+    assert trainer.prepare_rounds.call_count == 2
+    assert trainer.prepare_batches.call_args_list == expected_count * [mock.call(views.get_view(), b"head")]

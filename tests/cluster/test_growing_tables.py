@@ -4,8 +4,8 @@ import subprocess
 import time
 
 from fallowmere.cluster.run_directory import RunDirectory
-from fallowmere.data.index import find_latest_index
-from fallowmere.data.versions import has_changed
+from fallowmere.data.indexing.index import find_latest_index
+from fallowmere.data.indexing.versions import has_changed
 from tests.cluster.test_simulate import COMMAND
 from tests.support.table_writers import append_bytes, split_csv
 from tests.support.tables import SCHEMA, create_table, write_bank

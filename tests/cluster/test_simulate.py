@@ -16,7 +16,7 @@ import pytest
 from fallowmere import api
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from tests.support.tables import create_table, write_bank
 
 COMMAND = [sys.executable, "-m", "fallowmere"]

@@ -70,7 +70,9 @@ async def test_operator_retrains_pauses_cancels_and_rolls_back(tmp_path):
         _, output = await run_command(
             "export", coordinator, "--run", second["id"], "--output", tmp_path / "model"
         )
-        assert "Exported round 4" in output
+        assert f"Exported round 4 of run {second['id']}" in output
+        exit_code, output = await run_command("export", coordinator, "--output", tmp_path / "ambiguous")
+        assert (exit_code, "name one with --run" in output) == (1, True), output
 
         schedule = await call_json("run submit", short, "--every", "24h")
         assert schedule["every_seconds"] == 86_400

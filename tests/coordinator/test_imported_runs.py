@@ -58,6 +58,12 @@ async def test_unfinished_run_is_refused_for_another_warm_start(directory):
         await check_run(directory, replica, None)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+async def test_unfinished_run_is_refused_for_another_warm_start_that_the_coordinator_lacks(directory):
+    with pytest.raises(InputError, match="warm_start"):
+        await check_run(directory, StoredReplica(directory), "absent.safetensors")
+
+
 @pytest.mark.parametrize("later_round_count", [0, 1, 6])
 async def test_committed_spec_replaces_the_comparison_of_files(directory, later_round_count):
     replica = StoredReplica(directory)

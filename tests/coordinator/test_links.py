@@ -35,7 +35,7 @@ def test_each_link_gets_an_unchanged_proof_once_and_the_catalog_until_it_is_repo
         script = Script()
         runner = EpochRunner(script.leader, Mock(), None, lambda: b"catalog")
         script.pause_run()
-        runner.add_run(RUN, Mock(policy=script.policy), script.head, lambda record: b"proof")
+        runner.add_run(RUN, Mock(policy=script.policy, loaded_blobs={}), script.head, lambda record: b"proof")
         for _ in range(2):
             link = runner.open_link("left", 1)
             runner.receive_report(link, script.cores["left"].create_report(0.0))

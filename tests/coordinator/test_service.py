@@ -90,7 +90,8 @@ async def test_schedule_outlasts_its_leader_and_all_servers(tmp_path):
             count = len((await deployment.call_service("get_model")).versions)
             await deployment.wait_for_service(lambda status: len(status.models[0].versions) > count + 1)
 
-        write_fault(deployment, "after", '"period":1,')
+        # The write that starts the schedule's second run. Its period depends on how long the first one took.
+        write_fault(deployment, "after", '"parent_version":2')
         schedule = await deployment.submit(parent="current", every="2s")
         await deployment.restart_coordinator(await wait_for_kill(deployment))
         await wait_for_more_versions()

@@ -3,12 +3,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fallowmere.data import cache_builder
-from fallowmere.data.ages import SECONDS_PER_DAY, find_newest_time
 from fallowmere.data.bank import BankData, compute_index_histograms
-from fallowmere.data.checks import check_bank
-from fallowmere.data.index import open_first_index, open_index
-from fallowmere.data.scaling import fit_scaling
+from fallowmere.data.checking.checks import check_bank
+from fallowmere.data.encoding.scaling_fit import fit_scaling
+from fallowmere.data.formats.ages import SECONDS_PER_DAY, find_newest_time, merge_summaries, summarize_times
+from fallowmere.data.indexing import cache_builder
+from fallowmere.data.indexing.index import open_first_index, open_index
 from fallowmere.errors import InputError
 from tests.support.tables import SCHEMA, create_table, write_bank
 
@@ -44,13 +44,17 @@ def test_row_without_a_time_has_an_infinite_age(tmp_path):
     assert set(read_ages(tmp_path, pa.nulls(60))[0]) == set(read_ages(tmp_path, times, SCHEMA)[0]) == {np.inf}
 
 
+def find_newest(*batches):
+    return find_newest_time(merge_summaries(map(summarize_times, batches)))
+
+
 def test_mistyped_years_do_not_become_the_newest_time():
     seconds = START + np.linspace(0, 180, 2000) * SECONDS_PER_DAY
     outliers = seconds[-1] + np.array([365, 366, 20 * 365]) * SECONDS_PER_DAY
-    assert find_newest_time([outliers, seconds]) == seconds[-1]
+    assert find_newest(outliers, seconds) == seconds[-1]
     # A weekend without transactions is no such gap.
     monday = seconds[-1:] + 3 * SECONDS_PER_DAY
-    assert find_newest_time([seconds, monday, outliers]) == monday[0]
+    assert find_newest(seconds, monday, outliers) == monday[0]
 
 
 def test_provisional_index_knows_the_newest_time_of_the_whole_table(tmp_path, monkeypatch):

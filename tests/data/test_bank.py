@@ -9,10 +9,12 @@ import pyarrow.csv
 import pytest
 
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
-from fallowmere.data import cache_builder
 from fallowmere.data.bank import BankData, compute_histograms
-from fallowmere.data.held_out import find_held_out_rows, find_stopping_rows
-from fallowmere.data.scaling import create_identity_scaling, fit_scaling
+from fallowmere.data.encoding.scaling import create_identity_scaling
+from fallowmere.data.encoding.scaling_fit import fit_scaling
+from fallowmere.data.held_out import find_held_out_rows
+from fallowmere.data.indexing import cache_builder, record_buffer
+from fallowmere.data.row_keys import find_stopping_rows
 from fallowmere.errors import FallowmereError, InputError
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
 
@@ -176,8 +178,7 @@ def test_small_banks_do_not_all_reserve_the_frauds_of_the_same_values():
     assert bank_counts.mean() == pytest.approx(20 * VALIDATION_SHARE, rel=0.2)
 
 
-def test_stopping_rows_survive_new_rows_and_another_order(tmp_path, monkeypatch):
-    monkeypatch.setattr(cache_builder, "BUCKET_BYTES", 20_000)
+def test_stopping_rows_survive_new_rows_and_another_order(tmp_path):
     table = create_table(3000, 100)
     earlier = list_stopping_row_ids(tmp_path / "earlier", table.slice(0, 2000))
     later = list_stopping_row_ids(tmp_path / "later", table.take(np.arange(3000)[::-1]))
@@ -187,7 +188,7 @@ def test_stopping_rows_survive_new_rows_and_another_order(tmp_path, monkeypatch)
 
 def test_large_class_is_thinned_uniformly_and_shuffled(tmp_path, monkeypatch):
     monkeypatch.setattr(cache_builder, "MAX_RECORD_COUNTS", (5000, 5000))
-    monkeypatch.setattr(cache_builder, "BUCKET_BYTES", 20_000)
+    monkeypatch.setattr(record_buffer, "BLOCK_BYTES", 20_000)
     train = open_bank(write_bank(tmp_path / "bank", create_table(100_000, 1000))).train
     assert (train.positive_count, train.negative_count) == (1000, 99_000)
     assert sorted(get_row_ids(train, 1)) == list(range(1000))

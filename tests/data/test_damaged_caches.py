@@ -3,10 +3,10 @@
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import cache
-from fallowmere.data.index import find_id_column, open_index
-from fallowmere.data.index_loader import open_offline_index
-from fallowmere.data.indexer import BankIndexer
+from fallowmere.data.indexing import cache
+from fallowmere.data.indexing.index import find_id_column, open_index
+from fallowmere.data.indexing.index_loader import open_offline_index
+from fallowmere.data.indexing.indexer import BankIndexer
 from fallowmere.errors import InputError
 from tests.data.test_held_out_ids import SCHEMA as CHARGE_SCHEMA
 from tests.data.test_held_out_ids import write_charges
@@ -46,7 +46,7 @@ def test_damaged_cache_is_built_again(location, caplog, reader):
 
 def test_cache_is_read_whole_once_for_the_rounds_and_once_for_the_head(location, monkeypatch):
     open_index(*location)
-    cache.forget_verified_caches()
+    cache.clear_verified_caches()
     sizes, hash_prefix = [], cache._hash_prefix
     monkeypatch.setattr(
         cache, "_hash_prefix", lambda file, size: sizes.append(size) or hash_prefix(file, size)
@@ -76,9 +76,10 @@ def test_id_column_outlasts_damaged_records(tmp_path):
     assert open_index(tmp_path, CHARGE_SCHEMA, tmp_path / "cache").validation.id_column == "booked_at"
 
 
-def test_cache_of_bf1bf5d_is_built_again_with_its_id_column(tmp_path):
+@pytest.mark.parametrize("release", ["bf1bf5d", "8324d74"])
+def test_earlier_cache_is_built_again_with_its_id_column(tmp_path, release):
     # The index of `write_charges(directory, 500)`.
-    extract_fixture("cache_bf1bf5d", tmp_path)
+    extract_fixture(f"cache_{release}", tmp_path)
     cache_directory = tmp_path / "cache"
     write_charges(tmp_path, 501)
     assert find_id_column(CHARGE_SCHEMA, cache_directory) == "booked_at"

@@ -12,12 +12,12 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.data import csv_files
-from fallowmere.data.columns import convert_numbers, encode_categories
-from fallowmere.data.index import open_index
+from fallowmere.data.formats import csv_files
+from fallowmere.data.formats.columns import convert_numbers, encode_categories
+from fallowmere.data.formats.tables import read_batches
+from fallowmere.data.indexing.index import open_index
+from fallowmere.data.indexing.versions import has_changed, identify_data
 from fallowmere.data.schema import Schema
-from fallowmere.data.tables import read_batches
-from fallowmere.data.versions import has_changed, identify_data
 from fallowmere.errors import InputError
 from tests.support.tables import SCHEMA as BANK_SCHEMA
 from tests.support.tables import create_table, replace_column, write_bank
@@ -45,6 +45,42 @@ def test_ambiguous_number_needs_a_declaration(tmp_path, separator, mark):
     assert read_values(tmp_path, text, "amount", decimal_mark=mark) == [12.5]
     assert read_values(tmp_path, text, "amount", decimal_mark=other) == [12_500]
     assert read_values(tmp_path, text, "amount", thousands_mark=mark) == [12_500]
+
+
+@pytest.mark.parametrize(
+    ("text", "time_format"),
+    [
+        ("01.03.2024 18:00", "%d.%m.%Y %H:%M"),
+        ("3/1/24 6:00 PM", "%m/%d/%y %I:%M %p"),
+        ("01-MAR-2024 19:00 +0100", "%d-%b-%Y %H:%M %z"),
+        ("March 1, 2024 18:00", "%B %d, %Y %H:%M"),
+    ],
+)
+def test_time_in_another_format_needs_a_declaration(tmp_path, text, time_format):
+    content = f"amount;shop\n{text};a\n2024-03-01 18:00;b\n;c\n"
+    with pytest.raises(InputError, match=r"'amount', row 2: .*time_formats.*table-format\.json"):
+        read_values(tmp_path, content, "amount")
+    declared, iso, null = read_values(tmp_path, content, "amount", time_formats=["%d %b %Y", time_format])
+    assert declared == iso
+    assert np.isnan(null)
+    assert read_values(tmp_path, "amount;shop\n1.5;a\n", "amount") == [1.5]
+
+
+@pytest.mark.parametrize(
+    "time_formats",
+    [
+        ["%d/%m/%Y", "%m/%d/%Y"],
+        ["%d/%m"],
+        ["%Y%m%d"],
+        ["DD.MM.YYYY"],
+        ["%d.%m.%Y %I:%M"],
+        ["%d %b %Y %Z"],
+        ["%d %d"],
+    ],
+)
+def test_time_format_that_could_misread_a_value_is_refused(tmp_path, time_formats):
+    with pytest.raises(InputError, match=r"table-format\.json: time_formats"):
+        read_values(tmp_path, "amount,shop\n1,a\n", "amount", time_formats=time_formats)
 
 
 def test_three_decimals_need_no_declaration_beside_another_fraction(tmp_path):

@@ -8,9 +8,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import csv_files
+from fallowmere.data.formats import csv_files
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.held_out import find_held_out_rows
-from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
 from tests.support.commands import run_command
 from tests.support.tables import SCHEMA, create_table, write_bank

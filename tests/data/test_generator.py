@@ -3,19 +3,19 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data.checks import check_bank
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.generator.banks import (
+from fallowmere.data.checking.checks import check_bank
+from fallowmere.data.files.layout import list_banks
+from fallowmere.data.schema import load_schema
+from fallowmere.generator import GeneratorSettings, generate_data
+from fallowmere.generator.banks import (
     TableGenerator,
     create_bank,
     create_table_generators,
     draw_bank_sizes,
 )
-from fallowmere.data.generator.noise import SOURCES, UNDISPUTED
-from fallowmere.data.generator.transactions import AMOUNT_TRAIT, SCHEMA
-from fallowmere.data.generator.truth import get_true_labels_path, load_truth
-from fallowmere.data.layout import list_banks
-from fallowmere.data.schema import load_schema
+from fallowmere.generator.noise import SOURCES, UNDISPUTED
+from fallowmere.generator.transactions import AMOUNT_TRAIT, SCHEMA
+from fallowmere.generator.truth import get_true_labels_path, load_truth
 from fallowmere.training.quality import compute_bank_quality
 from tests.support.commands import invoke_command
 

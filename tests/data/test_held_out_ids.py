@@ -7,10 +7,10 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.data.checks import check_table
+from fallowmere.data.checking.checks import check_table
 from fallowmere.data.held_out import find_held_out_rows
-from fallowmere.data.index import find_id_column, open_index
-from fallowmere.data.index_loader import open_offline_index
+from fallowmere.data.indexing.index import find_id_column, open_index
+from fallowmere.data.indexing.index_loader import open_offline_index
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 

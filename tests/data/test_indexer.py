@@ -12,13 +12,15 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.client.own_model import load_own_parameters
-from fallowmere.data import cache_builder, indexer, tables, versions, watcher
-from fallowmere.data.index import list_entries, open_first_index, open_index
-from fallowmere.data.index_loader import open_offline_index
-from fallowmere.data.indexer import BankIndexer
-from fallowmere.data.interruption import ReadInterruptedError
-from fallowmere.data.snapshot import TableChangedError, TableSnapshot
-from fallowmere.data.versions import has_changed, identify_data
+from fallowmere.data.files import watcher
+from fallowmere.data.files.interruption import ReadInterruptedError
+from fallowmere.data.files.snapshot import TableChangedError, TableSnapshot
+from fallowmere.data.formats.parquet_files import ParquetFile
+from fallowmere.data.indexing import cache_builder, indexer, table_sampler, versions
+from fallowmere.data.indexing.index import list_entries, open_first_index, open_index
+from fallowmere.data.indexing.index_loader import open_offline_index
+from fallowmere.data.indexing.indexer import BankIndexer
+from fallowmere.data.indexing.versions import has_changed, identify_data
 from fallowmere.errors import FallowmereError, InputError
 from tests.support.table_writers import SimulatedClock, append_bytes, split_csv, wait_for_tick
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
@@ -75,14 +77,14 @@ def scheduling_policies(monkeypatch):
 
 
 def test_first_index_reads_a_part_that_is_spread_over_the_table(location, monkeypatch):
-    row_groups, read_columns = set(), tables.ParquetFile.read_columns
+    row_groups, read_columns = set(), ParquetFile.read_columns
 
     def record_row_group(file, names, row_group):
         if file.metadata.num_rows == ROW_COUNT:
             row_groups.add(row_group)
         return read_columns(file, names, row_group)
 
-    monkeypatch.setattr(tables.ParquetFile, "read_columns", record_row_group)
+    monkeypatch.setattr(ParquetFile, "read_columns", record_row_group)
     index = open_first_index(*location)
     assert not index.train.is_complete
     assert sorted(row_group // 10 for row_group in row_groups) == list(range(20))
@@ -167,7 +169,7 @@ def test_complete_index_counts_every_row_and_decodes_only_enough(location, monke
     assert count_classes(index) == (FRAUD_COUNT, ROW_COUNT - FRAUD_COUNT)
     assert index.train.count_records(1).sum() == pytest.approx(1000, rel=0.1)
     row_ids = index.train.read_records(10_000)["numeric"][:, 1]
-    assert len(set(row_ids // 1000)) == cache_builder.MIN_CHUNK_COUNT
+    assert len(set(row_ids // 1000)) == table_sampler.MIN_CHUNK_COUNT
     assert row_ids.mean() == pytest.approx(ROW_COUNT / 2, rel=0.03)
 
 
@@ -490,7 +492,7 @@ def test_offline_index_of_a_new_table_leaves_the_caches_of_the_client(location):
 
 
 def test_table_that_changes_while_it_is_read_leaves_no_cache(location, monkeypatch):
-    monkeypatch.setattr(TableSnapshot, "compute_digest", lambda _: write_train(location[0], create_table()))
+    monkeypatch.setattr(TableSnapshot, "combine_digests", lambda *_: write_train(location[0], create_table()))
     with pytest.raises(TableChangedError):
         open_index(*location)
     assert not list(location[2].glob("*.cache"))

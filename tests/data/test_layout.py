@@ -6,11 +6,11 @@ from pathlib import Path
 import pyarrow.csv
 import pytest
 
-from fallowmere.data.generator.writer import SCHEMA
-from fallowmere.data.layout import find_table, list_banks, list_files
+from fallowmere.data.files.layout import find_table, list_banks, list_files
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.reader import write_scores
-from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
+from fallowmere.generator.writer import SCHEMA
 from fallowmere.training.quality import evaluate_predictions
 from tests.support.commands import run_command
 from tests.support.tables import create_table, write_bank

@@ -5,10 +5,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data.columns import convert_numbers
-from fallowmere.data.histograms import NULL_CODES
-from fallowmere.data.scaling import list_bank_codes
-from fallowmere.data.tables import read_batches
+from fallowmere.data.encoding.histograms import NULL_CODES
+from fallowmere.data.encoding.null_codes import list_bank_codes
+from fallowmere.data.formats.columns import convert_numbers
+from fallowmere.data.formats.tables import read_batches
 
 
 @pytest.mark.parametrize("code", [99_999_999, -99_999_999, 999_999_999_999])

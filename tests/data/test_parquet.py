@@ -6,10 +6,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.data.encoding.scaling import create_identity_scaling
+from fallowmere.data.formats.parquet_files import BATCH_ROW_COUNT
 from fallowmere.data.reader import SCORING_ROW_COUNT, has_labels, iterate_rows, write_scores
 from fallowmere.data.rows import concatenate_rows
-from fallowmere.data.scaling import create_identity_scaling
-from fallowmere.data.tables import BATCH_ROW_COUNT
 from fallowmere.errors import InputError
 from tests.support.tables import SCHEMA, create_table, read_records, replace_column
 

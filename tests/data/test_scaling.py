@@ -3,9 +3,11 @@ from statistics import NormalDist
 import numpy as np
 import pytest
 
-from fallowmere.data.histograms import count_records, get_histogram_size
+from fallowmere.data.encoding.histograms import count_records, get_histogram_size
+from fallowmere.data.encoding.null_codes import list_bank_codes
+from fallowmere.data.encoding.scaling import SCALED_LIMIT, Scaling
+from fallowmere.data.encoding.scaling_fit import fit_scaling
 from fallowmere.data.rows import create_record_dtype, hash_category
-from fallowmere.data.scaling import SCALED_LIMIT, Scaling, fit_scaling, list_bank_codes
 from fallowmere.data.schema import Schema
 
 SCHEMA = Schema(numeric=("x",), categorical=(), label="y", source="source", segment="segment")

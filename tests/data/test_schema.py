@@ -66,3 +66,19 @@ def test_columns_beyond_the_limit_are_refused(tmp_path):
     )
     with pytest.raises(InputError, match="list 10001 columns; the limit is 10000"):
         load_text(tmp_path, json.dumps(FIELDS | {"numeric": [*names, "a"]}))
+
+
+@pytest.mark.parametrize(
+    ("key", "expected"),
+    [("ID", "id"), ("time_column", "time"), ("label_delay", "label_delay_days"), ("optinal", "optional")],
+)
+def test_misspelled_key_is_refused(tmp_path, key, expected):
+    with pytest.raises(InputError, match=f"unknown key '{key}'; did you mean '{expected}'"):
+        load_text(tmp_path, json.dumps(FIELDS | {key: "t"}))
+
+
+@pytest.mark.parametrize(
+    "key", ["$schema", "$id", "comment", "name", "title", "version", "timezone", "options"]
+)
+def test_unrelated_key_is_ignored(tmp_path, key):
+    assert load_text(tmp_path, json.dumps(FIELDS | {key: "t"})) == load_text(tmp_path, json.dumps(FIELDS))

@@ -13,9 +13,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data.columns import convert_labels, convert_numbers, encode_categories
-from fallowmere.data.layout import require_table
-from fallowmere.data.tables import read_batches
+from fallowmere.data.files.layout import require_table
+from fallowmere.data.formats.columns import convert_labels, convert_numbers, encode_categories
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.errors import InputError
 
 
@@ -109,7 +109,7 @@ def test_id_that_has_lost_digits_is_refused(tmp_path, values):
         (["12'500.5"], ";", "1", [12500.5]),
         (["12,500", "0,125"], ";", "1", [12.5, 0.125]),
         (["12,500"], ";", "0,5", [12.5]),
-        (["1.125", "3"], ",", "1", [1.125, 3]),
+        (["1.125", "3"], ",", "0.5", [1.125, 3]),
         (["3"] * 1000 + ["12,5"], ";", "1", [3] * 1000 + [12.5]),
         (["(12.5)", "12.5-", "\u221212.5"], ",", "1", [-12.5] * 3),
         (["06:21", "6:21:30.5 PM", "12:00 AM"], ",", "1", [22860, 66090.5, 0]),

@@ -8,11 +8,11 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.data import csv_files
+from fallowmere.data.files.snapshot import take_snapshot
+from fallowmere.data.formats import csv_files
+from fallowmere.data.formats.subtotal_sums import SubtotalSearch
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.schema import Schema
-from fallowmere.data.snapshot import take_snapshot
-from fallowmere.data.subtotal_sums import SubtotalSearch
-from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
 
 SCHEMA = Schema(
@@ -60,13 +60,33 @@ def test_subtotal_is_refused(tmp_path, monkeypatch, template, group_sizes, separ
         count_rows(tmp_path, create_report(template, group_sizes, precedes_terms=True), separator)
 
 
-@pytest.mark.parametrize(
-    "label",
-    ["Total", pytest.param("Razem", marks=pytest.mark.xfail(strict=True, reason="it is like a purchase"))],
-)
-def test_subtotal_without_a_blank_is_refused(tmp_path, label):
+@pytest.mark.parametrize("label", ["Total", "Razem"])
+@pytest.mark.parametrize("block_size", [100, csv_files.BLOCK_BYTES])
+def test_subtotal_without_a_blank_is_refused(tmp_path, monkeypatch, label, block_size):
+    monkeypatch.setattr(csv_files, "BLOCK_BYTES", block_size)
     with pytest.raises(InputError, match="row 42: this is a totals row"):
         count_rows(tmp_path, create_report(f"0,{{}},0,{label},{{}}", (40, 30)))
+
+
+def test_single_repayment_of_all_purchases_is_read(tmp_path):
+    lines = create_report("0,{},2,Repayment,{}", (40, 30))[:-1]
+    assert count_rows(tmp_path, lines) == 71
+
+
+def test_repayments_are_read_with_ids_or_a_declaration(tmp_path):
+    lines = create_report("t,{},2,Repayment,{}", (40, 30))
+    assert count_rows(tmp_path, lines, schema=replace(SCHEMA, id="id")) == 72
+    with pytest.raises(InputError, match=r"row 42: .*check_totals.*table-format\.json"):
+        count_rows(tmp_path, lines)
+    (tmp_path / "table-format.json").write_text('{"check_totals": false}')
+    assert count_rows(tmp_path, lines) == 72
+    assert count_rows(tmp_path, ["Subtotal,5,,,", *lines, "Total,7,,,"]) == 74
+
+
+@pytest.mark.xfail(strict=True, reason="it is like a repayment")
+def test_single_total_without_a_blank_or_a_known_word_is_refused(tmp_path):
+    with pytest.raises(InputError, match="row 42: this is a totals row"):
+        count_rows(tmp_path, create_report("0,{},0,Razem,{}", (40,)))
 
 
 @pytest.mark.parametrize("null_text", ["", " ", "NULL", "\\N"])

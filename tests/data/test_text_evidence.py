@@ -5,10 +5,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import csv_files
-from fallowmere.data.columns import convert_numbers, encode_categories
+from fallowmere.data.formats import csv_files
+from fallowmere.data.formats.columns import convert_numbers, encode_categories
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.schema import Schema
-from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
 
 SCHEMA = Schema(numeric=("amount", "fee"), categorical=("id",), label="label", source="source", segment="id")
@@ -124,7 +124,7 @@ def test_time_that_is_not_iso_8601_is_refused(tmp_path, text):
 
 
 def test_times_and_numbers_do_not_mix_across_row_groups(tmp_path, monkeypatch):
-    monkeypatch.setattr("fallowmere.data.tables.BATCH_ROW_COUNT", 10)
+    monkeypatch.setattr("fallowmere.data.formats.parquet_files.BATCH_ROW_COUNT", 10)
     for texts in (["2024-03-01", "45352"], ["45352", "2024-03-01"]):
         pq.write_table(pa.table({"amount": np.repeat(texts, 10)}), tmp_path / "table")
         with pytest.raises(InputError, match="row 11: expected a"):
@@ -148,8 +148,8 @@ def test_exact_id_with_an_exponent_is_read(tmp_path, text, expected):
     assert read_values(write_table(tmp_path, ",", id=[text]), "id") == [expected]
 
 
-@pytest.mark.parametrize("separator", [";", "\t", "|"])
-@pytest.mark.parametrize("texts", [["12.500"], ["12.500", "1.234"], ["2.472", "450"]])
+@pytest.mark.parametrize("separator", [",", ";", "\t", "|"])
+@pytest.mark.parametrize("texts", [["12.500"], ["12.500", "1.234"], ["2.472", "450"], ["12.501", "7.342"]])
 def test_three_decimals_without_evidence_are_refused(tmp_path, separator, texts):
     with pytest.raises(InputError, match=r"table, column 'amount', row 2: .*thousands separator"):
         read_values(write_table(tmp_path, separator, amount=texts), "amount")
@@ -163,3 +163,14 @@ def test_three_decimals_without_evidence_are_refused(tmp_path, separator, texts)
 def test_three_decimals_with_evidence_are_fractions(tmp_path, separator, columns):
     path = write_table(tmp_path, separator, **{"amount": ["12.500"]} | columns)
     assert read_values(path, "amount")[0] == 12.5
+
+
+@pytest.mark.xfail(strict=True, reason="it is read like a table in memory, which has no declaration")
+def test_three_decimals_in_parquet_text_are_refused(tmp_path):
+    with pytest.raises(InputError, match="thousands separator"):
+        read_values(write_table(tmp_path, None, amount=["12.501", "7.342"]), "amount")
+
+
+def test_declaration_decides_grouped_numbers_that_never_end_in_zero(tmp_path):
+    (tmp_path / "table-format.json").write_text('{"thousands_mark": "."}')
+    assert read_values(write_table(tmp_path, ",", amount=["450", "12.501"]), "amount") == [450, 12_501]

@@ -8,10 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data.columns import encode_categories, hash_categories
+from fallowmere.data.formats.columns import encode_categories, hash_categories
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.rows import Spelling, hash_category
-from fallowmere.data.spellings import convert_times_to_utc
-from fallowmere.data.tables import read_batches
+from fallowmere.data.values.spellings import convert_times_to_utc
 from fallowmere.errors import InputError
 
 KEY = UUID("8f14e45f-ceea-467f-a0e6-1b2c3d4e5f60")

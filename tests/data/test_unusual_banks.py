@@ -67,3 +67,10 @@ def test_every_bank_gets_a_useful_model(data_directory, tmp_path, head):
         simulator.run_round(simulator.bank_ids)
     for bank_id in sorted(set(simulator.bank_ids) - {"csv"}):
         assert simulator.evaluate([bank_id]).mean_average_precision > 0.4, bank_id
+
+    # This bank's 500 trusted rows determine its fraud rate.
+    model, bank_id = simulator.get_model(), "no training rows"
+    parameters = simulator.clients[bank_id].personalize_model(model, simulator.private_states.get(bank_id))
+    (rows,) = simulator._get_test_rows(bank_id, model.scaling)
+    scores = simulator.learner.resize(model.header.dimensions).model.score(parameters, rows)
+    assert 0.5 < scores.mean() / rows.label.mean() < 2

@@ -7,11 +7,16 @@ from functools import partial
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import watcher
-from fallowmere.data.interruption import ReadInterruptedError, interrupt_on
-from fallowmere.data.snapshot import TableChangedError
-from fallowmere.data.tables import read_batches
-from fallowmere.data.watcher import QUIET_SECONDS, TIMEOUT_SECONDS, read_complete_table, watch_bank_table
+from fallowmere.data.files import watcher
+from fallowmere.data.files.interruption import ReadInterruptedError, interrupt_on
+from fallowmere.data.files.snapshot import TableChangedError
+from fallowmere.data.files.watcher import (
+    QUIET_SECONDS,
+    TIMEOUT_SECONDS,
+    read_complete_table,
+    watch_bank_table,
+)
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.errors import InputError
 from tests.support.table_writers import SimulatedClock, append_bytes, split_csv, wait_for_tick
 from tests.support.tables import create_table
@@ -216,3 +221,9 @@ def test_stop_event_ends_a_wait_and_a_read(path):
     for is_presumed_complete in (False, True):
         with interrupt_on(stop_event), pytest.raises(ReadInterruptedError):
             read_test_table(path.parent, is_presumed_complete=is_presumed_complete)
+
+
+@pytest.mark.xfail(strict=True, reason="without a marker, a closed file shows no sign of its writer")
+def test_reader_waits_for_a_writer_that_pauses_with_its_file_closed(path, clock):
+    clock.schedule_each(2 * QUIET_SECONDS, partial(append_bytes, path), PARTS)
+    assert read_test_table(path.parent) == len(TABLE)

@@ -11,8 +11,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import csv_files
-from fallowmere.data.tables import read_batches
+from fallowmere.data.formats import csv_files
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.errors import InputError
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fallowmere.bilevel.segments import RowValues
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 

@@ -1,6 +1,6 @@
 import pytest
 
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from tests.support.consortium import Consortium
 
 

@@ -1,7 +1,7 @@
 """A short version of `benchmarks.thirty_days`."""
 
 from benchmarks.thirty_days.month import Plan, play_month
-from fallowmere.data.generator import GeneratorSettings
+from fallowmere.generator import GeneratorSettings
 
 DAY_COUNT = 3
 

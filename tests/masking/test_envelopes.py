@@ -167,3 +167,18 @@ def test_masks_of_other_payloads_are_noticed():
     mask_sums = KeyHolder(context, CHALLENGE, REPLICA_KEYS[0], BANK_KEYS).sum_masks([second.envelope], [0])
     with pytest.raises(PayloadError, match="do not belong"):
         total.remove_masks(mask_sums.values())
+
+
+@pytest.mark.parametrize("sealed_indices", [(0,), (1, 2), (0, 3), (3,), ()])
+def test_mask_sums_do_not_depend_on_which_envelopes_were_opened(sealed_indices):
+    context = create_context()
+    maskers = [Masker(name, SIGNING_KEYS[name], min_bank_count=1) for name in "aabb"]
+    envelopes = [masker.mask_upload(context, create_upload(0)).envelope for masker in maskers]
+    holder, restarted = (KeyHolder(context, CHALLENGE, REPLICA_KEYS[0], BANK_KEYS) for _ in range(2))
+    for index in (0, 1, 2, 0):
+        holder.open_envelope(envelopes[index], leader_index=0)
+    sealed = [envelopes[index] for index in sealed_indices]
+
+    expected = restarted.sum_masks(sealed, [0, 1])
+
+    assert holder.sum_masks(sealed, [0, 1]) == holder.sum_masks(sealed, [0, 1]) == expected

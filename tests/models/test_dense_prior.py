@@ -1,6 +1,6 @@
 """The dense layers must not overfit between the best round and the horizon."""
 
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from tests.support.synthetic_banks import run_simulator
 
 

@@ -8,14 +8,17 @@ import pytest
 from fallowmere.bilevel.default import FallowmereOptions
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.problem import CORRECTION, ENCODER, HEAD, NOISE, OFFSET_MEANS, SOURCE_WEIGHTS
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.generator.settings import REGIMES
+from fallowmere.generator import GeneratorSettings, generate_data
+from fallowmere.generator.settings import REGIMES
+from fallowmere.models.fraud.encoded_rows import EncodedRows
 from fallowmere.models.fraud.fit import create_inner_problem
 from fallowmere.models.fraud.inner import InnerProblem
 from fallowmere.models.fraud.likelihood import Likelihood, Observations, RowAssignment
 from fallowmere.models.fraud.sampling import draw_training_rows, draw_validation_rows
+from fallowmere.models.kernels.target import Target, detect_target
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
+from tests.support.synthetic_banks import run_simulator, write_consortium
 
 SOURCE_COUNT, ROW_COUNT, FEATURE_COUNT = 2, 50, 3
 
@@ -105,8 +108,10 @@ def test_encoder_direction_is_the_gradient_under_the_private_head(simulator):
     objective = problem.create_objective(point, create_context(model), np.random.default_rng(0))
     sample, rows = objective._noisy, slice(len(objective._noisy.rows))
 
+    encoded = EncodedRows(problem.network, sample.rows, model, is_exact=True)
+
     def compute_loss(change):
-        outputs = objective._rows.run_forward(point | {ENCODER: point[ENCODER] + change}, rows)
+        outputs = encoded.run_forward(point | {ENCODER: point[ENCODER] + change}, rows)
         outputs.features[:-1] -= np.average(outputs.features[:-1], axis=1, weights=sample.weights)[:, None]
         logits = outputs.logits - np.average(outputs.logits, weights=sample.weights)
         inner = create_inner_problem(sample, [rows], logits, outputs.features, point)
@@ -138,3 +143,64 @@ def test_only_the_bank_with_a_wrong_label_column_withholds_its_direction(simulat
         upload, _ = simulator.learner.algorithm.update_client(view, {}, open_problem(simulator, bank_id), rng)
         is_withheld = np.linalg.norm(upload["direction/0"]) < 1e-3 * view["norms"][0]
         assert is_withheld == REGIMES["misconfigured"].is_misconfigured(index)
+
+
+def test_an_only_segment_has_no_correction_whose_norm_could_skip_a_round(tmp_path):
+    simulator = run_simulator(write_consortium(tmp_path / "data", 0, [-4] * 3, (3000, 500, 1)), 2)
+    correction = simulator.get_model().parameters[CORRECTION]
+    features, segments = np.split(correction, [simulator.learner.model.network.head_width - 1])
+    assert features.any()
+    assert not segments.any()
+
+
+def test_a_likelihood_refuses_arrays_of_other_shapes():
+    observations = create_problem(np.zeros(ROW_COUNT), np.ones(ROW_COUNT, np.float32)).observations
+    with pytest.raises(ValueError, match="fraud_logits has the shape"):
+        Likelihood(observations, np.zeros(3, np.float32), np.zeros(2 * SOURCE_COUNT + 1, np.float32))
+
+
+@pytest.mark.parametrize(
+    "target", [detect_target(is_exact=True), Target("generic", "", 8)], ids=["host", "generic"]
+)
+@pytest.mark.parametrize("scale", [1, 30])
+def test_likelihood_matches_its_table_of_probabilities(monkeypatch, scale, target):
+    monkeypatch.setattr("fallowmere.models.fraud.likelihood.detect_target", lambda is_exact: target)
+    rng, count, row_count = np.random.default_rng(0), 4, 5003
+    indicators = (np.arange(count)[:, None] == rng.integers(count, size=row_count)).astype(np.float32)
+    weights, delays = rng.random(row_count, np.float32), rng.standard_normal((count, row_count), np.float32)
+    logits, *false_positives = scale * rng.standard_normal((count, row_count), np.float32)
+    intercepts = rng.standard_normal(2 * count - 1, np.float32)
+    observations = Observations(indicators, weights, np.array(false_positives), delay_offsets=delays)
+    likelihood = Likelihood(observations, logits, intercepts)
+
+    fraud = intercepts[:count, None].astype(np.float64) + logits + delays
+    legitimate = np.zeros_like(fraud)
+    legitimate[1:] = intercepts[count:, None] + np.minimum(false_positives, 5) + delays[1:]
+    joint = np.exp([fraud, legitimate])
+    joint /= joint.sum(axis=(0, 1))
+    posteriors, prior = joint[0] / joint.sum(axis=0), joint[0].sum(axis=0)
+    observed = (posteriors * indicators).sum(axis=0)
+    curvatures = weights * (joint.sum(axis=0) * (posteriors - prior) ** 2).sum(axis=0)
+    gradient = weights * (joint[1] - indicators * (1 - observed))[1:] * (np.array(false_positives) < 5)
+    np.testing.assert_allclose(likelihood.fraud_probabilities, observed, atol=2e-5)
+    np.testing.assert_allclose(likelihood.logit_gradient, weights * (prior - observed), atol=2e-5)
+    np.testing.assert_allclose(likelihood.logit_curvatures, curvatures, atol=2e-5)
+    np.testing.assert_allclose(likelihood.false_positive_gradient, gradient, atol=2e-5)
+    information = likelihood.compute_information(np.ones((1, row_count), np.float32))
+    assert information[0, 0] == pytest.approx(curvatures.sum(), rel=1e-4)
+
+
+def test_information_of_many_rows_is_close_to_the_exact_one(monkeypatch):
+    rng, row_count = np.random.default_rng(0), 40_000
+    features = np.vstack([rng.standard_normal((5, row_count), np.float32), np.ones(row_count, np.float32)])
+    indicators = (np.arange(3)[:, None] == rng.choice(3, row_count, p=[0.9, 0.05, 0.05])).astype(np.float32)
+    observations = Observations(indicators, rng.random(row_count, np.float32), features[1:3] - 2)
+    likelihood = Likelihood(observations, 2 * features[0] - 4, np.zeros(5, np.float32))
+    estimate = likelihood.compute_information(features)
+    monkeypatch.setattr("fallowmere.models.fraud.likelihood.MAX_INFORMATION_ROWS", row_count)
+    exact = likelihood.compute_information(features)
+    assert not np.array_equal(estimate, exact)
+    # A prior fixes the direction in which the bias offsets the intercepts.
+    prior = np.eye(len(exact))
+    ratios = np.linalg.eigvals(np.linalg.solve(exact + prior, estimate + prior)).real
+    assert 0.85 < ratios.min() < ratios.max() < 1.15

@@ -3,7 +3,7 @@
 import pytest
 
 from fallowmere.bilevel.registry import complete_options
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from tests.support.synthetic_banks import run_simulator
 
 

@@ -7,8 +7,8 @@ import pytest
 
 from fallowmere.bilevel.problem import RANGE_LIMITS
 from fallowmere.data.bank import BankData
+from fallowmere.data.encoding.scaling import create_identity_scaling
 from fallowmere.data.rows import Rows
-from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.schema import load_schema
 from fallowmere.models.fraud.label_delay import estimate_reporting_curves
 from fallowmere.models.input_limits import fit_input_limits
@@ -74,6 +74,13 @@ def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, 
         run_onnx(tmp_path / "export", directory / "bank-0/test.parquet"), scores, rtol=1e-3
     )
     np.testing.assert_allclose(simulator.learner.model.score(export.parameters, rows), scores, rtol=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_undeclared_week_does_not_lower_the_scores_with_few_trusted_frauds(tmp_path):
+    features = {"numeric": ("amount", "week_of_year")}
+    directory = write_banks(tmp_path / "data", create_columns, (20_000, 100, 3000), **features)
+    assert 0.7 < compute_score_ratio(run_simulator(directory, 40), directory) < 1.4
 
 
 @pytest.mark.parametrize(

@@ -73,6 +73,33 @@ def test_few_trusted_frauds_show_most_partitions_by_amount(tmp_path):
     assert sum(estimate_source_assignment(bank, MAX_SOURCE_COUNT) is not None for bank in banks) >= 9
 
 
+@pytest.mark.parametrize(
+    ("false_label_range", "false_label_rate", "has_assignment"),
+    [
+        pytest.param((0, 0), 0, True, id="sources_meet_at_a_threshold"),
+        pytest.param((-1, 0), 0.3, False, id="false_labels_far_from_the_frauds"),
+        pytest.param((0, 1), 0.9, False, id="false_labels_at_another_rate"),
+    ],
+)
+def test_threshold_between_sources_needs_no_trusted_frauds(
+    tmp_path, false_label_range, false_label_rate, has_assignment
+):
+    directory = write_consortium(tmp_path / "data", 0, [-7] * 3, (60_000, 2, 10))
+    for path in directory.glob("*/train.parquet"):
+        table = pq.read_table(path)
+        columns = {name: table[name].to_numpy() for name in table.column_names}
+        amounts, (start, end) = columns["n0"], false_label_range
+        is_fraud = columns["label"] & (amounts > 1)
+        is_drawn = np.random.default_rng(0).random(len(table)) < false_label_rate
+        labels = is_fraud | (start < amounts) & (amounts < end) & is_drawn
+        sources = np.where(labels, amounts > 2 if has_assignment else is_fraud, 2)
+        pq.write_table(pa.table(columns | {"label": labels, "source": sources}), path)
+    simulator = run_simulator(directory, 1)
+    for client in simulator.clients.values():
+        bank = client.open_bank(simulator.get_model().scaling)
+        assert (estimate_source_assignment(bank, MAX_SOURCE_COUNT) is not None) == has_assignment
+
+
 def test_source_of_only_false_labels_gives_no_assignment(tmp_path):
     directory = write_consortium(tmp_path / "data", 0, [-6], (30_000, 4000, 1))
     path = directory / "bank-0" / "train.parquet"

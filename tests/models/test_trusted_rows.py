@@ -17,10 +17,14 @@ def measure_fraud_losses(simulator):
     return [-np.log(simulator.learner.model.score(parameters, rows)).mean() for rows in samples]
 
 
-@pytest.mark.parametrize(("seed", "head"), [(0, "local"), (1, "global"), (2, "local")])
+@pytest.mark.parametrize(("seed", "head"), [(0, "local"), (1, "global"), (2, "local"), (3, "local")])
 def test_large_bank_does_not_memorize_its_trusted_rows(tmp_path, seed, head):
     directory = write_consortium(tmp_path / "data", seed, [-4] * 2, (200_000, 600, 30_000), column_count=10)
-    early, final = (run_simulator(directory, round_count, head=head, seed=seed) for round_count in (12, 80))
+    # Masked, like a deployment's run. Two plain uploads give the number of frauds only within a factor of 10.
+    early, final = (
+        run_simulator(directory, round_count, is_masked=True, head=head, seed=seed)
+        for round_count in (12, 80)
+    )
     trusted_loss, noisy_loss = measure_fraud_losses(final)
     assert trusted_loss > noisy_loss / 2
     quality = final.evaluate()

@@ -17,6 +17,7 @@ from fallowmere.monitoring.live_run import LiveRun
 from fallowmere.monitoring.observer import fetch_observation
 from fallowmere.monitoring.overview import create_overview, list_key_figures
 from fallowmere.monitoring.progress import assess_progress
+from fallowmere.monitoring.selection import Selection, describe_selection
 from fallowmere.monitoring.servers import ServerReport
 from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.status import Participation
@@ -228,6 +229,11 @@ def test_paired_comparison_with_the_previous_model_is_shown(interval, share, exp
     assert all(text in quality.explanation for text in expected_texts)
     history = create_history(41, get_metrics=lambda number: metrics.get(number, {}))
     assert assess_run(create_leader(), history=history).quality.selection is None
+
+
+def test_delivery_of_an_average_with_a_higher_loss_is_explained():
+    selection = Selection(False, 1, -0.011, (-0.017, -0.006), 60, 3)
+    assert describe_selection(selection).endswith("so a small loss is accepted.")
 
 
 @pytest.mark.parametrize(

@@ -5,8 +5,8 @@ import pytest
 
 from fallowmere.bilevel.problem import EMBEDDING
 from fallowmere.bilevel.segments import RowValues
-from fallowmere.data.scaling import create_identity_scaling
-from fallowmere.data.vocabulary import Vocabulary
+from fallowmere.data.encoding.scaling import create_identity_scaling
+from fallowmere.data.encoding.vocabulary import Vocabulary
 from fallowmere.errors import InputError
 from fallowmere.privacy.base_tables import decrypt_model, detach_tables
 from fallowmere.privacy.census import (
@@ -23,7 +23,7 @@ KEY, OTHER_KEY, SALT = CategoryKey.from_seed(1), CategoryKey.from_seed(2), b"sal
 EMPTY = Vocabulary(np.zeros(0, np.uint32), SALT)
 
 
-def run_census(samples, keys=None, vocabulary=EMPTY, expected_fingerprint=None):
+def run_census(samples, keys=None, vocabulary=EMPTY, expected_fingerprint=None, **options):
     censuses = [
         create_census(np.array(sample, np.uint32).reshape(len(sample), -1), vocabulary, key)
         for sample, key in zip(samples, keys or [KEY] * len(samples), strict=True)
@@ -34,7 +34,7 @@ def run_census(samples, keys=None, vocabulary=EMPTY, expected_fingerprint=None):
             np.concatenate([census[name].indices for census in censuses]), return_counts=True
         )
         sums[name] = RowValues(indices, counts[:, None].astype(np.float32))
-    return extend_vocabulary(vocabulary, sums, len(samples), expected_fingerprint)
+    return extend_vocabulary(vocabulary, sums, len(samples), expected_fingerprint, **options)
 
 
 def decrypt_values(vocabulary, key=KEY):
@@ -104,8 +104,8 @@ def test_bank_with_another_key_or_none_is_told_so():
 
 
 @pytest.mark.parametrize("keys", [[OTHER_KEY, KEY], [OTHER_KEY, KEY, KEY], [OTHER_KEY] * 9 + [KEY]])
-def test_census_with_two_keys_binds_the_run_to_neither(keys):
-    vocabulary = run_census([[1, 2]] * len(keys), keys=keys)
+def test_census_of_an_earlier_release_with_two_keys_binds_the_run_to_neither(keys):
+    vocabulary = run_census([[1, 2]] * len(keys), keys=keys, adopts_common_key=False)
     assert (vocabulary.key_fingerprint, len(vocabulary.values)) == (None, 0)
 
 
@@ -114,11 +114,12 @@ def test_census_with_two_keys_binds_the_run_to_neither(keys):
     [
         ([KEY, KEY, OTHER_KEY], KEY),
         ([KEY, OTHER_KEY], None),
-        ([KEY, OTHER_KEY, OTHER_KEY], None),
+        ([KEY, OTHER_KEY, OTHER_KEY], OTHER_KEY),
+        ([KEY] * 2 + [OTHER_KEY] * 3, None),
         ([OTHER_KEY] * 3, OTHER_KEY),
     ],
 )
-def test_expected_key_needs_a_majority_and_any_other_needs_all_banks(keys, expected_key):
+def test_expected_key_needs_a_majority_and_any_other_needs_two_thirds(keys, expected_key):
     vocabulary = run_census([[1, 2]] * len(keys), keys=keys, expected_fingerprint=KEY.fingerprint)
     assert vocabulary.key_fingerprint == (expected_key and expected_key.fingerprint)
 

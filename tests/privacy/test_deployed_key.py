@@ -1,10 +1,10 @@
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.schema import load_schema
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.privacy.keys import CategoryKey, encode_category_key
 from fallowmere.protocol.settings import BudgetSettings, RetentionSettings, RoundSettings
 from tests.support.consortium import Consortium
@@ -53,7 +53,10 @@ async def test_majority_with_another_key_sends_nothing_and_does_not_choose_the_k
         assert await run_clients(holder) == {0}
 
 
-async def test_one_bank_with_another_key_repeats_no_round_and_the_audit_recomputes_that(tmp_path):
+@pytest.mark.parametrize("has_expected_key", [True, False])
+async def test_one_bank_with_another_key_repeats_no_round_and_the_audit_recomputes_that(
+    tmp_path, has_expected_key
+):
     for bank in ("bank-a", "bank-b", "bank-c"):
         write_bank(tmp_path / "data" / bank)
     with Consortium(tmp_path, tmp_path / "data") as consortium:
@@ -66,8 +69,9 @@ async def test_one_bank_with_another_key_repeats_no_round_and_the_audit_recomput
         )
         for name in (*consortium.servers, *consortium.banks):
             consortium.copy_bundle(name)
-        (consortium.get_bundle(outsider) / "own.key").write_text("5a" * 32)
-        set_key_path(consortium, outsider, "own.key")
+        for bank in [outsider] if has_expected_key else holders:
+            (consortium.get_bundle(bank) / "own.key").write_text("5a" * 32)
+            set_key_path(consortium, bank, "own.key")
         consortium.start_members(*consortium.servers, *consortium.banks)
         assert await consortium.wait_for_exit(outsider, *holders) == [INPUT_ERROR_EXIT_CODE, 0, 0]
         assert "all banks need the same key" in consortium.read_output(outsider)

@@ -19,9 +19,9 @@ from fallowmere.bilevel.default.packing import unpack_state
 from fallowmere.bilevel.default.state import PrivateState
 from fallowmere.client.meter import read_meter
 from fallowmere.config import load_node
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.schema import load_schema
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.masking.keys import create_context
 from fallowmere.protocol.settings import BudgetSettings, RetentionSettings, RoundSettings
 from fallowmere.training.client import ClientTrainer

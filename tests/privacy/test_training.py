@@ -8,11 +8,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from fallowmere.bilevel.problem import EMBEDDING
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.reader import iterate_rows
 from fallowmere.data.rows import hash_category
 from fallowmere.errors import InputError
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.serving.export import SAFETENSORS_FILE_NAME, export_model
 from fallowmere.training.blobs import read_model_blob
 from fallowmere.training.settings import TrainingSettings

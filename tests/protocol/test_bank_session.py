@@ -102,12 +102,30 @@ def test_late_bank_is_told_once_and_is_not_selected_until_it_answers(script):
 def test_upcoming_bank_gets_one_prefetch_at_a_time_with_only_the_parts_it_lacks(script):
     collector, session = script.cores["left"].collectors[RUN], open_session(script, "z")
     assert session.advance(script.now) == []
-    collector.directive = replace(collector.directive, upcoming_banks=frozenset("z"))
+    collector.directive = replace(collector.directive, upcoming_banks=frozenset("z"), is_sealed=True)
     assert session.advance(script.now) == [SendPrefetch(RUN, 0, ("view",))]
     collector.head = replace(collector.head, round=3, view="view 3", view_parts=PARTS)
     assert session.advance(script.now) == []
     session.confirm_prefetch(RUN)
     assert session.advance(script.now) == [SendPrefetch(RUN, 3, ("new part", "view 3"))]
+
+
+@pytest.mark.parametrize(("missed_round_count", "is_sent_early"), [(1, False), (2, True)])
+def test_prefetch_leaves_the_link_to_the_assignments(script, missed_round_count, is_sent_early):
+    collector, session = script.cores["left"].collectors[RUN], open_session(script, "z")
+    collector.directive = replace(collector.directive, upcoming_banks=frozenset("z"))
+    head = collector.head
+
+    def is_prefetched():
+        collector.head = replace(head, round=missed_round_count - 1)
+        actions, collector.head = session.advance(script.now), head
+        return bool(actions)
+
+    assert not is_prefetched()
+    script.upload("a")
+    assert is_prefetched() == is_sent_early
+    collector.directive = replace(collector.directive, is_sealed=True)
+    assert is_prefetched() != is_sent_early
 
 
 def test_bank_gets_nothing_before_its_catch_up_nor_a_round_below_the_leaders(script):

@@ -238,3 +238,52 @@ def test_pause_of_the_leader_does_not_make_the_second_aggregator_to_answer_lag()
     script.send_directive("right")
     script.send_report("right")
     assert script.get_status().contributed_count == 1
+
+
+@pytest.mark.parametrize(
+    ("bank_count", "lag_seconds", "is_used"), [(600, 2.5, False), (10_000, 2.5, True), (10_000, 3.5, False)]
+)
+def test_aggregator_may_lag_longer_in_a_large_consortium(bank_count, lag_seconds, is_used):
+    script = start_round("a", "bc", quorum=3, bank_count=bank_count)
+    script.upload("a")
+    script.advance()
+    for _ in range(round(lag_seconds / 0.25)):
+        script.now += 0.25
+        script.send_report("left")
+        script.send_directive("right")
+        script.send_report("right")
+    assert script.get_status().contributed_count == is_used
+
+
+@pytest.mark.parametrize(("was_on_time", "expected_miss_count"), [(False, 2), (True, 4)])
+def test_bank_that_was_on_time_needs_more_misses_to_be_slow_if_there_are_spare_banks(
+    was_on_time, expected_miss_count
+):
+    planner = CohortPlanner(replace(POLICY, bank_count=100, cohort_size=10), random.Random(0), ())
+    planner.quorum_durations.add_sample(1.0)
+    planner.observe_bank("a", 2.0)
+    planner.observe_round("b" + "a" * was_on_time, "b" + "a" * was_on_time)
+    for _ in range(expected_miss_count):
+        assert (planner.is_slow("a"), planner.get_wait_seconds("a", 8)) == (False, 0)
+        planner.observe_round("ab", "b")
+    assert planner.is_slow("a")
+    assert planner.get_wait_seconds("a", 8) > 0
+
+
+@pytest.mark.parametrize(("host_count", "expected_count"), [(1, 10), (40, 2)])
+def test_slow_banks_of_one_host_take_turns_if_there_are_other_hosts(host_count, expected_count):
+    planner = CohortPlanner(replace(POLICY, bank_count=400, cohort_size=40), random.Random(0), ())
+    planner.quorum_durations.add_sample(1.0)
+    banks = [f"bank-{index}" for index in range(400)]
+    slow_banks = banks[::40]
+    for index, bank in enumerate(banks):
+        planner.observe_bank(bank, 2.0 if bank in slow_banks else 1.0, 1 + index % host_count)
+    for _ in range(2):
+        planner.observe_round(slow_banks, ())
+    selected_banks = set()
+    for round_number in range(EXTENDED_ROUND_INTERVAL, 6 * EXTENDED_ROUND_INTERVAL, EXTENDED_ROUND_INTERVAL):
+        upcoming_banks = set(filter(planner.is_slow, planner.list_upcoming_banks(round_number - 1)))
+        cohort = set(filter(planner.is_slow, planner.select_first_banks(round_number, lambda bank: True)))
+        assert len(cohort) == expected_count and cohort == upcoming_banks
+        selected_banks |= cohort
+    assert selected_banks == set(slow_banks)

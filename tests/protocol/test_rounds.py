@@ -402,3 +402,12 @@ def test_quorum_that_is_slower_than_the_timeout_delivers_in_a_later_attempt():
     assert script.machine.attempt == 2
     script.advance(35)
     assert (script.run_round(), script.head.attempt) == ("ab", 2)
+
+
+@pytest.mark.parametrize(("bank_count", "is_sealed"), [(10, False), (20, True)])
+def test_only_a_round_with_spare_banks_closes_at_once_with_most_uploads(bank_count, is_sealed):
+    script = start_round("abcde", "fghij", bank_count=bank_count, cohort_size=10, quorum=6)
+    script.advance(2)
+    script.upload("abcdefghi")
+    script.advance(0.1)
+    assert (script.seal is not None) == is_sealed

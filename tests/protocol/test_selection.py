@@ -53,3 +53,26 @@ def test_unavailable_bank_is_replaced_and_makes_up_for_no_pass():
         cohort = selector.select_cohort(5, lambda bank: bank != absent)
         assert len(cohort) == 5 and absent not in cohort
     assert 5 <= sum(absent in selector.select_cohort(5) for _ in range(40)) <= 15
+
+
+def test_cohorts_avoid_shared_hosts_and_keep_the_turns_equal():
+    banks = [str(index) for index in range(600)]
+
+    def measure_selection(list_hosts):
+        selector = Selector(random.Random(0), banks, list_hosts)
+        cohorts = [selector.select_cohort(60) for _ in range(200)]
+        loads = [Counter(int(bank) // 10 for bank in cohort) for cohort in cohorts]
+        counts = Counter(bank for cohort in cohorts for bank in cohort)
+        assert len(counts) == len(banks)
+        assert max(counts.values()) - min(counts.values()) <= 2 * TENURE_ROUND_COUNT
+        return sum(count * (count - 1) for load in loads for count in load.values())
+
+    assert measure_selection(lambda bank: [1 + int(bank) // 10]) < 0.7 * measure_selection(lambda bank: [0])
+
+
+def test_fractional_turnover_is_not_rounded_up_for_each_upcoming_round():
+    selector = create_selector(50)
+    rounds = [(set(selector.select_cohort(6)), set(selector.upcoming_banks)) for _ in range(100)]
+    assert {len(upcoming) for _, upcoming in rounds[10:]} == {4}
+    for (previous, upcoming), (cohort, _) in pairwise(rounds[10:]):
+        assert cohort - previous <= upcoming

@@ -4,9 +4,9 @@ import signal
 import pytest
 
 from fallowmere.config import load_node
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.schema import load_schema
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
 from fallowmere.training.settings import TrainingSettings
@@ -112,7 +112,7 @@ def data_directory(tmp_path_factory):
 
 
 @pytest.fixture
-async def cluster(tmp_path, data_directory):
+async def cluster(tmp_path, data_directory, long_timeouts):
     with Cluster(tmp_path, data_directory) as cluster:
         await cluster.provision(
             banks=cluster.banks,

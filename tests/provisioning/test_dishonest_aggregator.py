@@ -1,8 +1,8 @@
 import shutil
 
-from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.schema import load_schema
 from fallowmere.files import write_atomically
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.protocol.settings import RoundSettings
 from tests.support.deployment import Deployment
 

@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from fallowmere.config import load_node
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.schema import load_schema
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings
 from fallowmere.replication.etcd_client import create_etcd_session
 from fallowmere.training.settings import TrainingSettings

@@ -1,6 +1,15 @@
 """Who tries to lead, as a pure function."""
 
-from fallowmere.replication.election.ranking import can_lead, choose_successor, find_leader, get_claim_rank
+import pytest
+
+from fallowmere.replication.election.ranking import (
+    Handover,
+    can_lead,
+    choose_successor,
+    find_leader,
+    get_claim_rank,
+    is_handover_confirmed,
+)
 from fallowmere.replication.health import FOLLOWER_TRIAL_TIMEOUT_SECONDS, LEADER_TRIAL_TIMEOUT_SECONDS
 from fallowmere.replication.reports import Health, Phase, ProbeRequest, ProbeResult, ReplicaReport, Timings
 
@@ -44,7 +53,7 @@ def test_slow_disk_is_no_reason_to_hand_over_if_a_slow_processor_explains_it():
             create_report("a", health=Health(timings)), ProbeResult(request, timings), [peer]
         )
 
-    assert choose_with_cpu(0.003) == ("b", "disk takes 0.100 s here and 0.001 s there")
+    assert choose_with_cpu(0.003)[:2] == ("b", "disk takes 0.100 s here and 0.001 s there")
     assert choose_with_cpu(0.1) is None
 
 
@@ -56,7 +65,7 @@ def test_hung_disk_is_no_reason_to_hand_over_to_a_replica_whose_probe_timed_out(
         peer = create_report("b", probe_result=ProbeResult(request, Timings(disk=seconds)))
         return choose_successor(own, ProbeResult(request, Timings(disk=LEADER_TRIAL_TIMEOUT_SECONDS)), [peer])
 
-    assert choose_with_disk(0.5) == ("b", "disk takes 5.000 s here and 0.500 s there")
+    assert choose_with_disk(0.5)[:2] == ("b", "disk takes 5.000 s here and 0.500 s there")
     assert choose_with_disk(FOLLOWER_TRIAL_TIMEOUT_SECONDS) is None
 
 
@@ -79,10 +88,36 @@ def test_round_trips_behind_the_leaders_own_transfers_are_no_reason_to_hand_over
         )
         return choose_successor(own, probe, peers)
 
-    assert choose_with_transfer(0.02) == ("b", "its round trips to the other replicas are shorter")
+    assert choose_with_transfer(0.02)[:2] == ("b", "its round trips to the other replicas are shorter")
     assert choose_with_transfer(2.0) is None
     assert choose_with_transfer(2.0, commit_seconds=0.02) is None
     assert choose_with_transfer(0.02, commit_seconds=2.0) is None
+
+
+@pytest.mark.parametrize(
+    ("savings", "expected"),
+    [
+        ([0.08] * 3, False),
+        ([0.08] * 4, True),
+        ([5.0], False),
+        ([5.0, 0.08], False),
+        ([5.0, 5.0], True),
+        ([0.08, None], True),
+    ],
+)
+def test_handover_waits_until_the_lost_time_exceeds_its_cost(savings, expected):
+    assert is_handover_confirmed([Handover("b", "", seconds) for seconds in savings]) is expected
+
+
+@pytest.mark.parametrize(
+    ("size", "seconds", "expected"), [(500, 0.25, False), (500_000, 0.11, False), (500_000, 0.25, True)]
+)
+def test_one_probe_suffices_only_for_a_long_transfer_of_a_large_round(size, seconds, expected):
+    request, timings = ProbeRequest("id", 0, size), Timings(transfer=seconds)
+    peer = create_report("b", probe_result=ProbeResult(request, Timings(transfer=0.02)))
+    own = create_report("a", health=Health(timings))
+    handover = choose_successor(own, ProbeResult(request, timings), [peer])
+    assert is_handover_confirmed([handover]) is expected
 
 
 def test_later_epoch_identifies_the_leader():

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from fallowmere.api import load_scorer
 from fallowmere.bilevel.problem import BASE_TABLE_SCALE, EFFECTS
-from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.schema import load_schema
 from fallowmere.errors import InputError
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.runs.parents import adapt_parent
 from fallowmere.serving.export import export_model

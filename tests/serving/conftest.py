@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 
 from fallowmere.client.storage import ProgressFile
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.protocol.participant import Progress
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.settings import TrainingSettings

@@ -73,6 +73,8 @@ def test_comparison_does_not_depend_on_the_chunks(monkeypatch, fraud_rate):
 
 
 def test_comparison_and_threshold_need_no_copy_of_the_scores(monkeypatch):
+    # `tracemalloc` would not see the workers.
+    monkeypatch.setattr("fallowmere.serving.worker_pool.count_cores", lambda: 1)
     monkeypatch.setattr(score_chunks, "CHUNK_ROW_COUNT", 10_000)
     labels, scores = draw_scores(2_000_000, 0.002)
     tracemalloc.start()

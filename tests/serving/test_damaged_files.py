@@ -17,7 +17,7 @@ from fallowmere.client.held_out_quality import (
     write_held_out_quality,
 )
 from fallowmere.client.own_model import HEADS_DIRECTORY_NAME, load_own_parameters
-from fallowmere.data.index_loader import open_offline_index
+from fallowmere.data.indexing.index_loader import open_offline_index
 from fallowmere.data.reader import write_scores
 from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model, load_export, read_export

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data.generator.truth import get_true_labels_path, load_truth
+from fallowmere.generator.truth import get_true_labels_path, load_truth
 from fallowmere.serving.explain import explain_labels
 from fallowmere.serving.label_noise import count_scores, fit_label_noise
 from fallowmere.serving.score_calibration import fit_score_calibration

@@ -14,8 +14,8 @@ import pytest
 from safetensors.numpy import save_file
 
 from fallowmere.bilevel.problem import HEAD
-from fallowmere.data.scaling import create_identity_scaling
-from fallowmere.data.tables import BATCH_ROW_COUNT
+from fallowmere.data.encoding.scaling import create_identity_scaling
+from fallowmere.data.formats.parquet_files import BATCH_ROW_COUNT
 from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.onnx_file import read_onnx_model
@@ -40,8 +40,8 @@ def run_onnx(export_directory, table_path):
 
 
 def create_random_model(size="small", schema=SCHEMA):
-    settings, rng = TrainingSettings(model=size), np.random.default_rng(0)
-    learner = create_learner(settings, schema)
+    settings, rng = TrainingSettings(model="full" if size == "large" else size), np.random.default_rng(0)
+    learner = create_learner(settings, schema, is_large=size == "large")
     parameters = {
         name: block + 0.05 * rng.standard_normal(len(block), np.float32)
         for name, block in learner.model.initialize(rng).items()
@@ -61,8 +61,13 @@ def test_onnx_runtime_matches_predict_for_a_trained_bank(simulator, banks, tmp_p
 
 @pytest.mark.parametrize(
     ("size", "schema"),
-    [("small", SCHEMA), ("full", SCHEMA), ("small", msgspec.structs.replace(SCHEMA, numeric=()))],
-    ids=["small", "full", "no numeric column"],
+    [
+        ("small", SCHEMA),
+        ("full", SCHEMA),
+        ("large", SCHEMA),
+        ("small", msgspec.structs.replace(SCHEMA, numeric=())),
+    ],
+    ids=["small", "full", "large", "no numeric column"],
 )
 def test_onnx_runtime_matches_predict_on_unusual_values(tmp_path, size, schema):
     table = replace_column(create_table(), "card type", ["DEBIT", "Crédit", "É東", "", None, " a "] * 10)

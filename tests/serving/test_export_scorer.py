@@ -1,5 +1,7 @@
 """`load_scorer` gives the scores of `predict` for rows in memory, and follows its export."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
 
 import msgspec
@@ -44,14 +46,14 @@ def expected(export_directory, tmp_path):
 @pytest.mark.parametrize("form", FORMS)
 def test_scores_equal_those_of_predict(export_directory, expected, form):
     scores, version = load_scorer(str(export_directory)).score_rows(FORMS[form]())
-    np.testing.assert_allclose(scores, expected, rtol=1e-5)
+    np.testing.assert_array_equal(scores, expected)
     assert version == read_export(export_directory).digest
 
 
 def test_single_rows_and_no_row(export_directory, expected):
     scorer = load_scorer(export_directory)
     scores = [scorer.score_rows(row).scores for row in TABLE.to_pylist()]
-    np.testing.assert_allclose(np.concatenate(scores), expected, rtol=1e-5)
+    np.testing.assert_array_equal(np.concatenate(scores), expected)
     assert len(scorer.score_rows(TABLE[:0]).scores) == 0
 
 
@@ -101,3 +103,37 @@ def test_scorer_follows_a_link_and_outlasts_a_damaged_version(export_directory, 
     second = scorer.score_rows(TABLE)
     assert second.version == read_export(link).digest != first.version
     assert not np.allclose(second.scores, first.scores)
+
+
+def test_slow_load_in_one_thread_does_not_undo_a_rollback(export_directory, tmp_path, monkeypatch):
+    model, link = create_random_model(), tmp_path / "current"
+    export_model(
+        replace(model, parameters=model.parameters | {HEAD: 2 * model.parameters[HEAD]}),
+        None,
+        tmp_path / "next",
+    )
+    link.symlink_to(export_directory)
+    scorer, has_loaded, may_return = load_scorer(link), threading.Event(), threading.Event()
+    expected_version, load_export = scorer.score_rows(TABLE).version, scorer._load_export
+
+    def load_slowly():
+        loaded = load_export()
+        if not has_loaded.is_set():
+            has_loaded.set()
+            may_return.wait()
+        return loaded
+
+    def switch_link(directory):
+        link.unlink()
+        link.symlink_to(directory)
+
+    monkeypatch.setattr(scorer, "_load_export", load_slowly)
+    with ThreadPoolExecutor(2) as executor:
+        switch_link(tmp_path / "next")
+        executor.submit(scorer.score_rows, TABLE)
+        has_loaded.wait()
+        switch_link(export_directory)
+        # This call may finish first or wait for the other thread. Both are right.
+        wait([second_call := executor.submit(scorer.score_rows, TABLE)], timeout=1)
+        may_return.set()
+    assert second_call.result().version == scorer.score_rows(TABLE).version == expected_version

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from onnx import TensorProto, helper
 
-from fallowmere.data.columns import encode_categories
+from fallowmere.data.formats.columns import encode_categories
 from fallowmere.serving.export import export_model
 from fallowmere.serving.export_scorer import load_scorer
 from fallowmere.serving.memory_tables import read_memory_batches

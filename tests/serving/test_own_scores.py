@@ -7,8 +7,8 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from fallowmere.data.files.snapshot import take_snapshot
 from fallowmere.data.schema import Schema
-from fallowmere.data.snapshot import take_snapshot
 from fallowmere.errors import InputError
 from fallowmere.serving.evaluate import EvaluationRows
 from fallowmere.serving.own_scores import read_own_scores
@@ -87,3 +87,17 @@ def test_scores_that_cannot_be_paired_are_refused(read_scores, row_columns, scor
 )
 def test_scores_in_row_order_need_no_id(read_scores, row_columns, score_columns):
     np.testing.assert_array_equal(read_scores(row_columns, score_columns, order=POSITIONS), SCORES)
+
+
+@pytest.mark.parametrize("first_id", ["AB-1", " AB-1  ", "17.0"])
+def test_ids_are_joined_in_their_canonical_spelling(read_scores, first_id):
+    others = [f"Tx_{value}" for value in IDS[1:]]
+    canonical = first_id.strip().removesuffix(".0")
+    scores = read_scores({"id": [first_id, *others]}, {"id": [canonical, *others]})
+    np.testing.assert_array_equal(scores, SCORES)
+
+
+@pytest.mark.parametrize("mask", [None, POSITIONS % 3 > 0], ids=["all rows", "held-out rows"])
+def test_repeated_ids_in_the_order_of_the_rows_are_paired_by_position(read_scores, mask):
+    scores = read_scores({"id": POSITIONS // 2 * 1.0}, {"id": POSITIONS // 2}, order=POSITIONS, mask=mask)
+    np.testing.assert_array_equal(scores, SCORES if mask is None else SCORES[mask])

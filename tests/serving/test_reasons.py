@@ -3,6 +3,7 @@
 import json
 import shutil
 from dataclasses import replace
+from unittest.mock import ANY
 
 import numpy as np
 import pyarrow as pa
@@ -10,9 +11,12 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.serving.export import export_model, read_export
 from fallowmere.serving.export_scorer import load_scorer
+from fallowmere.serving.memory_tables import read_feature
+from fallowmere.serving.reasons import select_reasons
 from tests.serving.planted_causes import CAUSES, DAY_COUNT, draw_table, write_planted_consortium
 from tests.support.commands import run_command
 from tests.support.synthetic_banks import open_local_bank, run_simulator
@@ -146,3 +150,26 @@ def test_bad_alert_options_name_their_cause(trained, tmp_path):
         load_scorer(tmp_path / "plain").score_rows(TABLE[:1]).alerts  # noqa: B018
     with pytest.raises(InputError, match="reason_count"):
         load_scorer(tmp_path / "plain").score_rows(TABLE[:1], reason_count=-1)
+
+
+@pytest.mark.parametrize("convert", [pa.Table.to_pydict, pa.table])
+def test_a_few_rows_get_the_reasons_that_they_have_in_a_large_table(directory, scored, convert):
+    indices = [int(np.flatnonzero(mask)[0]) for mask in CAUSE_MASKS.values()] + [0, 1]
+    result = load_scorer(directory / "model").score_rows(convert(TABLE.take(indices)), reason_count=3)
+    for actual, index in zip(result.reasons, indices, strict=True):
+        # A dict's NaN is read as null.
+        assert actual == [
+            (name, ANY if value != value else value, effect) for name, value, effect in scored.reasons[index]
+        ]
+    assert any(result.reasons)
+
+
+def test_float32_value_has_its_shortest_digits():
+    column = pa.array([0.1, None], pa.float32())
+    reasons = select_reasons(np.ones((2, 1), np.float32), {"x": column}.get, {"x": "X"}, 1)
+    assert reasons == [[("X", 0.1, 1.0)], [("X", None, 1.0)]]
+
+
+def test_absent_optional_column_is_null_in_each_row():
+    schema = Schema(numeric=("x",), categorical=(), segment="kind", label="y", source="z", optional=("x",))
+    assert read_feature({"kind": ["a", "b"]}, schema, 2, "x").to_pylist() == [None, None]

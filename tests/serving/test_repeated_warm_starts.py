@@ -6,7 +6,7 @@ import pytest
 from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import EFFECTS, ENCODER
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.serving.export import export_model
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator

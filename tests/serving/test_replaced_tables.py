@@ -7,8 +7,8 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import versions
-from fallowmere.data.index import open_index
+from fallowmere.data.indexing import versions
+from fallowmere.data.indexing.index import open_index
 from fallowmere.errors import InputError
 from fallowmere.serving.explain import explain_labels
 from fallowmere.serving.local_bank import LocalBank

@@ -9,8 +9,8 @@ import pytest
 
 from fallowmere.bilevel.default.row_sketch import create_empty_sketch, measure_novelty
 from fallowmere.bilevel.problem import ENCODER, ROW_SKETCH
-from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.data.reader import iterate_rows
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.protocol.settings import is_final_round
 from fallowmere.stages.row_sketch import compute_row_sketch

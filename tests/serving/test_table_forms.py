@@ -19,8 +19,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fallowmere.data import csv_files
-from fallowmere.data.index import open_index
+from fallowmere.data.formats import csv_files
+from fallowmere.data.indexing.index import open_index
 from fallowmere.serving.export import export_model
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator

@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 from fallowmere.bilevel.problem import SOURCE_WEIGHTS
-from fallowmere.data.generator import generate_data
-from fallowmere.data.generator.truth import load_truth
 from fallowmere.errors import InputError
+from fallowmere.generator import generate_data
+from fallowmere.generator.truth import load_truth
 from fallowmere.serving.export import export_model
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator

@@ -197,7 +197,7 @@ class Aggregator(AggregatorState):
         ):
             return
         self._close_session(bank)
-        session = BankSession(self.core, bank, join)
+        session = BankSession(self.core, bank, join, self._world.get_address(bank))
         self._sessions[bank] = session, socket
         try:
             await self._receive_requests(bank, session, socket)

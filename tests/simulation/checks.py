@@ -125,11 +125,18 @@ def check_verification(history, policy):
 
 
 def check_no_empty_round(history, policy):
-    """Only a recovery like a restore costs a round, or the loss of a holder while another has no key yet."""
-    for parent, record in _pair_records(history):
-        if record.contributions or (record.run_id, record.round) in history.recovered_rounds:
-            continue
-        if not parent.masking or all(holder.public_key for holder in decode_masking(parent.masking).holders):
+    """A round has a sum, unless a replica had yet to announce its key or may have lost the round's seal.
+
+    The second takes an old disk at one replica, and a new history id. The id alone is the product's claim.
+    """
+    announced_names = set()
+    for (_, parent), (time, record) in pairwise(history.commits):
+        holders = decode_masking(parent.masking).holders if parent.masking else ()
+        keyless_names = {holder.name for holder in holders if not holder.public_key}
+        announced_names |= {holder.name for holder in holders} - keyless_names
+        has_old_disk = any(restore_time < time for restore_time in history.replica_restore_times)
+        is_recovered = has_old_disk and (record.run_id, record.round) in history.recovered_rounds
+        if not (record.contributions or is_recovered or keyless_names - announced_names):
             yield f"round {record.round} has no sum"
 
 

@@ -217,24 +217,24 @@ class Workload:
 
     def _check_holders(self, round_number, chain):
         machines = self.replicas.machines.values()
-        holders = [machine.name for machine in machines if self._may_count(machine, chain)]
+        holders = [machine.name for machine in machines if not self._list_missing(machine, chain)]
         self.check_property(
             "majority", 2 * len(holders) > len(machines), f"only {holders} have round {round_number}"
         )
 
-    def _may_count(self, machine, chain):
-        """Return whether the disk of `machine` has all of `chain`, or may have lost it in a fault."""
+    def _list_missing(self, machine, chain):
+        """Return the blobs of `chain` that the disk of `machine` lacks, unless a fault may be the cause."""
         if machine.is_running and machine.replica.get_status().report.is_trusted:
             self.damaged_names.discard(machine.name)
         if machine.name in self.damaged_names | self.foreign_names:
-            return True
+            return set()
         missing = chain
         with suppress(FileNotFoundError, DataUnavailableError):
             missing = missing.difference(os.listdir(machine.state_directory / BLOB_DIRECTORY_NAME))  # noqa: PTH208
-            missing = missing.difference(
-                decode_write((machine.state_directory / STAGED_FILE_NAME).read_bytes()).blobs
-            )
-        return not missing
+            if missing:
+                staged = decode_write((machine.state_directory / STAGED_FILE_NAME).read_bytes())
+                missing = missing.difference(staged.blobs)
+        return missing
 
     async def wait_for_recovery(self, names=None, round_count=1):
         """Wait until `names`, or all that are not foreign, serve `round_count` further rounds."""

@@ -5,7 +5,7 @@ Each bank uploads a unit vector, so a readable sum shows its banks. Every leader
 
 import asyncio
 import hashlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import partial
 
 import numpy as np
@@ -80,6 +80,7 @@ class StreamWorkload(Workload):
         self.key_versions = defaultdict(int)
         self.skip_reasons = []
         self._released_seals = {}
+        self._models = {}
         self._acknowledged_rounds = {}
 
     def abandon_history(self):
@@ -152,6 +153,7 @@ class StreamWorkload(Workload):
         if model:
             blobs[record.model] = model
             self._chains[record.state].add(record.model)
+            self._models[record.state] = record.model
         record, puts, deletes = await masking.prepare_commit(record)
         record = await self._commit_round(leadership, record, blobs, puts, deletes)
         self._acknowledged_rounds[leadership.epoch, record.run_id] = record.round
@@ -165,6 +167,25 @@ class StreamWorkload(Workload):
         heads = {entry.stream: entry for entry in log.list_summaries(0, record.log_index + 1)}
         chains = (self._chains[head.state] for head in heads.values() if not head.is_final)
         self._check_holders(record.log_index, self._chains[record.state].union(*chains))
+        self._check_finished_runs([head for head in heads.values() if head.is_final])
+
+    def _check_finished_runs(self, heads):
+        """A majority keeps the model of each finished run, and each state unless it may have expired.
+
+        The majorities may differ: a replica fetches the blobs of a finished run in the background.
+        """
+        heads.sort(key=lambda head: head.offset, reverse=True)
+        # Another replica may already know of one more finished run.
+        kept_count = (self.replicas.retention.finished_runs or len(heads) + 1) - 1
+        streams = {
+            digest: head.stream
+            for age, head in enumerate(heads)
+            for digest in (self._chains[head.state] if age < kept_count else [self._models[head.state]])
+        }
+        machines = self.replicas.machines.values()
+        missing_counts = Counter(item for each in machines for item in self._list_missing(each, set(streams)))
+        lost = {streams[digest] for digest, count in missing_counts.items() if 2 * count > len(machines)}
+        self.check_property("finished_runs", not lost, f"a majority lacks a blob of the runs {sorted(lost)}")
 
     async def _obtain_sum(self, masking, head):
         """Return the digest of the next round's seal, or None if the round is skipped."""

@@ -56,6 +56,9 @@ class _Trainer:
     def load_state(self, chain, view, parts):
         return _State(chain)
 
+    def prepare_merge(self, state):
+        pass
+
     def merge_round(self, state, total, contributor_count):
         if state.round + 1 == self._plan.failing_round:
             raise ArithmeticError("this run's algorithm has a bug")

@@ -40,6 +40,7 @@ class _Cluster:
     """One generation. `transactions[index]` has the changes of revision `index + 2`."""
 
     def __init__(self, links, rng):
+        self.extra_election_seconds = 0.0
         self.members = []
         self.entries = {}
         self.transactions = []
@@ -72,7 +73,8 @@ class _Cluster:
         if not self._is_electing:
             self._is_electing = True
             timeout_count = (self.leader is not None) + self._rng.random()
-            self._links.schedule_call(timeout_count * ELECTION_TIMEOUT_SECONDS, self._elect_leader)
+            seconds = timeout_count * ELECTION_TIMEOUT_SECONDS + self.extra_election_seconds
+            self._links.schedule_call(seconds, self._elect_leader)
         return None
 
     def apply_changes(self, changes):

@@ -82,6 +82,7 @@ class FaultInjector:
         if not machine.is_running and not self.is_stopped:
             self._backup = machine.read_files() if self._backup is None else self._backup
             machine.restore_files(self._backup)
+            self._world.history.replica_restore_times.append(get_loop_time())
             self._schedule_call(self._draw_outage(), replicas.start_replica, name)
 
     def pause_leader(self, name=None):

@@ -96,6 +96,7 @@ class History:
         failures: The cause of each run that has failed.
         recovered_rounds: The stream and number of each masked round that a leader found open in another
             replica history, which follows a restart of a majority without a confirmed disk.
+        replica_restore_times: When a replica's disk was replaced by an old copy.
         private_states: By bank and run.
         revocation_times: When the revocation of each member returned.
         restored_banks: The banks whose disk was wiped or rolled back.
@@ -110,6 +111,7 @@ class History:
     failures: dict = field(default_factory=dict)
     releases: list = field(default_factory=list)
     recovered_rounds: set = field(default_factory=set)
+    replica_restore_times: list = field(default_factory=list)
     stops: list = field(default_factory=list)
     revocation_times: dict = field(default_factory=dict)
     restored_banks: set = field(default_factory=set)

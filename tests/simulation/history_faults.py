@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from contextlib import contextmanager
 from functools import partial
 from unittest import mock
 
@@ -14,6 +15,7 @@ from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from fallowmere.replication.log import index as log_index
 from fallowmere.replication.state_chain import read_stored_blob
 from fallowmere.replication.stored_history import read_stored_history
+from fallowmere.replication.sync import archive_check, blobs
 from tests.simulation.consensus_faults import FaultScript
 from tests.simulation.consensus_streams import StreamWorkload
 from tests.simulation.scenario_steps import restart_replicas, wait_until
@@ -26,6 +28,12 @@ class LostStagedWriteScript(FaultScript):
     """Repeats the one fault in which a staged write is lost before etcd accepts it."""
 
     fault_names = ("data_loss_during_proposal",)
+
+
+class SecondCopyScript(FaultScript):
+    """Repeats the one fault in which a disk that holds one of a write's two copies is lost or rolled back."""
+
+    fault_names = ("loss_of_second_copy",)
 
 
 class WatchGapScript(FaultScript):
@@ -58,12 +66,17 @@ class AbandonedHistoryScript(FaultScript):
 
     fault_names = HARMLESS_FAULTS
 
+    kinds = ("next_run", "full_restore", "override")
+
     async def inject_faults(self):
         rng, workload = self._rng, self._workload
         self._replicas.links.long_delay_rate = 0.0
         await workload.wait_for_recovery()
-        kind = rng.choice(("next_run", "full_restore", "override"))
+        kind = rng.choice(self.kinds)
         source = self._replicas.machines[rng.choice(self._names)]
+        # Only a complete replica may be backed up. A lagging one can lack the states of a finished run.
+        workload.is_paused = True
+        await wait_until(partial(_is_complete, source))
         backup = {} if kind == "next_run" else source.read_relative_files()
         workload.is_paused = rng.random() < 0.3
         for _ in range(rng.randint(0, 3)):
@@ -195,6 +208,8 @@ class ArchiveScript(StreamScript):
     async def _check_archives(self):
         """Check that a replica which reports a complete copy has every record and every state."""
         await self._workload.wait_for_recovery()
+        if self._workload.outcome.violations:
+            return
         self._workload.is_paused = True
         for machine in self._replicas.machines.values():
             await wait_until(partial(_is_complete, machine), 0.1)
@@ -209,6 +224,57 @@ class ArchiveScript(StreamScript):
                 "archive", not lost_indexes, f"{machine.name} lacks {lost_indexes} of {len(records)}"
             )
         self._workload.is_paused = False
+
+
+@contextmanager
+def stall_archive_checks():
+    """Archive all but the latest entries. The background check stops after one step, as if it took hours."""
+    with (
+        mock.patch.object(log_index, "ACTIVE_ENTRY_COUNT", 4),
+        mock.patch.object(archive_check, "_pause_after", lambda _: asyncio.sleep(PERMANENT_SECONDS)),
+    ):
+        yield
+
+
+class ReplacedDisksScript(StreamScript):
+    """Each disk in turn is wiped as soon as all replicas serve, and the background check stalls."""
+
+    async def inject_faults(self):
+        with stall_archive_checks():
+            await self._workload.wait_for_recovery(round_count=40)
+            directories = [machine.state_directory for machine in self._replicas.machines.values()]
+            records = read_stored_history(directories).records[:30]
+            for name in self._rng.sample(self._names, len(self._names)):
+                await self._replicas.kill_replica(name)
+                await self._damage_disk(name, records)
+                self._replicas.start_replica(name)
+                await self._workload.wait_for_recovery()
+                for record in records:
+                    count = sum(read_stored_blob(path, record.state) is not None for path in directories)
+                    self._workload.check_property(
+                        "archive",
+                        2 * count > len(directories),
+                        f"{count} disks have entry {record.log_index}",
+                    )
+
+    async def _damage_disk(self, name, old_records):
+        await self._restore_disk(name, {})
+        self._workload.outcome.coverage["replaced_disk"] += 1
+
+
+class CorruptedArchivesScript(ReplacedDisksScript):
+    """The same, but the disk stays, and the states of its oldest records are corrupted."""
+
+    async def inject_faults(self):
+        with mock.patch.multiple(blobs, ARCHIVE_SAMPLE_COUNT=2, SCRUB_PAUSE_SECONDS=PERMANENT_SECONDS):
+            await super().inject_faults()
+
+    async def _damage_disk(self, name, old_records):
+        directory = self._replicas.machines[name].state_directory / BLOB_DIRECTORY_NAME
+        await self._restore_disk(name, self._replicas.machines[name].read_files())
+        for record in old_records:
+            (directory / record.state).write_bytes(b"corrupt")
+        self._workload.outcome.coverage["corrupted_archive"] += 1
 
 
 class ExpiryScript(StreamScript):
@@ -255,6 +321,8 @@ SCRIPTS = {
     "streams": StreamScript,
     "restored-streams": RestoredStreamScript,
     "archive": ArchiveScript,
+    "replaced-disks": ReplacedDisksScript,
+    "corrupted-archives": CorruptedArchivesScript,
     "expiry": ExpiryScript,
     "down-and-reboot": DownAndRebootScript,
     "permanent-link-fault": PermanentLinkFaultScript,

@@ -55,8 +55,8 @@ PLANTED_BUGS = {
         "at_most_once",
         Mutation(
             _PARTICIPATION,
-            "view.report.head_round == round_number - 1",
-            "True",
+            "view.report.head_round != round_number - 1",
+            "False",
         ),
     ),
     "tree_requests_child_twice": PlantedBug(
@@ -105,7 +105,11 @@ PLANTED_BUGS = {
     ),
     "new_leader_does_not_wait_for_reports": PlantedBug(
         "single_upload",
-        Mutation(f"{_SCHEDULER}.awaits_takeover_reports", "now < self._takeover_deadline", "False"),
+        Mutation(
+            f"{_SCHEDULER}.awaits_takeover_reports",
+            "now < self._takeover_deadline",
+            "False",
+        ),
         profile="failover",
     ),
     "publish_before_commit": PlantedBug(
@@ -147,8 +151,8 @@ PLANTED_BUGS = {
         "isolation",
         Mutation(
             _PARTICIPATION,
-            "for name, view in self._views.items()",
-            "for name, member in members.items() for view in member.runs.values()",
+            "for view in self._views.values()",
+            "for view in [view for member in members.values() for view in member.runs.values()]",
         ),
         profile="concurrent",
     ),
@@ -183,6 +187,20 @@ PLANTED_BUGS = {
             "fallowmere.coordinator.masking.epoch_masking:EpochMasking.create_round",
             "store.decode_seal(self._entries, head.run_id)",
             "None",
+        ),
+        profile="masked_failover",
+    ),
+    "every_restart_of_all_replicas_counts_as_a_restore": PlantedBug(
+        "availability",
+        Mutation("fallowmere.replication.sync.history:History.export_mirror", "not is_continuous", "True"),
+        profile="masked_failover",
+    ),
+    "new_leader_skips_a_sealed_round": PlantedBug(
+        "availability",
+        Mutation(
+            "fallowmere.masking.sealing:Sealer._start_round",
+            "self._write_seal(event.stored_seal)",
+            "self._skip_round(RESTORE_REASON)",
         ),
         profile="masked_failover",
     ),

@@ -51,11 +51,15 @@ class Workload:
     fault: str | None = None
     run_count: int = 1
     has_groups: bool = False
+    cohort_size: int | None = None
 
 
 class ReferenceWorld(World):
     def __init__(self, workload, seed):
-        rounds, rng = RoundSettings(count=workload.round_count), random.Random(seed)
+        rounds, rng = (
+            RoundSettings(count=workload.round_count, cohort_size=workload.cohort_size),
+            random.Random(seed),
+        )
         banks = tuple(f"bank-{index}" for index in range(workload.bank_count))
         policy = resolve_policy(rounds, BudgetSettings(), job="job", bank_count=len(banks))
         scenario = Scenario(
@@ -96,6 +100,9 @@ class ReferenceWorld(World):
             remaining_seconds -= slice_seconds
         self._machine_loads[machine] -= 1 / slowdown
         self._work_shares[bank].observe_computation(get_loop_time() - started_at, work_share)
+
+    def get_address(self, bank):
+        return f"machine-{self._indexes[bank] // len(BANK_LINKS)}"
 
     async def inject_faults(self):
         links = self.replicas.links

@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.consensus import run_consensus_schedule
 from tests.simulation.consensus_faults import FaultScript
-from tests.simulation.history_faults import LostStagedWriteScript, WatchGapScript
+from tests.simulation.history_faults import LostStagedWriteScript, SecondCopyScript, WatchGapScript
 from tests.support.mutation import Mutation
 
 SCHEDULE_COUNT = 100
@@ -83,7 +83,7 @@ PLANTED_BUGS = {
 # Only about one mixed schedule in a hundred exposes these.
 FOCUSED_SCRIPTS = dict.fromkeys(
     ("commit_counts_lost_staged_write", "join_without_barrier"), LostStagedWriteScript
-) | {"mirror_ignores_watch_gap": WatchGapScript}
+) | {"mirror_ignores_watch_gap": WatchGapScript, "witness_accepts_older_disk": SecondCopyScript}
 
 
 def find_violating_seed(bug, seeds):
@@ -104,4 +104,8 @@ def find_violating_seed(bug, seeds):
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)
 def test_planted_bug_is_caught(bug):
-    assert find_violating_seed(bug, range(SCHEDULE_COUNT)) is not None
+    seed = find_violating_seed(bug, range(SCHEDULE_COUNT))
+    assert seed is not None
+    if bug in FOCUSED_SCRIPTS:
+        # Otherwise the schedule might fail whatever is planted. test_consensus.py runs the mixed ones.
+        assert run_consensus_schedule(seed, FOCUSED_SCRIPTS[bug]).violations == {}

@@ -10,8 +10,10 @@ from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.consensus_streams import StreamWorkload
 from tests.simulation.history_faults import (
     ArchiveScript,
+    CorruptedArchivesScript,
     DownAndRebootScript,
     ExpiryScript,
+    ReplacedDisksScript,
     RestoredStreamScript,
     StreamScript,
 )
@@ -59,6 +61,10 @@ PLANTED_BUGS = {
             "{entry.stream}",
         ),
     ),
+    "finished_run_expires_at_once": (
+        (ExpiryScript, "finished_runs"),
+        mutate("log.index:LogIndex._append_summary", "> self._retention.finished_runs", "> 0"),
+    ),
     "archive_check_omits_blobs": (
         (ArchiveScript, "archive"),
         mutate("sync.blobs:Blobs.repair_blobs", "digest in self._storage.log.retained_blobs", "False"),
@@ -67,6 +73,15 @@ PLANTED_BUGS = {
     "archive_check_omits_records": (
         (ArchiveScript, "archive"),
         mutate("sync.archive_check:ArchiveCheck.verify_archive", "await self._history.read_records", "_ = "),
+    ),
+    "replaced_disk_serves_without_archive": (
+        (ReplacedDisksScript, "archive"),
+        mutate("recovery.archive_gate:is_archive_at_risk", "not report.lacks_blobs", "True"),
+        mutate("recovery.archive_gate:_may_be_at_risk", "not report.lacks_blobs", "True"),
+    ),
+    "corrupted_disk_serves_unverified": (
+        (CorruptedArchivesScript, "archive"),
+        mutate("recovery.archive_gate:ArchiveGate._count_suspect", "self._blobs.has_found_damage", "False"),
     ),
     "snapshot_of_another_stream": (
         (StreamScript, "exact_state"),
@@ -79,20 +94,36 @@ PLANTED_BUGS = {
 }
 
 
+class FullRestoreScript(RestoredStreamScript):
+    kinds = ("full_restore",)
+
+
+class OverrideScript(RestoredStreamScript):
+    kinds = ("override",)
+
+
 @pytest.mark.parametrize(
     ("script_type", "schedule_count", "expected_coverage"),
     [
         (StreamScript, 20, {"wipe", "rollback", "completed_seal", "ended_run"}),
         (ArchiveScript, 4, {"damaged_record", "damaged_blob"}),
+        (ReplacedDisksScript, 4, {"replaced_disk"}),
+        (CorruptedArchivesScript, 3, {"corrupted_archive"}),
         (ExpiryScript, 3, {"ended_run"}),
         (DownAndRebootScript, 3, {"torn_log"}),
-        (RestoredStreamScript, 6, {"full_restore", "override", "skipped_round"}),
+        (RestoredStreamScript, 6, {"skipped_round"}),
+        (FullRestoreScript, 2, {"full_restore", "skipped_round"}),
+        (OverrideScript, 2, {"override", "skipped_round"}),
     ],
 )
 def test_schedules_violate_no_property(script_type, schedule_count, expected_coverage):
     outcomes = [run_consensus_schedule(seed, script_type) for seed in range(schedule_count)]
     assert {seed: outcome.violations for seed, outcome in enumerate(outcomes) if outcome.violations} == {}
     assert {name for outcome in outcomes for name in outcome.coverage} >= expected_coverage
+
+
+def test_late_answer_of_a_peer_does_not_let_a_corrupted_disk_serve_unverified():
+    assert run_consensus_schedule(200_025, CorruptedArchivesScript).violations == {}
 
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)

@@ -10,6 +10,7 @@ import pytest
 from fallowmere.concurrency import get_loop_time
 from fallowmere.hashing import compute_digest
 from fallowmere.replication.leadership import LeadershipLostError
+from tests.simulation.consensus import check_scenario
 from tests.simulation.replicas import run_replica_set
 from tests.simulation.virtual_loop import current_process, run_virtually
 from tests.support.records import create_record
@@ -126,6 +127,21 @@ def test_leader_stays_when_all_replicas_are_equally_slow(fault):
     run_virtually(run_fault(), 0)
 
 
+@pytest.mark.parametrize(("fault", "seconds"), [("cpu", 1.0), ("disk", 1.5)])
+def test_leader_stays_during_a_short_slowdown(fault, seconds):
+    async def run_fault():
+        async with start_run() as run:
+            run.inject_fault(fault, CENTRAL)
+            await asyncio.sleep(seconds)
+            machine = run.replicas.machines[CENTRAL]
+            machine.cpu_slowdown, machine.disk_seconds = 1, DISK_SECONDS
+            assert await run.measure_rounds(5) > 10
+            assert run.list_leaders() == [CENTRAL]
+
+    for seed in range(3):
+        run_virtually(run_fault(), seed)
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_every_replica_gets_a_turn_when_leaders_keep_resigning(replica_count):
     leader_names = []
@@ -155,3 +171,20 @@ def test_central_replica_leads_again_after_a_delay_that_grows_with_each_failure(
             assert [name == CENTRAL for name in run.list_leaders()] == [True, False, True, False]
 
     run_virtually(run_faults(), 0)
+
+
+def test_leader_that_stalls_for_a_second_again_and_again_is_replaced_only_once():
+    async def inject_faults(replicas, workload, _):
+        replicas.links.long_delay_rate = 0.0
+        await workload.wait_for_recovery(round_count=3)
+        epochs = []
+        for _ in range(4):
+            await asyncio.sleep(15.0)
+            machine = replicas.machines[replicas.find_leader()]
+            epoch = machine.replica.get_status().report.epoch
+            machine.process.pause(1.2)
+            await asyncio.sleep(2.5)
+            epochs.append((epoch, machine.replica.get_status().report.epoch))
+        assert [later > earlier for earlier, later in epochs] == [True, False, False, False]
+
+    check_scenario(inject_faults)

@@ -34,6 +34,23 @@ def test_two_replicas_without_a_link_do_not_compete_for_the_third_forever():
     check_scenario(inject_faults, seed_count=5)
 
 
+@pytest.mark.parametrize(("round_trip_seconds", "is_kept"), [(0.004, False), (0.5, True)])
+def test_generation_outlasts_a_long_raft_election_only_if_answers_are_slow(round_trip_seconds, is_kept):
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=3)
+        replicas.links.long_delay_rate = 0.0
+        for pair in itertools.combinations(replicas.machines, 2):
+            replicas.links.round_trips[frozenset(pair)] = round_trip_seconds
+        await asyncio.sleep(10.0)
+        (cluster,) = {member.cluster for member in replicas.etcd.running.values()}
+        cluster.extra_election_seconds, cluster.leader = 5.0, None
+        await asyncio.sleep(10.0)
+        await workload.wait_for_recovery(round_count=2)
+        assert all((member.cluster is cluster) == is_kept for member in replicas.etcd.running.values())
+
+    check_scenario(inject_faults, seed_count=2, replica_count=5)
+
+
 def test_replica_rejoins_while_the_host_of_a_dead_one_does_not_resolve():
     async def inject_faults(replicas, workload, rng):
         await workload.wait_for_recovery(round_count=3)

@@ -138,6 +138,10 @@ class World:
     def rank_aggregators(self, bank):
         return self.rng.sample(list(self.scenario.parents), len(self.scenario.parents))
 
+    def get_address(self, bank):
+        """Return the address from which `bank` connects."""
+        return bank
+
     async def compute_update(self, bank, max_seconds):
         await asyncio.sleep(self.client_disks[bank].work_seconds * self.rng.uniform(0.7, 1.3))
 
@@ -192,7 +196,13 @@ class World:
             self.history.releases.append(Release(context.run_id, context.round, banks, payloads))
             return sum_masks(key_holder, envelopes, seed_indices)
 
-        stack.enter_context(mock.patch.object(KeyHolder, "sum_masks", record_release))
+        def prepare_sums(key_holder, envelopes, seed_indices):
+            # This returns no sum, and may be for a seal that is never acknowledged.
+            sum_masks(key_holder, envelopes, seed_indices)
+
+        stack.enter_context(
+            mock.patch.multiple(KeyHolder, sum_masks=record_release, prepare_sums=prepare_sums)
+        )
         for module in _PATCHED_MODULES:
             for name in replacements.keys() & vars(module).keys():
                 stack.enter_context(mock.patch.object(module, name, replacements[name]))

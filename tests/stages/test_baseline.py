@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.data.generator import GeneratorSettings, generate_data
 from fallowmere.errors import InputError
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.serving.export import export_model
 from fallowmere.training.blobs import read_model_blob

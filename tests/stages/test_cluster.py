@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from fallowmere import api
 from fallowmere.cluster.faults.schedule import Kill
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.replication.commit_log import read_commits
 from tests.support.commands import invoke_command
 

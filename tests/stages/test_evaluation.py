@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fallowmere.bilevel.problem import BANK_COUNT, EFFECTS, ENCODER
 from fallowmere.codec.integer_sum import IntegerSum
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.protocol.settings import is_final_round
 from fallowmere.serving.export import export_model
 from fallowmere.stages.candidates import pack_candidate, unpack_candidate

@@ -14,6 +14,7 @@ from fallowmere.serving.explain import explain_labels
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.stages.mixture import choose_tree_weight
 from fallowmere.stages.paired_losses import PairedLosses
+from fallowmere.stages.states import FIRST_TREE_WEIGHTS
 from fallowmere.training.blobs import read_model_blob
 from fallowmere.training.quality import compute_bank_quality
 from fallowmere.training.settings import TrainingSettings
@@ -135,4 +136,4 @@ def test_damaged_forest_is_named(directory, simulator):
 )
 def test_tree_weight_follows_the_losses(differences, present_share, low, high):
     losses = PairedLosses(20, 400, np.array(differences, float), np.array([0.2, 0.4, 0.6, 0.9]))
-    assert low <= choose_tree_weight(losses, present_share) <= high
+    assert low <= choose_tree_weight(losses, FIRST_TREE_WEIGHTS, present_share) <= high

@@ -4,7 +4,7 @@ import asyncio
 import json
 import shutil
 
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.schema import load_schema
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.training.settings import TrainingSettings

@@ -64,9 +64,10 @@ def write_consortium(
     return directory
 
 
-def run_simulator(directory, max_round_count=150, **settings):
+def run_simulator(directory, max_round_count=150, *, is_masked=False, **settings):
     """Return the simulator after the algorithm has converged, or after `max_round_count` rounds."""
-    simulator = Simulator(TrainingSettings(**settings), directory, directory.with_suffix(".cache"))
+    cache_directory = directory.with_suffix(".cache")
+    simulator = Simulator(TrainingSettings(**settings), directory, cache_directory, is_masked=is_masked)
     while simulator.round < max_round_count and not simulator.run_round(simulator.bank_ids).get(CONVERGED):
         pass
     return simulator

@@ -1,4 +1,4 @@
-"""A simulated clock for the waits of `fallowmere.data.watcher`, during which a table is written."""
+"""A simulated clock for the waits of `fallowmere.data.files.watcher`, during which a table is written."""
 
 import heapq
 import itertools
@@ -8,7 +8,7 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.csv
 
-from fallowmere.data import watcher
+from fallowmere.data.files import watcher
 
 # File times have the resolution of a kernel tick.
 _TICK_SECONDS = 0.011

@@ -5,9 +5,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.reader import encode_batch
 from fallowmere.data.schema import Schema
-from fallowmere.data.tables import read_batches
 
 SCHEMA = Schema(
     numeric=("amount", "row_id"),

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fallowmere.data.generator import GeneratorSettings, generate_data
+from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.training.job import Learner
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator

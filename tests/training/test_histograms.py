@@ -6,9 +6,9 @@ import pytest
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.payload import encode_payload
-from fallowmere.data.histograms import count_records
+from fallowmere.data.encoding.histograms import count_records
+from fallowmere.data.encoding.scaling_fit import fit_scaling
 from fallowmere.data.rows import create_record_dtype
-from fallowmere.data.scaling import fit_scaling
 from fallowmere.data.schema import Schema
 from fallowmere.masking.fixed_point import encode_upload
 from fallowmere.masking.masked_sum import add_encoded_uploads

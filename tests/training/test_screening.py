@@ -71,6 +71,24 @@ def test_network_reads_the_predictive_columns_and_the_segment(directory, simulat
     assert simulator.evaluate().mean_average_precision > 2.5 * rows.label.mean()
 
 
+def test_second_round_drops_noisy_copies_of_predictive_columns(tmp_path):
+    def create_columns(rng, table_name, row_count):
+        values = rng.standard_normal((len(NUMERIC), row_count))
+        values[:20] += np.repeat(values[100:110], 2, axis=0)
+        logits = -3 + 0.5 * values[100:118].sum(axis=0)
+        return dict(zip(NUMERIC, values, strict=True)) | {
+            "label": rng.random(row_count) < apply_sigmoid(logits)
+        }
+
+    simulator = run_rounds(
+        write_banks(tmp_path / "data", create_columns, (5000, 500, 10), numeric=NUMERIC), 2
+    )
+    assert set(range(20)) <= set(simulator.state.stage.candidates.numeric)
+    simulator.run_round(simulator.bank_ids)
+    selected = set(simulator.state.header.dimensions.columns.numeric)
+    assert set(range(100, 118)) <= selected and not selected & set(range(20))
+
+
 def test_export_onnx_and_explain_read_the_same_columns(directory, simulator, tmp_path):
     bank = dataclasses.replace(open_local_bank(directory), state_directory=tmp_path / "state")
     export_model(simulator.get_model(), bank, tmp_path / "export")

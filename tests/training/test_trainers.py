@@ -112,7 +112,7 @@ print(compute_digest(simulator.result.state, simulator.result.view), "numba" in 
 """
 
 
-def test_default_run_is_reproducible_with_any_thread_count_and_compiles_nothing(data_directory):
+def test_default_run_is_reproducible_with_any_thread_count_and_imports_no_numba(data_directory):
     command = [sys.executable, "-c", RUN_SCRIPT, data_directory]
     first, second = (
         subprocess.check_output(command, env=os.environ | {"OPENBLAS_NUM_THREADS": count}, text=True).split()

@@ -11,11 +11,11 @@ from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.masked_sum import add_encoded_uploads
 from fallowmere.masking.streams import KeyStream
 from fallowmere.stages import tree_schedule
-from fallowmere.stages.candidates import NEW_FOREST
+from fallowmere.stages.candidates import DELIVERED_FOREST, NEW_FOREST, has_array
 from fallowmere.stages.interface import RunState
 from fallowmere.stages.masked_rounds import mask_layout
-from fallowmere.stages.states import TreeState
-from fallowmere.stages.tree_arrays import HISTOGRAMS
+from fallowmere.stages.states import GainTest, TreeState
+from fallowmere.stages.tree_arrays import GAIN_TERMS, HISTOGRAMS
 from fallowmere.stages.tree_schedule import TreeBudget
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings, compute_job_digest
@@ -40,6 +40,7 @@ def start(data_directory):
         patch.setattr(tree_schedule, "ROUNDS_PER_BUDGET_HOUR", ROUND_COUNT)
         patch.setattr(tree_schedule, "MIN_ROUND_COUNT", 1)
         patch.setattr(tree_schedule, "MIN_FRAUD_COUNT", 0)
+        patch.setattr(tree_schedule, "FULL_FRAUD_COUNT", 1)
         while not isinstance(simulator.state.stage, TreeState):
             assert not simulator.run_round(simulator.bank_ids[-3:]).get("converged")
             results.append(simulator.result)
@@ -137,6 +138,46 @@ def test_lasting_skips_end_the_stage_with_the_complete_trees(simulator, applied_
     has_forest = NEW_FOREST in simulator.state.get_arrays()
     assert (count_trees(simulator) if has_forest else 0) == expected_tree_count
     assert simulator.run_round(simulator.bank_ids[-3:])["converged"]
+
+
+def commit_gain_terms(simulator, gain_test, terms):
+    """Run the stage up to its first test of the gain, and commit that round with the summed `terms`."""
+    stage = msgspec.structs.replace(simulator.state.stage, gain_test=gain_test)
+    simulator.state.header = msgspec.structs.replace(simulator.state.header, stage=stage)
+    while not simulator.state.stage.has_gain_test:
+        simulator.run_round(simulator.bank_ids[-3:])
+    view = simulator.get_view()
+    upload = simulator.train_bank(simulator.bank_ids[-1], view)[0]
+    values = add_encoded_uploads(view.header.layout, [upload]).decode()
+    values |= {GAIN_TERMS: np.array(terms, np.float32)}
+    upload = encode_upload(MaskedLayout(view.header.layout), values, KeyStream(b"", "rounding"))
+    return simulator.commit_sum(add_encoded_uploads(view.header.layout, [upload]))
+
+
+def test_run_ends_with_the_network_if_the_trees_surely_gain_nothing(simulator):
+    network = simulator.get_model().parameters
+    metrics = commit_gain_terms(simulator, GainTest(600, 30), [0.001, 0.2, 1, 1e-5])
+    assert (metrics["converged"], metrics["evaluation_tree_weight"]) == (1, 0)
+    assert "evaluation_share" in metrics
+    arrays = simulator.state.get_arrays()
+    assert not any(has_array(arrays, name) for name in arrays if name.startswith("trees/"))
+    assert not has_array(arrays, DELIVERED_FOREST)
+    np.testing.assert_equal(simulator.get_model().parameters, network)
+
+
+def test_small_consortium_grows_its_trees_whatever_their_early_gain(simulator):
+    commit_gain_terms(simulator, GainTest(49, 30), [-0.1, 0.2, 1, 1e-5])
+    assert simulator.state.stage.round_count == ROUND_COUNT
+
+
+@pytest.mark.parametrize(
+    ("terms", "expected_round_count"),
+    [([0.001, 0.2, 1, 1e-3], ROUND_COUNT), ([0, 0, 0, 0], ROUND_COUNT), ([0.2, 0.2, 1, 1e-4], 30)],
+    ids=["uncertain", "no held-out frauds", "large"],
+)
+def test_other_gains_keep_or_extend_the_rounds(simulator, terms, expected_round_count):
+    commit_gain_terms(simulator, GainTest(600, 30), terms)
+    assert simulator.state.stage.round_count == expected_round_count
 
 
 @pytest.mark.parametrize(

@@ -99,10 +99,37 @@ async def test_server_keeps_no_read_buffer_for_each_connection(server):
             session = await stack.enter_async_context(server.create_session())
             url = server.get_url("/websocket")
             websockets = [await session.ws_connect(url) for _ in range(MAX_CONNECTIONS_PER_CLIENT)]
-            traces = (
-                tracemalloc.take_snapshot().filter_traces([tracemalloc.Filter(True, "*/sslproto.py")]).traces
-            )
+            traces = tracemalloc.take_snapshot().traces
     finally:
         tracemalloc.stop()
-    # Those of the client's ends, and the shared one.
-    assert sum(trace.size > 100_000 for trace in traces) == len(websockets) + 1
+    # Those of the client's ends.
+    assert sum(trace.size > 100_000 for trace in traces) == len(websockets)
+
+
+@pytest.mark.parametrize(("waiting_count", "expected"), [(3, b""), (250, b"\x02")])
+async def test_probe_is_told_of_a_long_queue(connect, waiting_count, expected):
+    queue = HandshakeQueue(pytest.fail)
+    for _ in range(waiting_count):
+        client, connection = connect()
+        client.sendall(b"hello")
+        queue.add_connection(connection, HOST)
+    await asyncio.sleep(0.05)
+    probe, connection = connect()
+    probe.shutdown(socket.SHUT_WR)
+    queue.add_connection(connection, HOST)
+    assert await asyncio.to_thread(probe.recv, 1) == expected
+
+
+async def test_only_servers_get_the_last_descriptors(server, connect, monkeypatch):
+    started_names, has_started = [], asyncio.Event()
+    queue = HandshakeQueue(lambda _, name: (started_names.append(name), has_started.set()))
+    pairs = {name: connect() for name in ("bank-a", "coordinator-0")}
+    limit = pairs["bank-a"][1].fileno()
+    monkeypatch.setattr(handshake_queue.resource, "getrlimit", lambda _: (limit, limit))
+    for name, (client, connection) in pairs.items():
+        client.sendall(create_hello(server.get_credentials(name)))
+        queue.add_connection(connection, name)
+    task = asyncio.create_task(queue.start_handshakes())
+    await has_started.wait()
+    assert started_names == ["coordinator-0"] and pairs["bank-a"][1].fileno() < 0
+    task.cancel()

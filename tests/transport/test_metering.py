@@ -13,6 +13,7 @@ from fallowmere.transport.guard import MAX_DISCARDED_BYTES
 from fallowmere.transport.metering import ReceiveMeteredSocket, SendMeteredSocket
 from fallowmere.transport.tls import load_context
 from tests.support.counting_proxy import CountingProxy
+from tests.support.replica_tasks import wait_until
 
 BODY = bytes(700_000)
 
@@ -31,6 +32,7 @@ async def measure_exchange(server, exchange):
         async with server.create_session(on_bytes_sent=writes.append) as session:
             await exchange(session, lambda path: server.get_url(path, proxy.port))
         await proxy.wait_until_idle()
+    await wait_until(lambda: server.bytes_by_name["bank-a"] >= proxy.byte_count)
     await asyncio.sleep(0.05)
     assert sum(writes) == proxy.byte_count == server.bytes_by_name["bank-a"]
     return proxy.byte_count
@@ -81,6 +83,7 @@ async def test_client_counts_the_proxy_request_too(server):
         async with server.create_session(proxy=proxy_url, on_bytes_sent=writes.append) as session:
             assert await post_body(session, server.get_url("/upload")) == len(BODY)
         await proxy.wait_until_idle()
+    await wait_until(lambda: server.bytes_by_name["bank-a"] + proxy.connect_byte_count >= proxy.byte_count)
     await asyncio.sleep(0.05)
     assert sum(writes) == proxy.byte_count == server.bytes_by_name["bank-a"] + proxy.connect_byte_count
 
@@ -112,6 +115,8 @@ async def test_server_callback_closes_the_connection(server):
 async def test_refused_body_is_not_drained_without_bound(server):
     context = load_context(server.get_credentials("bank-a"), server_side=False)
     _, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context)
+    # A flood before the server's thread ends the handshake would fill the kernel's buffers, which count too.
+    await wait_until(lambda: server.bytes_by_name["bank-a"])
     writer.write(b"POST /refuse HTTP/1.1\r\nHost: a\r\nContent-Length: 9000000000\r\n\r\n")
     with pytest.raises(ConnectionError):
         while True:

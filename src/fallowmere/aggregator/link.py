@@ -7,6 +7,7 @@ from functools import partial
 import aiohttp
 from msgspec.structs import replace
 
+from fallowmere.aggregator.forwarding import EnvelopeForwarder
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.revocations import RevocationReporter
 from fallowmere.aggregator.state import AggregatorState, BatchSum
@@ -38,6 +39,7 @@ async def exchange_reports(
     socket: WebSocket,
     receive_directive: Callable[[Directive], None],
     setup_timeout_seconds: float = LINK_TIMEOUT_SECONDS,
+    on_report: Callable[[Report], None] = lambda _: None,
 ) -> None:
     """Report until `socket` fails, with the sum of each new batch in the first report that names it."""
     core, is_first_report = state.core, True
@@ -71,6 +73,7 @@ async def exchange_reports(
                 sent_sums[run] = batch_sum = state.batch_sums[run]
                 batch_sum.push_count += 1
                 report.runs[run] = replace(report.runs[run], batch_sum=batch_sum.content)
+        on_report(report)
         return report
 
     await exchange_messages(
@@ -119,9 +122,11 @@ async def follow_leaders(
     async with open_task_group() as group:
         group.create_task(state.run())
         group.create_task(reporter.report_revocations(session))
+        forwarder = EnvelopeForwarder(state, node.run, session, group)
         for coordinator in node.run.coordinators:
+            on_directive = partial(receive_directive, coordinator.name)
             group.create_task(
-                _follow_coordinator(state, session, coordinator, partial(receive_directive, coordinator.name))
+                _follow_coordinator(state, session, coordinator, on_directive, forwarder.forward_envelopes)
             )
 
 
@@ -130,6 +135,7 @@ async def _follow_coordinator(
     session: aiohttp.ClientSession,
     coordinator: ServerConfig,
     receive_directive: Callable[[Directive], None],
+    on_report: Callable[[Report], None],
 ) -> None:
     """Hold a link to `coordinator` whenever it leads.
 
@@ -153,7 +159,7 @@ async def _follow_coordinator(
                 setup_seconds = get_loop_time() - started_at
                 timeout_seconds = min(max(2 * setup_seconds, LINK_TIMEOUT_SECONDS), MAX_SETUP_TIMEOUT_SECONDS)
             async with socket:
-                await exchange_reports(state, socket, receive_directive, timeout_seconds)
+                await exchange_reports(state, socket, receive_directive, timeout_seconds, on_report)
         except CONNECTION_ERRORS as error:
             if (
                 isinstance(error, aiohttp.WSServerHandshakeError)

@@ -1,7 +1,6 @@
 """Sends the notices of one bank, each after the blobs that it needs."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
@@ -123,8 +122,6 @@ class NoticeSender:
         )
 
     async def _send_view(self, action: ViewAction) -> None:
-        if isinstance(action, actions.SendPrefetch):
-            await asyncio.sleep(self._state.prefetch_times.get(action.run, 0.0) - time.monotonic())
         proof = await self._proofs.get_proof(action.run, action.round)
         try:
             blobs = [await self._state.upstream.get_blob(digest) for digest in action.blobs]

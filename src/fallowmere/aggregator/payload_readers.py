@@ -1,5 +1,6 @@
 """The checks that an aggregator makes of one payload by itself, in a plain and in a masked round."""
 
+from contextlib import suppress
 from functools import cached_property
 from typing import Any, Protocol
 
@@ -23,6 +24,9 @@ class PayloadReader(Protocol):
 
     layout: UploadLayout
 
+    def prepare_checks(self) -> None:
+        """Do the part of the first `check_payload` that needs no payload. This is optional."""
+
     def check_payload(self, offer: Offer, payload: Buffer) -> tuple[Any, Evidence | None]:
         """Return `payload` parsed and its evidence, if any, or raise `PayloadError` or `RefusalError`."""
 
@@ -35,6 +39,9 @@ class PlainReader:
 
     def __init__(self, layout: UploadLayout) -> None:
         self.layout = layout
+
+    def prepare_checks(self) -> None:
+        """See `PayloadReader`."""
 
     def check_payload(self, offer: Offer, payload: Buffer) -> tuple[ParsedPayload, None]:
         """See `PayloadReader`."""
@@ -61,6 +68,11 @@ class MaskedReader:
         self.layout = head.layout
         self._head = head
         self._challenge = challenge
+
+    def prepare_checks(self) -> None:
+        """See `PayloadReader`."""
+        with suppress(RefusalError):
+            _ = self._opener
 
     def check_payload(self, offer: Offer, payload: Buffer) -> tuple[MaskedPayload, Evidence]:
         """See `PayloadReader`."""

@@ -4,6 +4,7 @@ from contextlib import AsyncExitStack
 from functools import partial
 
 from aiohttp import web
+from threadpoolctl import threadpool_limits
 
 from fallowmere.aggregator.final_statements import keep_final_statements
 from fallowmere.aggregator.link import follow_leaders
@@ -35,6 +36,8 @@ async def run_aggregator(node: NodeConfig) -> None:
     tune_server_memory()
     raise_descriptor_limit()
     async with AsyncExitStack() as stack:
+        # After the small product in each upload's check, the threads of BLAS would spin on all cores.
+        stack.enter_context(threadpool_limits(1, "blas"))
         stack.enter_context(lock_directory(node.state_directory))
         open_event_log(node.state_directory)
         coordinator_session = await stack.enter_async_context(

@@ -2,11 +2,19 @@
 
 import asyncio
 import time
+from collections.abc import Iterable
 from contextlib import suppress
+from itertools import islice
 from typing import NoReturn
 
 from aiohttp import web
 
+from fallowmere.aggregator.heartbeats import (
+    ACTIVE_HEARTBEAT_SECONDS,
+    MAX_HEARTBEAT_SECONDS,
+    get_active_interval,
+    get_idle_interval,
+)
 from fallowmere.aggregator.notices import CONCURRENT_MODEL_COUNT, NoticeSender, ViewAction
 from fallowmere.aggregator.outages import OutageDetector
 from fallowmere.aggregator.proofs import ProofCache
@@ -15,9 +23,10 @@ from fallowmere.aggregator.revocations import RevocationReporter
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.aggregator.status import AggregatorStatus
 from fallowmere.aggregator.uploads import Upload, UploadReceiver
-from fallowmere.concurrency import open_task_group, wait_for_event
+from fallowmere.concurrency import open_task_group
 from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol import session_actions as actions
+from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.bank_session import BankSession
 from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.protocol.refusals import Reason, RefusalError
@@ -27,12 +36,12 @@ from fallowmere.transport.revocations import Revocations
 from fallowmere.transport.routes import COMMITS_PATH
 from fallowmere.transport.server import get_peer, record_refusal
 
-# A bank for which a round waits gets heartbeats this often. The others share `IDLE_HEARTBEATS_PER_SECOND`.
-ACTIVE_HEARTBEAT_SECONDS = 0.4
-IDLE_HEARTBEATS_PER_SECOND = 120
-MAX_HEARTBEAT_SECONDS = 4.0
 # After this long without a leader, plus two of its heartbeat intervals, a bank is told to try elsewhere.
 ISOLATION_SECONDS = 1.2
+# The connections of banks that no round selects are advanced this many at a time.
+ADVANCE_BATCH_SIZE = 32
+# Directives advance the waiting connections this often for each heartbeat, even if no round has changed.
+ADVANCES_PER_HEARTBEAT = 2
 
 
 class BankConnections:
@@ -40,6 +49,7 @@ class BankConnections:
 
     Attributes:
         waiting_connections: Those that any directive can concern. The others cost a directive no time.
+        active_connections: Those for which a round waited at their latest heartbeat.
     """
 
     def __init__(
@@ -61,7 +71,12 @@ class BankConnections:
         self.joined_connections: dict[str, _Connection] = {}
         self.model_transfers = asyncio.Semaphore(CONCURRENT_MODEL_COUNT)
         self.waiting_connections: set[_Connection] = set()
+        self.active_connections: set[_Connection] = set()
         self._revision = 0
+        self._due_connections: dict[_Connection, None] = {}
+        self._is_advancing = False
+        self._summary: object = None
+        self._advanced_at = 0.0
         state.directive_listeners.append(self._advance_connections)
 
     async def handle_connection(self, request: web.Request) -> web.StreamResponse:
@@ -73,6 +88,7 @@ class BankConnections:
         finally:
             self.open_connections.remove(connection)
             self.waiting_connections.discard(connection)
+            self.active_connections.discard(connection)
             connection.close_session()
 
     def get_status(self) -> AggregatorStatus:
@@ -81,13 +97,53 @@ class BankConnections:
 
     def _advance_connections(self) -> None:
         now, core, joined = time.monotonic(), self.state.core, self.joined_connections
-        connections = self.open_connections
-        if core.revision == self._revision:
-            selected = {joined[bank] for bank in core.list_selected_banks() if bank in joined}
-            connections = self.waiting_connections | selected
-        self._revision = core.revision
+        banks = {grant.bank for grant in core.directive.grants} if core.directive else set()
+        # Most directives only acknowledge a report, and there is one for every few uploads.
+        summary = _summarize_rounds(core)
+        interval = get_active_interval(len(self.active_connections)) / ADVANCES_PER_HEARTBEAT
+        if summary != self._summary or now > self._advanced_at + interval:
+            self._due_connections |= dict.fromkeys(
+                self.waiting_connections if core.revision == self._revision else self.open_connections
+            )
+            banks = core.list_selected_banks()
+            self._revision, self._summary, self._advanced_at = core.revision, summary, now
+        elif core.directive and core.directive.bank_states:
+            self._due_connections |= dict.fromkeys(
+                filter(_Connection.awaits_leader, self.waiting_connections)
+            )
+        selected = {joined[bank] for bank in banks if bank in joined}
+        # The views share one link, and the round waits for the slowest banks.
+        self._advance_batch(sorted(selected, key=_Connection.get_expected_seconds, reverse=True))
+        if not self._is_advancing:
+            self._advance_due_connections()
+
+    def _advance_due_connections(self) -> None:
+        """Advance one batch in each iteration of the event loop, because each connection may then send."""
+        self._advance_batch(list(islice(self._due_connections, ADVANCE_BATCH_SIZE)))
+        self._is_advancing = bool(self._due_connections)
+        self.state.changes.notify()
+        if self._is_advancing:
+            asyncio.get_running_loop().call_soon(self._advance_due_connections)
+
+    def _advance_batch(self, connections: Iterable["_Connection"]) -> None:
+        now = time.monotonic()
         for connection in connections:
-            connection.advance_session(now)
+            self._due_connections.pop(connection, None)
+            if connection in self.open_connections:
+                connection.advance_session(now)
+
+
+def _summarize_rounds(core: AggregatorCore) -> object:
+    """Return a value that changes when a bank without a new grant may have become due for a notice."""
+    rounds = [
+        (
+            collector.head and collector.head.round,
+            (collector.directive.attempt, collector.directive.upcoming_banks, collector.is_sealed),
+            (collector.is_prefetch_due(1), collector.is_prefetch_due(2)),
+        )
+        for collector in core.collectors.values()
+    ]
+    return core.revision, core.is_suspended, rounds
 
 
 class _Connection:
@@ -126,10 +182,17 @@ class _Connection:
                 await self._send_refusal(error, is_upload=False, is_recorded=not self._replaced.is_set())
         return self._socket
 
+    def get_expected_seconds(self) -> float:
+        return self._session.expected_seconds if self._session else 0.0
+
+    def awaits_leader(self) -> bool:
+        return self._session is not None and self._session.awaits_leader
+
     def advance_session(self, now: float) -> None:
         if session := self._session:
             self._notices.add_tasks(session.advance(now))
-            if self._heartbeat.interval_seconds > ACTIVE_HEARTBEAT_SECONDS and session.is_active:
+            is_idle = self not in self._server.active_connections
+            if is_idle and self._heartbeat.interval_seconds > ACTIVE_HEARTBEAT_SECONDS and session.is_active:
                 self._heartbeat_due.set()
         # Idle banks learn of a suspension with their next heartbeat, which spreads their handshakes.
         is_outdated = self._heartbeat.is_serving == self._state.core.is_suspended
@@ -232,7 +295,7 @@ class _Connection:
         if previous := self._server.joined_connections.get(bank):
             previous.replace_session()
         self._server.joined_connections[bank] = self
-        self._session = BankSession(core, bank, join)
+        self._session = BankSession(core, bank, join, self._request.remote)
         return self._session
 
     def _skip_action(self, action: ViewAction | actions.SendModel) -> bool:
@@ -270,21 +333,28 @@ class _Connection:
                 await self._send_frame(self._heartbeat)
             if self._session is None or self._session.awaits_answer:
                 await self._reader.report_silence()
-            await wait_for_event(self._heartbeat_due, self._sent_at + interval - time.monotonic())
+            # A timeout would raise an exception for each of thousands of heartbeats a second.
+            delay_seconds = self._sent_at + interval - time.monotonic()
+            timer = asyncio.get_running_loop().call_later(delay_seconds, self._heartbeat_due.set)
+            await self._heartbeat_due.wait()
+            timer.cancel()
 
     async def _send_frame(self, message: messages.Response) -> None:
         self._sent_at = time.monotonic()
         await send_frame(self._socket, message)
 
     def _create_heartbeat(self) -> messages.Heartbeat:
-        state, interval = self._state, ACTIVE_HEARTBEAT_SECONDS
-        is_active = self._session is not None and self._session.is_active
-        if self._notices.model_count and not is_active:
+        state, active_connections = self._state, self._server.active_connections
+        if self._session is not None and self._session.is_active:
+            active_connections.add(self)
+            interval = get_active_interval(len(active_connections))
+        else:
+            active_connections.discard(self)
             # Models saturate the link, where a lost packet can delay a connection for seconds.
-            interval = MAX_HEARTBEAT_SECONDS
-        elif not is_active:
-            shared_interval = len(self._server.open_connections) / IDLE_HEARTBEATS_PER_SECOND
-            interval = min(max(interval, shared_interval), MAX_HEARTBEAT_SECONDS)
+            has_model = self._notices.model_count > 0
+            interval = (
+                MAX_HEARTBEAT_SECONDS if has_model else get_idle_interval(len(self._server.open_connections))
+            )
         max_silence = ISOLATION_SECONDS + (2 * interval if self._session else 0.0)
         has_leader = (
             state.core.directive is not None and time.monotonic() < state.directive_time + max_silence

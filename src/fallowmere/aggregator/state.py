@@ -34,12 +34,14 @@ QUERY_TIMEOUT_SECONDS = 2.0
 # Smaller payloads are added in the event loop. A thread would wait for the GIL after each of hundreds of
 # NumPy calls, which takes several times as long as the calls (journal/round-path.md).
 MAX_INLINE_PAYLOAD_BYTES = 200_000
+# A masked payload takes about 1 ms for each 150 kB.
+MAX_INLINE_MASKED_BYTES = 600_000
+# The checks of payloads of this size are prepared while the banks compute, once most views have left.
+MIN_PREPARED_PAYLOAD_BYTES = 50_000
+PREPARATION_DELAY_SECONDS = 0.05
 # After a failed write, the spool is probed at this interval, with room for this many payloads.
 PROBE_INTERVAL_SECONDS = 5.0
 PROBE_PAYLOAD_COUNT = 8
-# Prefetches leave the link to a round's assignments for this fraction of the previous round's duration.
-PREFETCH_DELAY_FRACTION = 0.15
-MAX_PREFETCH_DELAY_SECONDS = 0.1
 
 
 @dataclass(eq=False)
@@ -55,7 +57,6 @@ class _OpenRound:
     head: CommitRecord
     accumulator: Accumulator
     is_sum_pushed: bool
-    opened_at: float
 
 
 class AggregatorState:
@@ -66,7 +67,6 @@ class AggregatorState:
         directive_listeners: Called after each directive that is followed, and when the spool fails.
         directive_time: When a leader that can use this aggregator was last heard from.
         batch_sums: By run, the sum of its collector's batch.
-        prefetch_times: By run, when the prefetches of its latest view may begin.
         catalog_blobs: The digests of the blobs that a bank may ask for.
     """
 
@@ -77,7 +77,6 @@ class AggregatorState:
         self.directive_listeners: list[Callable[[], None]] = []
         self.directive_time = get_loop_time()
         self.batch_sums: dict[str, BatchSum] = {}
-        self.prefetch_times: dict[str, float] = {}
         self.catalog = Catalog()
         self.catalog_blobs: frozenset[str] = frozenset()
         self._spool_directory = spool_directory
@@ -154,7 +153,9 @@ class AggregatorState:
             What the key holders need to verify it, if it is masked.
         """
         accumulator = self.get_accumulator(offer.run, offer.round)
-        if offer.size <= MAX_INLINE_PAYLOAD_BYTES:
+        layout = accumulator.layout
+        is_only_masked = layout.is_masked and layout.public_layout is None
+        if offer.size <= (MAX_INLINE_MASKED_BYTES if is_only_masked else MAX_INLINE_PAYLOAD_BYTES):
             evidence = accumulator.store_payload(offer, payload)
             accumulator.add_pending_payloads()
             return evidence
@@ -198,26 +199,26 @@ class AggregatorState:
         )
 
     def _open_round(self, run: str, head: CommitRecord, directive: RunDirective) -> None:
-        now, previous = get_loop_time(), self._rounds.get(run)
         self._close_round(run)
         log_event("head_received", run=run, round=head.round)
         self.upstream.publish(run, head, directive.blobs)
         is_pushed = is_sum_pushed(head.layout, directive.policy.cohort_size)
-        self._rounds[run] = _OpenRound(head, self._create_accumulator(run, head, directive), is_pushed, now)
-        delay = PREFETCH_DELAY_FRACTION * (now - previous.opened_at) if previous else math.inf
-        self.prefetch_times[run] = now + min(delay, MAX_PREFETCH_DELAY_SECONDS)
+        self._rounds[run] = _OpenRound(head, self._create_accumulator(run, head, directive), is_pushed)
         self._latest_round = head.round
 
     def _close_round(self, run: str) -> None:
         if previous := self._rounds.pop(run, None):
             asyncio.get_running_loop().run_in_executor(None, previous.accumulator.close)
             self.batch_sums.pop(run, None)
-            del self.prefetch_times[run]
 
     def _create_accumulator(self, run: str, head: CommitRecord, directive: RunDirective) -> Accumulator:
         reader = (
             MaskedReader(head, directive.challenge) if head.layout.is_masked else PlainReader(head.layout)
         )
+        if head.layout.payload_size >= MIN_PREPARED_PAYLOAD_BYTES and self.core.collectors[run].candidates:
+            asyncio.get_running_loop().call_later(
+                PREPARATION_DELAY_SECONDS, self._decoder.submit, reader.prepare_checks
+            )
         return Accumulator(head.round + 1, reader, self._spool_directory)
 
     def _announce_change(self) -> None:

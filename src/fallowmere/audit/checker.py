@@ -29,6 +29,7 @@ from fallowmere.audit.spool import Spool, open_spool
 from fallowmere.config import RUN_FILE_NAME, RunConfig, load_run
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
+from fallowmere.protocol.records import CommitRecord
 from fallowmere.run_layout import RunLayout
 from fallowmere.runs.spec import find_committed_spec
 from fallowmere.transport.identity import Role
@@ -143,7 +144,11 @@ class _Audit:
         self._spool.add_served_blobs(
             compute_digest(record.spec.encode()) for record in chain.records if record.spec
         )
-        return RunAudit(deployment, names, chain, config, settings)
+        return RunAudit(deployment, names, chain, config, settings, self._read_run_records)
+
+    def _read_run_records(self, run: str) -> list[CommitRecord]:
+        streams = (stream for stream, spec_id in self._log.runs.items() if spec_id == run)
+        return self._log.read_chain(next(streams, None)).records
 
     def _note_missing_evidence(self) -> None:
         """Name the nodes that lack some kind of evidence, which is essential for a majority of replicas."""

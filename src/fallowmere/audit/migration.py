@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.training.blobs import JobDigests
+from fallowmere.training.job_digests import JobDigests
 
 
 def list_recorded_acknowledgements(records: Iterable[CommitRecord]) -> list[list[tuple[int, frozenset[str]]]]:

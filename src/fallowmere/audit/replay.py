@@ -15,7 +15,7 @@ from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
 from fallowmere.codec.container import ContainerError
 from fallowmere.codec.layout import PayloadError
-from fallowmere.data.scaling import ENCODING_VERSION, VERSION_ONE_SPELLINGS
+from fallowmere.data.encoding.scaling import ENCODING_VERSION, VERSION_ONE_SPELLINGS
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.masking.masked_sum import MaskedSum, UploadSum, create_empty_sum, create_sum
@@ -26,6 +26,7 @@ from fallowmere.training.blobs import are_equal_models
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import RoundResult, ServerState
 from fallowmere.training.state_deltas import StateHeader, decode_delta
+from fallowmere.training.views import ViewDelta, decode_view_blob
 
 _EARLIER_RELEASE_GAP = "not recomputed, because an earlier release merged it"
 
@@ -56,25 +57,25 @@ class Replayer:
                 self._findings.add_gap(_EARLIER_RELEASE_GAP, f"round {record.round}")
                 continue
             is_replayable = True
-            if state.round != parent.round and not self._load_round(state, records, parent):
+            if state.round != parent.round and not self.load_round(state, records, parent):
                 self._findings.add_gap(
                     "not recomputed, for lack of the parent state", f"round {record.round}"
                 )
-            elif state.header.needs_conversion and self._read_blob(record.state) is None:
+            elif state.header.needs_conversion and self.read_blob(record.state) is None:
                 self._findings.add_gap("not recomputed, for lack of its state", f"round {record.round}")
             elif total := self._sum_payloads(parent, record, records[-1].spec_id):
                 self._compare_merge(state, total, record)
         if is_replayable and not self._has_recomputed_sum:
             self._findings.add_gap("retention.payloads is on, but no round was recomputed", is_essential=True)
 
-    def _load_round(self, state: ServerState, records: Sequence[CommitRecord], target: CommitRecord) -> bool:
+    def load_round(self, state: ServerState, records: Sequence[CommitRecord], target: CommitRecord) -> bool:
         """Advance `state` to `target` with stored blobs, and return whether all of them exist."""
         chain = [record for record in records if state.round < record.round <= target.round]
         chain = chain[max((index for index, record in enumerate(chain) if record.is_snapshot), default=0) :]
         part_digests = {part.digest for part in target.view_parts} - state.part_digests
         blobs = {}
         for digest in (target.view, *part_digests, *(record.state for record in chain)):
-            if (blob := self._read_blob(digest)) is None:
+            if (blob := self.read_blob(digest)) is None:
                 return False
             blobs[digest] = blob
         try:
@@ -83,17 +84,22 @@ class Replayer:
             self._findings.add_violation(f"the blobs of round {target.round} do not form a state: {error}")
         return state.round == target.round
 
-    def _read_blob(self, digest: str) -> Buffer | None:
+    def read_blob(self, digest: str) -> Buffer | None:
+        """Return an intact copy of the blob `digest` from any replica."""
         copies = (read_verified(directory, digest) for directory in self._blob_directories)
         return next(filter(None, copies), None)
 
-    def _read_header(self, record: CommitRecord) -> StateHeader | None:
+    def read_header(self, record: CommitRecord) -> StateHeader | None:
         """Return the header of the state of `record`, which has the settings that its leader had."""
         # A blob that is no state differs from the recomputed one.
         with suppress(ContainerError):
-            if blob := self._read_blob(record.state):
+            if blob := self.read_blob(record.state):
                 return decode_delta(blob).header
         return None
+
+    def list_other_arithmetics(self, round_number: int) -> set[str]:
+        """Return those of the leaders that merged `round_number` which differ from this process's."""
+        return self._leaders.arithmetics.get(round_number, set()) - {describe_arithmetic()}
 
     def _sum_payloads(self, parent: CommitRecord, record: CommitRecord, run: str) -> UploadSum | None:
         if not record.contributions:
@@ -115,7 +121,7 @@ class Replayer:
 
     def _remove_masks(self, total: MaskedSum, record: CommitRecord) -> MaskedSum | None:
         """Use the retained sums of the masks, which reveal no single update."""
-        if not record.mask_sums or (blob := self._read_blob(record.mask_sums)) is None:
+        if not record.mask_sums or (blob := self.read_blob(record.mask_sums)) is None:
             self._findings.add_gap("not recomputed, for lack of its mask sums", f"round {record.round}")
             return None
         try:
@@ -129,14 +135,14 @@ class Replayer:
     def _identify_model(self, blob: Buffer, expected_digest: str) -> str:
         """Return the digest of `blob`, or `expected_digest` if that names a stored copy of the same model."""
         with suppress(ContainerError):
-            if (stored := self._read_blob(expected_digest)) and are_equal_models(blob, stored):
+            if (stored := self.read_blob(expected_digest)) and are_equal_models(blob, stored):
                 return expected_digest
         return compute_digest(blob)
 
     def _has_earlier_format(self, record: CommitRecord, recomputed_state: Buffer) -> bool:
         """Return whether `record`, or the scaling in its state, has an earlier format version."""
         with suppress(ContainerError, KeyError):
-            if record.format_version > 2 and (stored_state := self._read_blob(record.state)):
+            if record.format_version > 2 and (stored_state := self.read_blob(record.state)):
                 stored, recomputed = (
                     decode_delta(blob).scaling or {} for blob in (stored_state, recomputed_state)
                 )
@@ -145,9 +151,20 @@ class Replayer:
                 return bool(stored[ENCODING_VERSION].tolist() < recomputed[ENCODING_VERSION].tolist())
         return record.format_version == 2
 
+    def _differs_only_in_view_format(self, record: CommitRecord, result: RoundResult) -> bool:
+        """Return whether `record` describes `result` except for its view, whose format version is earlier."""
+        renewed = replace(record, view=compute_digest(result.view), view_parts=result.view_parts)
+        with suppress(ContainerError):
+            if describes_result(renewed, result) and (stored_view := self.read_blob(record.view)):
+                stored, recomputed = (
+                    decode_view_blob(blob, ViewDelta) for blob in (stored_view, result.view)
+                )
+                return stored.format_version < recomputed.format_version
+        return False
+
     def _compare_merge(self, state: ServerState, total: UploadSum, record: CommitRecord) -> None:
         """Advance `state` if merging `total` into it gives `record`, and otherwise report the difference."""
-        stored_header = self._read_header(record)
+        stored_header = self.read_header(record)
         try:
             result = self._trainer.merge_round(state, total, len(record.contributions), stored_header)
         except (ValueError, FallowmereError) as error:
@@ -156,19 +173,10 @@ class Replayer:
         model = record.model and self._identify_model(self._trainer.export_model(state, result), record.model)
         self._findings.checked["recomputed rounds"] += 1
         self._has_recomputed_sum |= bool(record.contributions)
-        if record == replace(
-            record,
-            state=compute_digest(result.state),
-            is_snapshot=result.is_snapshot,
-            is_applied=result.is_applied,
-            view=compute_digest(result.view),
-            view_parts=result.view_parts,
-            layout=result.layout,
-            model=model,
-        ):
+        if describes_result(record, result) and record.model == model:
             state.apply_result(result)
             return
-        if self._read_blob(record.state) is None:
+        if self.read_blob(record.state) is None:
             # Its header has the settings of its leader.
             self._findings.add_gap(
                 "recomputed with a different result, but without its stored state",
@@ -176,13 +184,18 @@ class Replayer:
                 is_essential=True,
             )
             return
-        others = self._leaders.arithmetics.get(record.round, set()) - {describe_arithmetic()}
+        others = self.list_other_arithmetics(record.round)
         # Earlier releases fitted the scaling and converted states by other rules.
         is_setup_round = isinstance(state.stage, ConversionState | EncodingState)
         # They also marked a round before the encoding stage in its scaling.
         has_marker = stored_header and stored_header.stage is UNSET and _is_encoding_next(result)
         if others and is_setup_round and (has_marker or self._has_earlier_format(record, result.state)):
             self._findings.add_gap(_EARLIER_RELEASE_GAP, f"round {record.round}")
+        elif others and record.model == model and self._differs_only_in_view_format(record, result):
+            self._findings.add_gap(
+                "the state was recomputed, but not the view, which has an earlier format",
+                f"round {record.round}",
+            )
         elif others:
             self._findings.add_gap(
                 f"recomputed with a different result, but by {describe_arithmetic()}, "
@@ -194,6 +207,19 @@ class Replayer:
             self._findings.add_violation(
                 f"round {record.round} is not the merge of the payloads that it names"
             )
+
+
+def describes_result(record: CommitRecord, result: RoundResult) -> bool:
+    """Return whether `record` names the state, the view and the layout of `result`."""
+    return record == replace(
+        record,
+        state=compute_digest(result.state),
+        is_snapshot=result.is_snapshot,
+        is_applied=result.is_applied,
+        view=compute_digest(result.view),
+        view_parts=result.view_parts,
+        layout=result.layout,
+    )
 
 
 def _is_encoding_next(result: RoundResult) -> bool:

@@ -1,6 +1,6 @@
 """The checks of one run. Only that run's records and events are in memory."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -26,7 +26,7 @@ from fallowmere.run_layout import RunLayout
 from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.migration import describe_record_differences, import_training_settings
 from fallowmere.runs.spec import describe_spec_differences, find_committed_spec
-from fallowmere.training.blobs import JobDigests
+from fallowmere.training.job_digests import JobDigests
 from fallowmere.transport.identity import Role
 
 BANK_PROMISES = (Promise.AT_MOST_ONCE, Promise.COMMITTED_READS, Promise.BUDGET)
@@ -85,6 +85,7 @@ class RunAudit:
     Attributes:
         event_names: The values of `run` in this run's events, its id first.
         config: That of `resolve_run_config`.
+        read_run_records: Returns the records of another run, by its id.
     """
 
     deployment: Deployment
@@ -92,6 +93,7 @@ class RunAudit:
     chain: Chain
     config: RunConfig
     settings: SettingsHistory
+    read_run_records: Callable[[str], list[CommitRecord]]
 
     def check_run(self) -> None:
         """Add to the deployment's findings."""
@@ -147,6 +149,7 @@ class RunAudit:
             findings.add_gap("states were not recomputed, because retention.payloads is off")
             return
         # Importing the trainer takes longer than all other checks of a small run.
+        from fallowmere.audit.initial_round import check_initial_round
         from fallowmere.audit.replay import Replayer
         from fallowmere.training.server import ServerTrainer
 
@@ -154,14 +157,21 @@ class RunAudit:
             description = f"not recomputed, because {RUN_FILE_NAME} does not name the code of the model"
             findings.add_gap(description, config.training.model, is_essential=True)
             return
+        spec = find_committed_spec(records)
         trainer = ServerTrainer(
             config.training,
             config.schema,
             round_count=config.rounds.count,
+            masked_stages=[stage.name for stage in spec.stages if stage.aggregation == "masked"]
+            if spec
+            else (),
             cohort_size=config.get_policy().cohort_size,
         )
-        if spec := find_committed_spec(records):
+        if spec:
             trainer.key_fingerprint = spec.key_fingerprint
         clients_directory = deployment.layout.get_role_directory(Role.CLIENT)
         directories = deployment.replica_directories.values()
-        Replayer(trainer, directories, clients_directory, leaders, findings).replay_rounds(records)
+        replayer = Replayer(trainer, directories, clients_directory, leaders, findings)
+        replayer.replay_rounds(records)
+        if records:
+            check_initial_round(records, trainer, replayer, self.read_run_records, findings)

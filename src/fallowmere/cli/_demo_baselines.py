@@ -7,7 +7,7 @@ from pathlib import Path
 
 from fallowmere.bilevel.registry import complete_options
 from fallowmere.concurrency import count_cores
-from fallowmere.data.layout import list_banks
+from fallowmere.data.files.layout import list_banks
 from fallowmere.data.schema import SCHEMA_FILE_NAME
 from fallowmere.protocol.settings import CONVERGED_METRIC
 from fallowmere.training.quality import Quality, summarize_quality

@@ -13,11 +13,11 @@ from fallowmere.cluster.progress import ProgressListener
 from fallowmere.cluster.resident import run_resident_cluster
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.control.service import Service
-from fallowmere.data.generator.banks import create_table_generators
-from fallowmere.data.generator.truth import load_truth
-from fallowmere.data.generator.writer import format_bank_id
-from fallowmere.data.layout import TEST, TRAIN, VALIDATION
+from fallowmere.data.files.layout import TEST, TRAIN, VALIDATION
 from fallowmere.errors import FallowmereError
+from fallowmere.generator.banks import create_table_generators
+from fallowmere.generator.truth import load_truth
+from fallowmere.generator.writer import format_bank_id
 from fallowmere.runs.spec import DEFAULT_RUN_NAME
 from fallowmere.runs.versions import ModelSeries
 from fallowmere.transport.identity import Role

@@ -10,7 +10,12 @@ from fallowmere.cli._options import EXISTING_DIRECTORY
 _OPTIONS = (
     click.argument("directory", metavar="RUN_DIR|BUNDLE_DIR", type=EXISTING_DIRECTORY),
     click.option("--bank", "bank_name", help="The bank of a RUN_DIR."),
-    click.option("--run", "run_id", metavar="RUN_ID", help="Default: the run in run.toml."),
+    click.option(
+        "--run",
+        "run_id",
+        metavar="RUN_ID",
+        help="Default: at a following bank, that of the current version; else the run in run.toml.",
+    ),
     click.option("--round", "round_number", type=click.IntRange(min=0), help="Default: the latest round."),
     click.option(
         "--data", "data_directory", type=EXISTING_DIRECTORY, help="The bank's tables, if they have moved."

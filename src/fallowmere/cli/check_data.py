@@ -6,8 +6,9 @@ import click
 
 from fallowmere.cli._options import EXISTING_FILE, EXISTING_PATH, json_option
 from fallowmere.cli._tables import escape_text, format_json, format_table
-from fallowmere.data.checks import Finding, TableReport, check_banks, check_table
-from fallowmere.data.layout import (
+from fallowmere.data.checking.checks import Finding, TableReport, check_banks, check_table
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.files.layout import (
     SKIPPED_DIRECTORY,
     TABLE_NAMES,
     TRAIN,
@@ -15,7 +16,6 @@ from fallowmere.data.layout import (
     find_table,
     scan_data_directory,
 )
-from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, Schema, load_schema
 from fallowmere.errors import InputError
 

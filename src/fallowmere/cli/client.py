@@ -1,5 +1,6 @@
 """`fallowmere client`."""
 
+from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from fallowmere.client.follower import follow_runs
 from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.process import run_client
 from fallowmere.config import NodeConfig
+from fallowmere.serving.version_export import start_export_server
 from fallowmere.transport.identity import Role
 
 
@@ -50,7 +52,15 @@ def command(bundle_directory: Path, is_following: bool, **overrides: Any) -> Non
         raise click.UsageError("--models and --alert-rate need --follow; without it, use `fallowmere export`")
     if overrides["predictions_path"] and is_following:
         raise click.UsageError("--follow writes no predictions; use `fallowmere predict` on NAME/current")
-    run_node(Role.CLIENT, follow_runs if is_following else _run_and_report, bundle_directory, **overrides)
+    run_node(
+        Role.CLIENT, _prepare_following if is_following else _run_and_report, bundle_directory, **overrides
+    )
+
+
+def _prepare_following(node: NodeConfig) -> Coroutine[Any, Any, None]:
+    """Fork the server of the exports, before the event loop of the returned coroutine exists."""
+    start_export_server(node.run.training)
+    return follow_runs(node)
 
 
 async def _run_and_report(node: NodeConfig) -> None:

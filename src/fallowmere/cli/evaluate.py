@@ -7,6 +7,7 @@ import click
 
 from fallowmere.cli._alerts import FiniteRange
 from fallowmere.cli._options import EXISTING_DIRECTORY, EXISTING_PATH, OUTPUT_FILE, json_option
+from fallowmere.cli._progress import show_progress
 from fallowmere.cli._tables import escape_text, format_json, format_table
 from fallowmere.data.reader import SCORE_COLUMN
 from fallowmere.plurals import format_count
@@ -84,7 +85,8 @@ def command(as_json: bool, **options: Any) -> None:
     """
     request = EvaluationRequest(**options)
     try:
-        report = evaluate_models(request)
+        with show_progress():
+            report = evaluate_models(request)
     except OptionError as error:
         raise click.UsageError(str(error)) from None
     if request.held_out_path:
@@ -116,7 +118,9 @@ def _format_alerts(budget: str, points: Sequence[OperatingPoint]) -> str:
         for item in points
     )
     title = f"Thresholds for {budget}; `export --alert-rate` takes the alert rate"
-    return f"\n\n{title}\n{format_table(header, rows)}"
+    lacks_amounts = all(item.recall_by_amount is None and item.recall is not None for item in points)
+    advice = "\nFor the recall by amount, name a column with --amount." if lacks_amounts else ""
+    return f"\n\n{title}\n{format_table(header, rows)}{advice}"
 
 
 def format_comparison(comparison: Comparison) -> str:

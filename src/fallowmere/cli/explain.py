@@ -7,6 +7,7 @@ import msgspec
 
 from fallowmere.cli._models import add_location_options
 from fallowmere.cli._options import json_option
+from fallowmere.cli._progress import show_progress
 from fallowmere.cli._tables import format_json, format_table
 from fallowmere.cluster.model_location import ModelLocation, load_model
 from fallowmere.errors import InputError
@@ -36,7 +37,8 @@ def command(suspect_count: int, as_json: bool, **location: Any) -> None:
     model, bank = load_model(ModelLocation(**location))
     if bank is None:
         raise InputError("explain needs a bank: pass --bank with a RUN_DIR, or a bank's bundle")
-    explanation = explain_labels(model, bank, suspect_count)
+    with show_progress():
+        explanation = explain_labels(model, bank, suspect_count)
     if as_json:
         click.echo(format_json(explanation))
         return

@@ -35,7 +35,8 @@ def command(output_directory: Path, alert_rate: float | None, **location: Any) -
     model, bank = load_model(ModelLocation(**location))
     paths = export_model(model, bank, output_directory, alert_rate)
     head = "the shared head (not calibrated; see --bank)" if bank is None else f"the head of {bank.name}"
-    click.echo(f"Exported round {model.header.round} with {head}:")
+    run = f" of run {model.origin.run_id}" if model.origin else ""
+    click.echo(f"Exported round {model.header.round}{run} with {head}:")
     for path in paths:
         click.echo(f"  {path}")
     if alert_rate is not None:

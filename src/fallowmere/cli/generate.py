@@ -7,8 +7,8 @@ import click
 
 from fallowmere.cli._options import OUTPUT_DIRECTORY, POSITIVE_INTEGER
 from fallowmere.concurrency import count_cores
-from fallowmere.data.generator import GeneratorSettings, generate_data
-from fallowmere.data.generator.settings import BANK_SIZE_RATIO, REGIMES
+from fallowmere.generator import GeneratorSettings, generate_data
+from fallowmere.generator.settings import BANK_SIZE_RATIO, REGIMES
 from fallowmere.plurals import format_count
 
 _DEFAULTS = GeneratorSettings()

@@ -1,9 +1,12 @@
 """Entry point that imports a subcommand's module only when the subcommand runs."""
 
 import importlib
+import sys
+from contextlib import nullcontext
 
 import click
 
+from fallowmere.client_imports import limit_client_imports
 from fallowmere.errors import FallowmereError
 
 # Listed here so that `--help` imports no command and none of their libraries.
@@ -42,9 +45,9 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMAND_SUMMARIES:
             return None
-        command: click.Command = importlib.import_module(
-            f"fallowmere.cli.{cmd_name.replace('-', '_')}"
-        ).command
+        with limit_client_imports() if cmd_name == "client" and "numpy" not in sys.modules else nullcontext():
+            module = importlib.import_module(f"fallowmere.cli.{cmd_name.replace('-', '_')}")
+        command: click.Command = module.command
         return command
 
     def invoke(self, ctx: click.Context) -> object:

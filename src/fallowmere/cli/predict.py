@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from fallowmere.cli._options import EXISTING_PATH, OUTPUT_FILE
+from fallowmere.cli._progress import show_progress
 from fallowmere.cli._tables import escape_text
 from fallowmere.plurals import format_count
 from fallowmere.serving.predict import MAX_REASON_COUNT, predict_export
@@ -51,9 +52,10 @@ def command(
     MODEL is the output of `export`. TABLE is Parquet, CSV or a partitioned directory of any size.
     If MODEL has a threshold, the column `alert` says whether the score reaches it.
     """
-    report = predict_export(
-        model_path, table_path, output_path, key_names, reason_count, explains_only_alerts
-    )
+    with show_progress():
+        report = predict_export(
+            model_path, table_path, output_path, key_names, reason_count, explains_only_alerts
+        )
     warnings = [f"column {name!r} {description}" for name, description in report.disagreements.items()]
     if report.has_shared_head:
         warnings.append(

@@ -6,7 +6,7 @@ import click
 
 from fallowmere.cli._nodes import target_argument
 from fallowmere.cli._options import OUTPUT_FILE, run_option
-from fallowmere.data.output_paths import check_replaced_file
+from fallowmere.data.files.output_paths import check_replaced_file
 from fallowmere.monitoring.page import REPORT_FILE_NAME, write_report
 
 

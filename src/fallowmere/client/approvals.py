@@ -12,8 +12,14 @@ from msgspec.structs import replace
 from fallowmere.config import NODE_FILE_NAME, NodeConfig, NodeSettings
 from fallowmere.errors import InputError
 from fallowmere.files import wait_for_lock, write_atomically
-from fallowmere.runs.approval import DEFAULT_MIN_BANK_COUNT, ApprovalPolicy, list_columns_by_role
+from fallowmere.runs.approval import (
+    DEFAULT_MIN_BANK_COUNT,
+    ApprovalPolicy,
+    list_columns_by_role,
+    list_unmasked_stages,
+)
 from fallowmere.runs.spec import RunSpec
+from fallowmere.runs.stages import resolve_stages
 from fallowmere.stages.states import StageState
 from fallowmere.toml_files import convert_table, read_toml
 
@@ -42,6 +48,7 @@ class Approvals:
         node_path = node.bundle_directory / NODE_FILE_NAME
         self._table = convert_table(read_toml(node_path), NodeSettings, node_path).approval
         self._bundle_spec = node.run.get_spec()
+        self._masks_uploads = bool(node.run.provisioned and node.run.provisioned.masks_uploads)
         self._exemptions = _read_exemptions(get_approvals_path(node)).names
         policy = self._table or ApprovalPolicy()
         self._policy = replace(
@@ -57,12 +64,27 @@ class Approvals:
 
         Without an `[approval]` table, starting the client with a bundle approves that bundle's run.
         """
-        policy = self._policy.combine(self._exemptions[name]) if name in self._exemptions else self._policy
-        if self._table is None and run_id == self._bundle_spec.id:
-            # Its committed spec decides what is masked: an earlier release may have begun it.
+        policy = self._get_explicit_policy(name)
+        if not self._is_approved_by_bundle(run_id):
+            return policy
+        exemption = policy.create_exemption(self._bundle_spec)
+        if exemption.unmasked_stages or not self._masks_uploads:
+            # The bundle's spec lists only the stages that every run has.
             stages = frozenset(state.__struct_config__.tag for state in get_args(StageState))
-            return policy.combine(replace(policy.create_exemption(self._bundle_spec), unmasked_stages=stages))
-        return policy
+            exemption = replace(exemption, unmasked_stages=stages)
+        return policy.combine(exemption)
+
+    def requires_masks(self, spec: RunSpec, stage: str) -> bool:
+        """Return whether the bundle's own run must mask `stage` although `get_policy` cannot know that.
+
+        That depends on the size of a custom model, so this imports it. Call it only for an approved model.
+        """
+        return (
+            self._masks_uploads
+            and self._is_approved_by_bundle(spec.id)
+            and stage not in self._get_explicit_policy(spec.name).unmasked_stages
+            and not list_unmasked_stages(resolve_stages(self._bundle_spec))
+        )
 
     def list_objections(self, spec: RunSpec, is_scoring_only: bool = False) -> list[str]:
         """Return why the bank refuses the run of `spec` or, with `is_scoring_only`, its finished model."""
@@ -70,6 +92,12 @@ class Approvals:
         if is_scoring_only:
             return policy.list_scoring_objections(spec.schema, spec.training.model)
         return policy.list_objections(spec)
+
+    def _get_explicit_policy(self, name: str) -> ApprovalPolicy:
+        return self._policy.combine(self._exemptions[name]) if name in self._exemptions else self._policy
+
+    def _is_approved_by_bundle(self, run_id: str) -> bool:
+        return self._table is None and run_id == self._bundle_spec.id
 
 
 class ApprovalWatcher:

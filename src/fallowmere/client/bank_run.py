@@ -14,7 +14,7 @@ from fallowmere.client.storage import (
     read_progress,
 )
 from fallowmere.config import NODE_FILE_NAME, RUN_FILE_NAME, NodeConfig
-from fallowmere.data.index import BankIndex
+from fallowmere.data.indexing.index import BankIndex
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.events import log_event

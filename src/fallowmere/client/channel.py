@@ -126,7 +126,7 @@ class Channel:
         elif not self._heartbeat.is_serving:
             self.fail(RefusalError(Reason.UNAVAILABLE, "the aggregator has no leader or is suspended"))
 
-    def note_received_bytes(self, byte_count: int) -> None:
+    def record_received_bytes(self, byte_count: int) -> None:
         """Restart the timeout: bytes have arrived, if not yet a whole message."""
         self._partial_frame_bytes += byte_count
         was_late = self._get_remaining_seconds() <= 0

@@ -8,8 +8,8 @@ from typing import NoReturn
 
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.data.bank import find_column_disagreements
-from fallowmere.data.index import BankIndex
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.indexing.index import BankIndex
 from fallowmere.events import log_event
 from fallowmere.privacy.census import decrypt_scaling
 from fallowmere.privacy.keys import CategoryKey

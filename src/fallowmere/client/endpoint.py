@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import socket
+import ssl
 import struct
 import time
 from contextlib import closing, suppress
@@ -11,7 +12,7 @@ from contextlib import closing, suppress
 import aiohttp
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel
-from fallowmere.client.connection_gate import ConnectionGate
+from fallowmere.client.connection_limiter import ConnectionRateLimiter
 from fallowmere.config import AggregatorConfig, NodeConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.refusals import Reason
@@ -57,7 +58,12 @@ class Endpoint:
     """
 
     def __init__(
-        self, node: NodeConfig, aggregator: AggregatorConfig, gate: ConnectionGate, silences: SilenceEstimator
+        self,
+        node: NodeConfig,
+        aggregator: AggregatorConfig,
+        context: ssl.SSLContext,
+        limiter: ConnectionRateLimiter,
+        silences: SilenceEstimator,
     ) -> None:
         self.name = aggregator.name
         self.channel: Channel | None = None
@@ -67,10 +73,9 @@ class Endpoint:
         self._node = node
         self._aggregator = aggregator
         self._url = f"{aggregator.url}{SESSION_PATH}"
-        self._gate = gate
+        self._limiter = limiter
         self._silences = silences
-        # At a later time, the credentials might be half copied.
-        self._session = self._create_session()
+        self._session = self._create_session(context)
         self._reader: asyncio.Task[None] | None = None
         self._backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
         self._sent_bytes = 0
@@ -78,6 +83,7 @@ class Endpoint:
         self._lost_grant_bytes = 0
         self._may_have_lost_assignment = False
         self._is_loss_counted = False
+        self._is_connecting = False
         self._failing_since: float | None = None
         self._logged_code = ""
 
@@ -94,6 +100,22 @@ class Endpoint:
                 tcp_info = transport.get_extra_info("socket").getsockopt(*option)
             self.round_trip_seconds = _TCP_INFO_ROUND_TRIP.unpack(tcp_info)[0] / 1e6
 
+    async def fetch_queue_seconds(self, timeout_seconds: float) -> int:
+        """Return for how long the aggregator's queue of handshakes may delay the connection in setup.
+
+        That is 0 unless it answers a probe within `timeout_seconds`. The probe costs no byte of the budget.
+        """
+        if self._is_connecting and not self._node.proxy:
+            with suppress(OSError):
+                async with asyncio.timeout(timeout_seconds):
+                    reader, writer = await asyncio.open_connection(
+                        self._aggregator.host, self._aggregator.port
+                    )
+                    with closing(writer):
+                        writer.write_eof()
+                        return int.from_bytes(await reader.read(1))
+        return 0
+
     async def open_channel(self, group: asyncio.TaskGroup) -> Channel:
         """Return the channel that is open, or a new one, whose reader runs in `group`."""
         if self.channel and not self.channel.error:
@@ -105,11 +127,14 @@ class Endpoint:
         # Repeated requests to an aggregator that is still starting would use up the start reserve.
         url = f"{self._url}?{WAIT_PARAMETER}" if self._logged_code == Reason.UNAVAILABLE else self._url
         try:
-            async with self._gate.admit_connection(self.name):
+            async with self._limiter.admit_connection(self.name):
+                self._is_connecting = True
                 websocket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES, autoping=False)
         except CHANNEL_ERRORS as error:
             self._record_failure(error)
             raise
+        finally:
+            self._is_connecting = False
         self.channel = Channel(self.name, websocket, self._silences)
         self._reader = group.create_task(self._read_channel(self.channel))
         return self.channel
@@ -125,14 +150,14 @@ class Endpoint:
         """Close every connection, once the reader has ended."""
         await self._session.close()
 
-    def _create_session(self) -> aiohttp.ClientSession:
+    def _create_session(self, context: ssl.SSLContext) -> aiohttp.ClientSession:
         def count_bytes(byte_count: int) -> None:
-            self._gate.count_bytes(self.name, byte_count)
+            self._limiter.count_bytes(self.name, byte_count)
             self._sent_bytes += byte_count
 
-        def note_received_bytes(byte_count: int) -> None:
+        def record_received_bytes(byte_count: int) -> None:
             if self.channel and not self.channel.error:
-                self.channel.note_received_bytes(byte_count)
+                self.channel.record_received_bytes(byte_count)
 
         node = self._node
         return create_session(
@@ -140,9 +165,10 @@ class Endpoint:
             Role.AGGREGATOR,
             node.proxy,
             count_bytes,
-            note_received_bytes,
+            record_received_bytes,
             _TIMEOUT,
             raises_refusals=True,
+            context=context,
         )
 
     async def _read_channel(self, channel: Channel) -> None:

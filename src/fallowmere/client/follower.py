@@ -25,7 +25,7 @@ from fallowmere.client.versions import VersionInstaller
 from fallowmere.client.worker import ComputationTimeoutError, RunUnavailableError, Worker
 from fallowmere.concurrency import open_task_group, wait_for_event
 from fallowmere.config import NodeConfig
-from fallowmere.data.output_paths import check_outside_tables
+from fallowmere.data.files.output_paths import check_outside_tables
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.files import lock_directory
@@ -34,6 +34,7 @@ from fallowmere.protocol.bank_messages import MAX_DETAIL_LENGTH, RefusalCause, R
 from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.catalog import Catalog, CatalogRun, CatalogVersion
 from fallowmere.runs.status import RunStatus
+from fallowmere.training.client import ClientTrainer
 from fallowmere.transport.backoff import Backoff
 
 EXPORT_LOCK_FILE_NAME = "export.lock"
@@ -257,6 +258,7 @@ class Follower:
                 ColumnCheck(indexer.get_index, self._node.load_category_key()),
                 is_isolated=True,
                 max_shared_seconds=max_shared_seconds,
+                preparing_trainer=trainer if isinstance(trainer, ClientTrainer) else None,
             )
             await worker.run_rounds()
         log_event("run_finished", run=run.id, round=worker.progress.highest_round)

@@ -8,7 +8,7 @@ import msgspec
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.checked_files import DamagedFileError, add_json_digest, read_checked_json
 from fallowmere.data.bank import BankData
-from fallowmere.data.index import BankIndex
+from fallowmere.data.indexing.index import BankIndex
 from fallowmere.files import write_atomically
 from fallowmere.training.blobs import SharedModel
 from fallowmere.training.quality import (

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from fallowmere.client.bank_run import BankRun
-from fallowmere.data.indexer import BankIndexer
+from fallowmere.data.indexing.indexer import BankIndexer
 from fallowmere.errors import FallowmereError
 from fallowmere.transport.backoff import Backoff
 

@@ -22,7 +22,15 @@ from fallowmere.protocol.window import (
     get_connection_reserve,
 )
 
-__all__ = ["METER_FILE_NAME", "Meter", "open_client_meter", "open_export_meter", "read_meter", "read_usage"]
+__all__ = [
+    "METER_FILE_NAME",
+    "Meter",
+    "get_preflight_delay",
+    "open_client_meter",
+    "open_export_meter",
+    "read_meter",
+    "read_usage",
+]
 
 EXPORT_METER_DIRECTORY_NAME = "export-meter"
 
@@ -98,7 +106,7 @@ class Meter:
             self._start_debt_ends_at = now
         self._store_record(self._allowance)
 
-    def forget_usage(self) -> None:
+    def discard_usage(self) -> None:
         """Limit connections until the next `catch_up`: another process of the bank spends the budget too."""
         self._is_usage_known = False
 
@@ -117,12 +125,20 @@ class Meter:
         debt_seconds = debt_ends_at - now + withheld_bytes / self._start_bytes_per_second
         return max(debt_seconds - self._start_burst_seconds, 0.0)
 
-    async def wait_for_room(self, byte_count: int) -> None:
+    async def wait_for_budget(self, byte_count: int) -> None:
         """Return once the budget has room for `byte_count` bytes."""
         while delay := self.get_delay(byte_count):
             log_event("budget_wait", byte_count=byte_count, seconds=delay)
             await asyncio.sleep(delay)
         self._extend_allowance(byte_count)
+
+    def get_prepayment_delay(self, byte_count: int, bytes_per_second: float) -> float:
+        """Return the seconds until the meter's age pays for all its bytes and `byte_count` more.
+
+        A new meter may replace a lost one. Meters that follow each other and wait like this send at most
+        `bytes_per_second` together, and need no record of each other.
+        """
+        return max((self._total_bytes + byte_count) / bytes_per_second - self._read_clock(), 0.0)
 
     def count_bytes(self, byte_count: int, is_connection_setup: bool = False) -> None:
         """Account for `byte_count` bytes that are about to be written to a socket, or forbid them."""
@@ -182,6 +198,16 @@ def _get_stored_uptime(record: MeterRecord, boot_id: str) -> float:
         return record.uptime
     # Another machine may have been running long before the record was stored.
     return 0.0 if record.host_name == socket.gethostname() else time.monotonic()
+
+
+def get_preflight_delay(meter: Meter, policy: Policy, connection_count: int) -> float:
+    """Return the seconds that a new export `meter` waits, so that the connection reserve covers its loss."""
+    if not (reserve := get_connection_reserve(policy.budget_bytes, policy.window_seconds)):
+        return 0.0
+    refill_bytes = _size_token_bucket(policy.budget_bytes, reserve)[1]
+    return meter.get_prepayment_delay(
+        connection_count * CONNECTION_BYTES, refill_bytes / policy.window_seconds
+    )
 
 
 def read_usage(state_directory: Path, window_seconds: float) -> int:

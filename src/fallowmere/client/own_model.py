@@ -17,9 +17,9 @@ from fallowmere.bilevel.problem import Arrays
 from fallowmere.checked_files import DamagedFileError, add_digest, read_checked
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
 from fallowmere.codec.container import CONTAINER_MAGIC, ContainerError, pack_container, unpack_container
-from fallowmere.data.index import find_id_column
-from fallowmere.data.index_loader import OFFLINE_DIRECTORY_NAME
-from fallowmere.data.versions import DataVersion, has_changed, identify_indexed_data, is_superseded
+from fallowmere.data.indexing.index import find_id_column
+from fallowmere.data.indexing.index_loader import OFFLINE_DIRECTORY_NAME
+from fallowmere.data.indexing.versions import DataVersion, has_changed, identify_indexed_data, is_superseded
 from fallowmere.errors import InputError
 from fallowmere.files import wait_for_lock, write_atomically
 from fallowmere.hashing import compute_digest

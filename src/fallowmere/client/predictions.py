@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from fallowmere.config import NodeConfig
-from fallowmere.data.output_paths import check_outside_tables, check_replaced_file
+from fallowmere.data.files.output_paths import check_outside_tables, check_replaced_file
 
 # The first bytes of a file of scores, as Parquet and as CSV.
 _SCORE_FILE_PREFIXES = (b"PAR1", b'"score"')

@@ -23,11 +23,11 @@ from fallowmere.client.session import Session, open_session
 from fallowmere.client.uploads import UploadBuilder
 from fallowmere.client.worker import RunUnavailableError, Worker
 from fallowmere.config import NodeConfig
-from fallowmere.data.index import BankIndex
-from fallowmere.data.indexer import BankIndexer
-from fallowmere.data.interruption import interrupt_on
-from fallowmere.data.layout import TEST
-from fallowmere.data.watcher import TableWatcher, read_complete_table, watch_bank_table
+from fallowmere.data.files.interruption import interrupt_on
+from fallowmere.data.files.layout import TEST
+from fallowmere.data.files.watcher import TableWatcher, read_complete_table, watch_bank_table
+from fallowmere.data.indexing.index import BankIndex
+from fallowmere.data.indexing.indexer import BankIndexer
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event, open_event_log
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
@@ -80,14 +80,15 @@ async def run_client(node: NodeConfig) -> None:
         progress = run.load_progress()
         indexer = stack.enter_context(BankIndexer(data_directory, run.spec.schema, run.cache_directory))
         test_watcher = watch_bank_table(data_directory, TEST)
-        uploads = UploadBuilder(run, run.create_trainer(indexer.get_index), lambda: approval)
+        trainer = run.create_trainer(indexer.get_index)
+        uploads = UploadBuilder(run, trainer, lambda: approval)
         tune_client_memory()
         # Bad data stops the client before it connects.
         await asyncio.to_thread(indexer.get_index)
         trim_heap()
         column_check = ColumnCheck(indexer.get_index, node.load_category_key())
         async with open_session(node, meter) as session:
-            worker = Worker(run, session, progress, uploads, column_check)
+            worker = Worker(run, session, progress, uploads, column_check, preparing_trainer=trainer)
             model_blob = await _wait_for_final_model(worker)
         await _finish_run(worker, indexer, test_watcher, data_directory, model_blob)
 

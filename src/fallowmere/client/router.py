@@ -8,7 +8,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import NoReturn
 
 from fallowmere.client.channel import CHANNEL_ERRORS, Channel
-from fallowmere.client.connection_gate import CERTIFICATE_POLL_SECONDS, ConnectionGate
+from fallowmere.client.connection_limiter import CERTIFICATE_POLL_SECONDS, ConnectionRateLimiter
 from fallowmere.client.endpoint import ChannelReplacedError, Endpoint
 from fallowmere.client.meter import Meter
 from fallowmere.concurrency import Signal, open_task_group, wait_for_event
@@ -16,6 +16,8 @@ from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.routing import MAX_JITTER, SilenceEstimator, rank_aggregators
 from fallowmere.transport.backoff import Backoff
+from fallowmere.transport.identity import Role
+from fallowmere.transport.tls import create_client_context
 
 # While no aggregator serves the bank, it tries one more after this long, and then after twice as long.
 HEDGE_SECONDS = 1.0
@@ -25,19 +27,27 @@ FAILBACK_GRACE_SECONDS = 1.5
 # After a failover, a bank tries its first choice again at growing intervals, which spreads the load again.
 MIN_FAILBACK_SECONDS = 4.0
 MAX_FAILBACK_SECONDS = 300.0
+# Each this many banks in the default cohort stand for 2,000 in the consortium, of which a bank has no list.
+# Hedges and failbacks wait in proportion, because the aggregators need that much longer to serve a storm.
+COHORT_SIZE_PER_DELAY = 100
+MAX_DELAY_FACTOR = 5.0
 
 
 @asynccontextmanager
 async def open_router(node: NodeConfig, meter: Meter) -> AsyncIterator["Router"]:
     """Yield a router that is connecting. On exit, all its connections are closed."""
     silences = SilenceEstimator(random.uniform(0, MAX_JITTER))
-    gate = ConnectionGate(meter, node.credentials)
-    endpoints = [Endpoint(node, aggregator, gate, silences) for aggregator in node.run.aggregators]
+    limiter = ConnectionRateLimiter(meter, node.credentials)
+    # At a later time, the credentials might be half copied.
+    context = create_client_context(node.credentials, Role.AGGREGATOR)
+    endpoints = [
+        Endpoint(node, aggregator, context, limiter, silences) for aggregator in node.run.aggregators
+    ]
     async with AsyncExitStack() as stack:
         for endpoint in endpoints:
             stack.push_async_callback(endpoint.close)
         async with open_task_group() as group:
-            router = Router(node, endpoints, gate, group)
+            router = Router(node, endpoints, limiter, group)
             task = group.create_task(router.maintain_channel())
             yield router
             task.cancel()
@@ -49,21 +59,27 @@ class Router:
     """Leaves an aggregator only for one that has proved healthy, so nothing moves when all are slow."""
 
     def __init__(
-        self, node: NodeConfig, endpoints: Sequence[Endpoint], gate: ConnectionGate, group: asyncio.TaskGroup
+        self,
+        node: NodeConfig,
+        endpoints: Sequence[Endpoint],
+        limiter: ConnectionRateLimiter,
+        group: asyncio.TaskGroup,
     ) -> None:
-        self._gate = gate
+        self._limiter = limiter
         self._node = node
         self._endpoints = {endpoint.name: endpoint for endpoint in endpoints}
         self._group = group
         self._channel: Channel | None = None
         self._changes = Signal()
-        self._failback = Backoff(MIN_FAILBACK_SECONDS, MAX_FAILBACK_SECONDS)
+        factor = min(max((node.run.rounds.cohort_size or 0) / COHORT_SIZE_PER_DELAY, 1.0), MAX_DELAY_FACTOR)
+        self._hedge_seconds = factor * HEDGE_SECONDS
+        self._failback = Backoff(factor**2 * MIN_FAILBACK_SECONDS, MAX_FAILBACK_SECONDS)
 
     async def wait_for_channel(self) -> Channel:
         """Return the current channel once there is one without an error, unless the bank is revoked."""
         disconnected_at = time.monotonic()
         while self._channel is None or self._channel.error:
-            self._gate.check_revocation(disconnected_at)
+            self._limiter.check_revocation(disconnected_at)
             await wait_for_event(self._changes.next_change, CERTIFICATE_POLL_SECONDS)
         return self._channel
 
@@ -134,12 +150,29 @@ class Router:
                 passed.add(endpoint)
                 changes.notify()
 
+        async def wait_for_endpoint(endpoint: Endpoint, timeout_seconds: float) -> bool:
+            """Return False if `endpoint` is late. Hedging a long queue would lengthen all other queues."""
+
+            def is_done() -> bool:
+                return bool(healthy) or endpoint in passed
+
+            probe_seconds = self._hedge_seconds / 2
+            while not await changes.wait_until(is_done, timeout_seconds - probe_seconds):
+                tasks.append(probe := group.create_task(endpoint.fetch_queue_seconds(probe_seconds)))
+                if await changes.wait_until(is_done, probe_seconds):
+                    break
+                if not (probe.done() and probe.result()):
+                    return False
+                timeout_seconds = self._hedge_seconds + probe.result()
+            return True
+
+        tasks: list[asyncio.Task[object]] = []
         async with open_task_group() as group:
-            tasks, delay = [], HEDGE_SECONDS
+            delay = self._hedge_seconds
             for endpoint in endpoints:
                 if not healthy:
                     tasks.append(group.create_task(connect_endpoint(endpoint)))
-                    if not await changes.wait_until(lambda: healthy or endpoint in passed, delay):  # noqa: B023
+                    if not await wait_for_endpoint(endpoint, delay):
                         delay *= 2
             await changes.wait_until(lambda: healthy)
             await changes.wait_until(lambda: endpoints[0] in healthy, GRACE_SECONDS)

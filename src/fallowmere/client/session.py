@@ -138,7 +138,7 @@ class Session:
             if isinstance(channel.error, RefusalError) and channel.error.reason is Reason.CONFLICT:
                 self.conflict_count += 1
                 self._has_charges = False
-                self.meter.forget_usage()
+                self.meter.discard_usage()
             self.changes.notify()
 
     async def wait_for_channel(self) -> Channel:

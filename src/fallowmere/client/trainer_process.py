@@ -11,7 +11,7 @@ from typing import Any, Self
 
 from fallowmere.client.bank_run import BankRun
 from fallowmere.client.child_processes import create_child_command, create_child_environment
-from fallowmere.data.index import BankIndex
+from fallowmere.data.indexing.index import BankIndex
 from fallowmere.errors import FallowmereError
 from fallowmere.masking.fixed_point import EncodedUpload
 from fallowmere.runs.approval import BUILTIN_MODELS

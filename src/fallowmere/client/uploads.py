@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from fallowmere.client.approvals import Approvals
 from fallowmere.client.bank_run import BankRun
 from fallowmere.client.trainer_process import TrainerProcess
 from fallowmere.codec.payload import is_abstention
@@ -42,6 +43,7 @@ class UploadBuilder:
         self._run = run
         self._trainer = trainer
         self._get_approval = get_approval
+        self._plain_stages: set[str] = set()
         credentials = run.node.credentials
         self._keys = CredentialLoader(credentials, partial(_load_key, credentials))
 
@@ -64,7 +66,8 @@ class UploadBuilder:
         """
         approval = self._get_approval()
         if not view.header.layout.is_masked:
-            if (stage := view.stage.__struct_config__.tag) not in approval.unmasked_stages:
+            stage = str(view.stage.__struct_config__.tag)
+            if stage not in approval.unmasked_stages or self._requires_masks(stage):
                 raise InputError(
                     f"round {base.round + 1} of run {self._run.id} is not masked, and the bank's "
                     f"unmasked_stages does not list its stage {stage!r}"
@@ -78,6 +81,15 @@ class UploadBuilder:
         key, min_bank_count = self._keys.get_current(), approval.min_bank_count or DEFAULT_MIN_BANK_COUNT
         masked = Masker(self._run.node.name, key.private_key, min_bank_count).mask_encoded(context, values)
         return Upload(masked.payload, next_state, encode_envelope(masked.envelope, key.announcement))
+
+    def _requires_masks(self, stage: str) -> bool:
+        """Remember only a negative answer, so that an edit of the approvals ends a refusal."""
+        if stage not in self._plain_stages and Approvals(self._run.node).requires_masks(
+            self._run.spec, stage
+        ):
+            return True
+        self._plain_stages.add(stage)
+        return False
 
     def _create_context(self, view: View, base: RoundStatement) -> RoundContext:
         node = self._run.node

@@ -8,22 +8,25 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 import msgspec
 
 from fallowmere.checked_files import DamagedFileError, read_with_digest_file
 from fallowmere.client.bank_run import BankRun
 from fallowmere.client.child_processes import create_child_command, create_child_environment
+from fallowmere.client.export_server import export_server
 from fallowmere.client.model_store import ModelStore, StoredVersion, VersionRecord
 from fallowmere.client.own_model import is_head_superseded
 from fallowmere.client.session import Session
 from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, delete_model_blob
-from fallowmere.data.index import INDEXED_TABLES
-from fallowmere.data.interruption import interrupt_on
-from fallowmere.data.watcher import take_bank_snapshot
+from fallowmere.data.files.interruption import interrupt_on
+from fallowmere.data.files.watcher import take_bank_snapshot
+from fallowmere.data.indexing.index import INDEXED_TABLES
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.memory import create_memory_file
 from fallowmere.protocol import participant
 from fallowmere.runs.catalog import CatalogVersion
 from fallowmere.training.origin import ModelOrigin
@@ -87,7 +90,10 @@ class VersionInstaller:
         log_event("outcome_received", run=self.run.id, aggregator=aggregator, is_recovered=True, **fields)
 
     async def export_version(self) -> None:
-        """Fit the bank's head in a process of low priority, and switch to the export."""
+        """Fit the bank's head in another process, and switch to the export.
+
+        That process yields to the rounds, unless the bank cannot score with this model until it ends.
+        """
         run, version = self.run, self.version
         if (progress := run.read_progress()) and (conflict := run.find_conflict(progress, version.stream)):
             raise InputError(conflict)
@@ -101,7 +107,7 @@ class VersionInstaller:
                 origin=ModelOrigin(run.id, run.spec.name, run.spec.parent_digest, version.time),
                 alert_rate=run.node.alert_rate,
             )
-            await _run_export(request, model_blob)
+            await _run_export(request, model_blob, EXPORT_NICENESS if self.store.read_current() else 0)
             addition = asyncio.create_task(asyncio.to_thread(self.store.add_version, self._create_record()))
             try:
                 stored = await asyncio.shield(addition)
@@ -191,22 +197,40 @@ def _list_signatures(data_directory: Path) -> list[str]:
         return []
 
 
-async def _run_export(request: ExportRequest, model_blob: Buffer) -> None:
+async def _run_export(request: ExportRequest, model_blob: Buffer, niceness: int) -> None:
+    argument, server = msgspec.json.encode(request).decode(), export_server.get()
+    with _create_memory_file() as stdin, _create_memory_file() as stdout:
+        stdin.write(model_blob)
+        stdin.flush()
+        os.lseek(stdin.fileno(), 0, os.SEEK_SET)
+        if (
+            server is None
+            or (exit_code := await server.run_program(argument, stdin, stdout, niceness)) is None
+        ):
+            os.lseek(stdin.fileno(), 0, os.SEEK_SET)
+            exit_code = await _run_new_interpreter(argument, stdin, stdout, niceness)
+        if exit_code:
+            stdout.seek(0)
+            message = stdout.read().decode(errors="replace")[-_MAX_ERROR_LENGTH:].strip()
+            raise FallowmereError(message or f"the export process ended with exit code {exit_code}")
+
+
+def _create_memory_file() -> IO[bytes]:
+    return os.fdopen(create_memory_file("export"), "w+b")
+
+
+async def _run_new_interpreter(argument: str, stdin: IO[bytes], stdout: IO[bytes], niceness: int) -> int:
     process = await asyncio.create_subprocess_exec(
-        *create_child_command(EXPORT_MODULE, msgspec.json.encode(request).decode()),
-        stdin=asyncio.subprocess.PIPE,
-        stdout=asyncio.subprocess.PIPE,
+        *create_child_command(EXPORT_MODULE, argument),
+        stdin=stdin,
+        stdout=stdout,
         env=create_child_environment(),
     )
     try:
         with suppress(ProcessLookupError):
-            niceness = os.getpriority(os.PRIO_PROCESS, 0) + EXPORT_NICENESS
-            os.setpriority(os.PRIO_PROCESS, process.pid, niceness)
-        output, _ = await process.communicate(bytes(model_blob))
+            os.setpriority(os.PRIO_PROCESS, process.pid, os.getpriority(os.PRIO_PROCESS, 0) + niceness)
+        return await process.wait()
     finally:
         with suppress(ProcessLookupError):
             process.kill()
         await process.wait()
-    if process.returncode:
-        message = output.decode(errors="replace")[-_MAX_ERROR_LENGTH:].strip()
-        raise FallowmereError(message or f"the export process ended with exit code {process.returncode}")

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -22,7 +22,7 @@ from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, retain_payl
 from fallowmere.client.uploads import UploadBuilder
 from fallowmere.codec.container import ContainerError
 from fallowmere.concurrency import open_task_group
-from fallowmere.data.vocabulary import Vocabulary
+from fallowmere.data.encoding.vocabulary import Vocabulary
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint
@@ -34,6 +34,7 @@ from fallowmere.protocol.participant import Pending, Progress
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.protocol.work_share import WorkShareEstimator
 from fallowmere.stages.states import EncodingState
+from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import View, ViewCache, has_all_parts
 from fallowmere.transport.signatures import RoundStatement
 
@@ -72,6 +73,7 @@ class Worker:
         is_isolated: Other runs share the bank. This one then fails once it has ended `MAX_FAULT_COUNT`
             channels in a row, or when a computation goes on although its payload has become useless.
         max_shared_seconds: It also fails when a computation has kept other runs waiting for this long.
+        preparing_trainer: The trainer of `uploads`, if it can prepare a round while the bank waits.
     """
 
     run: BankRun
@@ -81,6 +83,7 @@ class Worker:
     column_check: ColumnCheck
     is_isolated: bool = False
     max_shared_seconds: float = math.inf
+    preparing_trainer: ClientTrainer | None = None
 
     def __post_init__(self) -> None:
         self._policy = self.run.get_policy()
@@ -88,6 +91,9 @@ class Worker:
         self._view_digest: str | None = None
         self._view_channel: Channel | None = None
         self._work_shares = WorkShareEstimator()
+        self._has_reduced_work = False
+        # The longest `prepare_batches` since the last computation. It counts as a part of the next one.
+        self._preparation_seconds = 0.0
         # The `Session.conflict_count` at the latest catch-up.
         self._caught_up_at: int | None = None
         self._has_confirmed_run = False
@@ -144,13 +150,25 @@ class Worker:
                     self._accept_round("view_prefetched", channel, statement, view=statement.view)
                     self._update_view(channel, statement, blobs)
                     await channel.send_request(messages.PrefetchAck(self.run.id))
-                    # This expands the tables before a round waits for it.
-                    self._views.get_view()
+                    await self._prepare_rounds()
                 case messages.Assignment():
                     await self._answer_assignment(enrollment, notice, statement, blobs)
+                    await self._prepare_rounds()
                 case messages.Finished():
                     self._accept_round("work_received", channel, statement, model=statement.model)
                     return self._store_model(statement, get_signed_blob(blobs, statement.model))
+
+    async def _prepare_rounds(self) -> None:
+        """Expand the view's tables and fill the trainer's caches, before a round waits for that."""
+        view, trainer, progress = self._views.get_view(), self.preparing_trainer, self.progress
+        if trainer is None:
+            return
+        with suppress(FallowmereError, OSError):  # A round that meets the same error reports it.
+            await asyncio.to_thread(trainer.prepare_rounds, view, progress.private_state)
+            if not self._has_reduced_work:
+                started_at, latest = time.monotonic(), progress.pending or progress
+                await asyncio.to_thread(trainer.prepare_batches, view, latest.private_state)
+                self._preparation_seconds = max(self._preparation_seconds, time.monotonic() - started_at)
 
     def _store_model(self, statement: RoundStatement, model_blob: Buffer) -> Buffer:
         # An export has nobody to ask for the last outcome.
@@ -303,7 +321,8 @@ class Worker:
         seconds = time.monotonic() - started_at
         if view.arrays:
             self.column_check.scaling_arrays = view.scaling
-            self._work_shares.observe_computation(seconds, work_share)
+            self._work_shares.observe_computation(seconds + self._preparation_seconds, work_share)
+        self._has_reduced_work, self._preparation_seconds = work_share < 1, 0.0
         if upload is None or channel.is_cancelled(self.run.id, round_number):
             cause = "no_update" if upload is None else "round_committed"
             self._log_event("assignment_declined", round=round_number, cause=cause, seconds=seconds)
@@ -364,7 +383,7 @@ class Worker:
 
     async def _upload_payload(self, enrollment: Enrollment, pending: Pending, grant: int) -> None:
         offer = participant.create_offer(self.run.node.name, self.run.id, pending, grant)
-        await self.session.meter.wait_for_room(pending.request_bound)
+        await self.session.meter.wait_for_budget(pending.request_bound)
         fields = {"aggregator": enrollment.channel.aggregator, **msgspec.structs.asdict(offer)}
         del fields["envelope"]
         self._log_event("upload_started", **fields)

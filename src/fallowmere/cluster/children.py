@@ -1,13 +1,11 @@
-"""What the fork server's children do. As a program, this is the fork server of the RUN_DIR argument."""
+"""What the fork server's children do."""
 
 import fcntl
 import os
-import sys
 from functools import partial
 from pathlib import Path
 
 import msgspec
-import pyarrow as pa
 
 from fallowmere.aggregator.process import run_aggregator
 from fallowmere.client.follower import follow_runs
@@ -17,19 +15,20 @@ from fallowmere.cluster.forkserver import ForkServer
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.cluster.tasks import NodeTask, PrepareTask
 from fallowmere.concurrency import count_cores, run_until_terminated
-from fallowmere.config import load_node, load_run
+from fallowmere.config import RUN_FILE_NAME, load_node, load_run
 from fallowmere.coordinator.process import run_coordinator
-from fallowmere.data.index_loader import IndexLoader
-from fallowmere.data.layout import TEST
+from fallowmere.data.encoding.scaling import create_identity_scaling
+from fallowmere.data.files.layout import TEST
+from fallowmere.data.files.snapshot import TableChangedError, TableSnapshot
+from fallowmere.data.files.watcher import read_complete_table, watch_bank_table
+from fallowmere.data.indexing.index_loader import IndexLoader
 from fallowmere.data.reader import has_labels, iterate_rows
-from fallowmere.data.scaling import create_identity_scaling
 from fallowmere.data.schema import Schema
-from fallowmere.data.snapshot import TableChangedError, TableSnapshot
-from fallowmere.data.watcher import read_complete_table, watch_bank_table
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.failpoints import ClientPhase, RoundPhase, failpoint_handler
 from fallowmere.provisioning.provision import get_bundle_directory
-from fallowmere.training.warmup import compile_kernels
+from fallowmere.serving.version_export import start_export_server
+from fallowmere.training.warmup import compile_kernels, load_model_kernels
 from fallowmere.transport.identity import Role
 
 
@@ -42,6 +41,10 @@ def run_task(directory: RunDirectory, encoded_task: bytes) -> None:
     if task.role is Role.CLIENT and task.is_single_machine:
         # Hundreds of runnable banks delay the servers even at the highest niceness (journal/fan-in.md).
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    if task.role is Role.CLIENT and task.follows_runs:
+        start_export_server(
+            load_run(get_bundle_directory(directory.path, task.name) / RUN_FILE_NAME).training
+        )
     finished_names = []
 
     async def run_to_end() -> None:
@@ -114,11 +117,11 @@ async def _handle_failpoint(
     )
 
 
-if __name__ == "__main__":
-    run_directory = RunDirectory(Path(sys.argv[1]))
+def serve_tasks(run_path: Path) -> None:
+    """Load what the nodes of `run_path` share, and fork one for each request on standard input."""
+    run_directory = RunDirectory(run_path)
     server = ForkServer(partial(run_task, run_directory))
     run = load_run(run_directory.config_path)
     compile_kernels(run.training, run.schema)
-    # The first array makes pyarrow import pandas if that is installed, which every bank would repeat.
-    pa.array([0])
+    load_model_kernels(run.training)
     server.serve_requests()

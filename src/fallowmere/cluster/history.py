@@ -91,7 +91,7 @@ class CommitHistory:
         """Return the latest round read from the log of coordinator `name`, or -1."""
         return self._rounds_by_name.get(name, -1)
 
-    def forget_log(self, name: str) -> None:
+    def discard_log(self, name: str) -> None:
         """Read the log of `name` from its start again, because its disk was replaced."""
         self._offsets.pop(self._directory.get_state_directory(Role.COORDINATOR, name), None)
         self._rounds_by_name.pop(name, None)

@@ -25,7 +25,7 @@ from fallowmere.concurrency import count_cores, open_task_group
 from fallowmere.config import RunConfig
 from fallowmere.plurals import format_count
 from fallowmere.provisioning.authority import list_members
-from fallowmere.provisioning.provision import provision
+from fallowmere.provisioning.provision import RunOrigin, provision
 from fallowmere.transport.identity import Role
 
 POLL_INTERVAL_SECONDS = 0.05
@@ -80,7 +80,7 @@ class Launcher:
         with keep_witnesses(self._directory, (server.name for server in self._run.coordinators)):
             async with (
                 start_fork_server(
-                    "fallowmere.cluster.children", arguments, self._directory.log_directory
+                    "fallowmere.cluster.fork_program", arguments, self._directory.log_directory
                 ) as spawner,
                 open_task_group() as group,
             ):
@@ -105,7 +105,8 @@ class Launcher:
         worker_count = min(count_cores(), len(banks))
         self._listener.report_message(f"Checking and indexing the data of {format_count(len(banks), 'bank')}")
         async with open_task_group() as group:
-            group.create_task(asyncio.to_thread(provision, self._run, self._directory.path))
+            origin = RunOrigin(has_begun=self._history.head is not None)
+            group.create_task(asyncio.to_thread(provision, self._run, self._directory.path, origin=origin))
             for index in range(worker_count):
                 group.create_task(prepare_banks(index))
 

@@ -11,6 +11,7 @@ from fallowmere.client.bank_run import (
     get_run_directory,
     require_run,
 )
+from fallowmere.client.follower_state import read_follower_state
 from fallowmere.client.latest_model import load_latest_model
 from fallowmere.client.own_run import decrypt_bank_model
 from fallowmere.cluster.run_directory import RunDirectory
@@ -77,8 +78,8 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
     if location.bank_name not in (None, node.name):
         raise InputError(f"{description}, not of bank {location.bank_name!r}")
     if node.role is Role.COORDINATOR:
-        directories = [node.state_directory]
-        return read_committed_model(node.run, directories, location.round_number, location.run_id), None
+        arguments = node.run, [node.state_directory], location.round_number, location.run_id
+        return read_committed_model(*arguments, refuses_retrained_run=True), None
     if node.role is not Role.CLIENT:
         raise InputError(f"{description}; only banks and coordinators store models")
     if node.data_directory is None:
@@ -93,8 +94,20 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
 
 
 def _find_bank_run(node: NodeConfig, run_id: str | None) -> BankRun:
-    """Return the run `run_id`, whose model the bank must have approved, or by default that of the bundle."""
+    """Return the run `run_id`, by default `_find_current_run`. The bank must have approved its model."""
+    run_id = _find_current_run(node) if run_id is None else run_id
     run = get_provisioned_run(node) if run_id is None else require_run(node, run_id)
     if not run.is_provisioned:
         run.check_approval(is_scoring_only=True)
     return run
+
+
+def _find_current_run(node: NodeConfig) -> str | None:
+    """Return the run of the current version of the bundle's model, if a following client has seen one."""
+    state, spec = read_follower_state(node.state_directory), node.run.get_spec()
+    # After a start over, the state directory may still be that of the earlier deployment.
+    if not (state and state.catalog and state.catalog.find_run(spec.id)):
+        return None
+    return next(
+        (model.current_version.run for model in state.catalog.models if model.name == spec.name), None
+    )

@@ -9,9 +9,10 @@ import msgspec
 from fallowmere.bilevel.registry import complete_options
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME
 from fallowmere.cluster.settings import SimulationSettings, list_differences
-from fallowmere.data.layout import TRAIN, VALIDATION, list_banks, list_files, require_table
+from fallowmere.concurrency import map_in_threads
+from fallowmere.data.files.layout import TRAIN, VALIDATION, list_banks, list_files, require_table
+from fallowmere.data.indexing.versions import DataVersion, has_changed, identify_data
 from fallowmere.data.schema import SCHEMA_FILE_NAME, Schema, load_schema
-from fallowmere.data.versions import DataVersion, has_changed, identify_data
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.monitoring.page import REPORT_FILE_NAME
@@ -85,14 +86,16 @@ class RunDirectory(RunLayout):
 
     def add_data_versions(self, manifest: Manifest) -> Manifest:
         """Return `manifest` with all digests that are known now. Data that has changed keeps its version."""
-        versions = dict(manifest.data_versions)
-        for bank in manifest.table_bytes:
-            bank_directory, version = Path(manifest.data_directory) / bank, versions.get(bank)
+
+        def identify_bank(bank: str) -> DataVersion:
+            bank_directory, version = Path(manifest.data_directory) / bank, manifest.data_versions.get(bank)
             if version is None or (None in version.digests and not has_changed(bank_directory, version)):
-                versions[bank] = identify_data(
-                    bank_directory, manifest.schema, self.get_cache_directory(bank)
-                )
-        return msgspec.structs.replace(manifest, data_versions=versions)
+                return identify_data(bank_directory, manifest.schema, self.get_cache_directory(bank))
+            return version
+
+        banks = list(manifest.table_bytes)
+        versions = dict(zip(banks, map_in_threads(identify_bank, banks), strict=True))
+        return msgspec.structs.replace(manifest, data_versions=manifest.data_versions | versions)
 
 
 def create_manifest(

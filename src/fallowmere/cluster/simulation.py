@@ -20,10 +20,10 @@ from fallowmere.cluster.run_directory import Manifest, RunDirectory, create_mani
 from fallowmere.cluster.settings import REAL_WINDOW_SECONDS, SimulationSettings
 from fallowmere.cluster.summary import Summary, create_summary
 from fallowmere.cluster.topology import plan_run
-from fallowmere.data.index_loader import IndexLoader
-from fallowmere.data.interruption import interrupt_on
-from fallowmere.data.snapshot import TableChangedError
-from fallowmere.data.watcher import TIMEOUT_SECONDS, TableWatcher, wait_for_tables
+from fallowmere.data.files.interruption import interrupt_on
+from fallowmere.data.files.snapshot import TableChangedError
+from fallowmere.data.files.watcher import TIMEOUT_SECONDS, TableWatcher, wait_for_tables
+from fallowmere.data.indexing.index_loader import IndexLoader
 from fallowmere.errors import InputError
 from fallowmere.files import lock_directory, raise_descriptor_limit, write_atomically
 from fallowmere.monitoring.page import REPORT_FILE_NAME, write_report

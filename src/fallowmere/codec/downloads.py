@@ -24,6 +24,7 @@ from fallowmere.row_values import (
 # A table with more nonzero values is rounded to multiples of this share of their root mean square.
 _MAX_FINE_TABLE_SIZE, _COARSE_STEP = 2**16, 0.25
 _MAX_FINE_LEVEL = 2**15 - 1
+_DEFLATED_BFLOAT = "deflated bfloat16"
 
 
 class CompressedArray(msgspec.Struct, frozen=True, array_like=True):
@@ -41,12 +42,13 @@ class CompressedArray(msgspec.Struct, frozen=True, array_like=True):
 
 
 class CompressedRows(msgspec.Struct, frozen=True, array_like=True):
-    """Some rows of a table, in bfloat16."""
+    """Some rows of a table, in bfloat16. Views of format version 2 have no deflated `values`."""
 
     row_count: int
     width: int
     indices: bytes
     values: bytes
+    is_deflated: bool = False
 
 
 class GridTable(msgspec.Struct, frozen=True, array_like=True):
@@ -76,13 +78,23 @@ def compress_array(array: NDArray[Any], bits: int, seed: int) -> CompressedArray
     return CompressedArray("<f4", array.shape, bits, seed, vector.magnitudes.tobytes(), codes.tobytes())
 
 
+def compress_view_array(array: NDArray[Any], bits: int, seed: int) -> CompressedArray:
+    """Like `compress_array`, with the same values in a third fewer bytes if they are bfloat16."""
+    compressed = compress_array(array, bits, seed)
+    if compressed.bits != BFLOAT_BITS:
+        return compressed
+    data = _deflate_bfloat16(np.frombuffer(compressed.data, np.uint16))
+    return msgspec.structs.replace(compressed, dtype=_DEFLATED_BFLOAT, data=data)
+
+
 def decompress_array(array: CompressedArray) -> NDArray[Any]:
     """Invert `compress_array`, with the same result on every machine."""
     if array.dtype == "<u4":
         return _inflate_words(array.data).cumsum(dtype=np.uint32).reshape(array.shape)
     if array.bits == UNCOMPRESSED_BITS:
         return np.frombuffer(array.data, array.dtype).reshape(array.shape)
-    size, words = math.prod(array.shape), np.frombuffer(array.data, np.uint16)
+    is_deflated, size = array.dtype == _DEFLATED_BFLOAT, math.prod(array.shape)
+    words = _inflate_bfloat16(array.data) if is_deflated else np.frombuffer(array.data, np.uint16)
     if array.bits == BFLOAT_BITS:
         values = unpack_bfloat16(words)
     else:
@@ -94,15 +106,18 @@ def decompress_array(array: CompressedArray) -> NDArray[Any]:
     return values[:size].reshape(array.shape)
 
 
-def compress_rows(rows: RowValues, row_count: int) -> CompressedRows:
+def compress_rows(rows: RowValues, row_count: int, is_deflated: bool = False) -> CompressedRows:
     """Return `rows`, which belong to a table of `row_count` rows."""
     indices = pack_indices(rows.indices, row_count, len(rows.indices))
-    return CompressedRows(row_count, rows.width, indices, pack_bfloat16(rows.values).tobytes())
+    words = pack_bfloat16(rows.values).ravel()
+    values = _deflate_bfloat16(words) if is_deflated else words.tobytes()
+    return CompressedRows(row_count, rows.width, indices, values, is_deflated)
 
 
 def decompress_rows(rows: CompressedRows) -> RowValues:
     """Invert `compress_rows`."""
-    values = unpack_bfloat16(np.frombuffer(rows.values, np.uint16)).reshape(-1, rows.width)
+    words = _inflate_bfloat16(rows.values) if rows.is_deflated else np.frombuffer(rows.values, np.uint16)
+    values = unpack_bfloat16(words).reshape(-1, rows.width)
     return RowValues(parse_indices(rows.indices, rows.row_count, len(values)), values)
 
 
@@ -138,6 +153,21 @@ def decompress_table(table: GridTable) -> Floats:
     return RowValues(_inflate_words(table.gaps).cumsum(dtype=np.intp), values).write_to(
         allocate_table(table.size)
     )
+
+
+def _deflate_bfloat16(words: NDArray[np.uint16]) -> bytes:
+    """Return the Huffman code of the exponents, and then one byte with the mantissa and the sign of each."""
+    compressor = zlib.compressobj(strategy=zlib.Z_HUFFMAN_ONLY)
+    rotated = words << 1 | words >> 15
+    exponents = compressor.compress((rotated >> 8).astype(np.uint8).tobytes()) + compressor.flush()
+    return exponents + rotated.astype(np.uint8).tobytes()
+
+
+def _inflate_bfloat16(data: bytes) -> NDArray[np.uint16]:
+    decompressor = zlib.decompressobj()
+    exponents = np.frombuffer(decompressor.decompress(data), np.uint8).astype(np.uint16)
+    rotated = exponents << 8 | np.frombuffer(decompressor.unused_data, np.uint8)
+    return np.asarray(rotated >> 1 | rotated << 15, np.uint16)
 
 
 def _deflate_words(words: NDArray[np.integer]) -> bytes:

@@ -8,7 +8,15 @@ import msgspec
 from fallowmere.config.deployment import DeploymentConfig
 from fallowmere.data.schema import Schema, load_schema
 from fallowmere.protocol.settings import Policy, RoundSettings, resolve_policy
-from fallowmere.runs.spec import DEFAULT_RUN_NAME, Digest, RunName, RunSpec, compute_run_id
+from fallowmere.runs.approval import BUILTIN_MODELS
+from fallowmere.runs.spec import (
+    DEFAULT_RUN_NAME,
+    Digest,
+    RunName,
+    RunSpec,
+    compute_run_id,
+    list_builtin_stages,
+)
 from fallowmere.toml_files import convert_table, read_toml
 from fallowmere.training.settings import TrainingSettings, compute_job_digest
 
@@ -16,10 +24,16 @@ HexFingerprint = Annotated[str, msgspec.Meta(pattern=r"\A[0-9A-Fa-f]{8}\Z")]
 
 
 class ProvisionedValues(msgspec.Struct, frozen=True, kw_only=True):
-    """The table `[provisioned]` of a bundle: the parts of the spec that `provision` has determined."""
+    """The table `[provisioned]` of a bundle: the parts of the spec that `provision` has determined.
+
+    Attributes:
+        masks_uploads: The run has the default algorithm and was first provisioned by a release that masks it.
+            Only a custom model that is too large for masks can then have plain rounds.
+    """
 
     parent_digest: Digest | None = None
     key_fingerprint: HexFingerprint | None = None
+    masks_uploads: bool | None = None
 
 
 class RunConfig(DeploymentConfig, frozen=True, kw_only=True):
@@ -36,12 +50,14 @@ class RunConfig(DeploymentConfig, frozen=True, kw_only=True):
         """Return the spec of the run. A bundle of an earlier release has no `provisioned` values."""
         provisioned = self.provisioned or ProvisionedValues()
         fingerprint = self.category_key_fingerprint or provisioned.key_fingerprint
+        is_masked = provisioned.masks_uploads and self.training.model in BUILTIN_MODELS
         return RunSpec(
             id=compute_run_id(self.name, self.training, self.schema),
             name=self.name,
             training=self.training,
             schema=self.schema,
             rounds=self.rounds,
+            stages=list_builtin_stages("masked" if is_masked else "plain"),
             parent_digest=provisioned.parent_digest,
             key_fingerprint=None if fingerprint is None else int(fingerprint, 16),
             is_key_declared=self.category_key_fingerprint is not None,

@@ -24,7 +24,7 @@ from fallowmere.protocol.records import CommitRecord, Contribution, RunIdentity,
 from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Commit
 from fallowmere.replication.replica import Replica
-from fallowmere.stages.states import EvaluationState, TreeState
+from fallowmere.stages.states import EvaluationState, TrainingState, TreeState
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import RoundResult, ServerState
 from fallowmere.training.state_deltas import StateHeader
@@ -65,7 +65,11 @@ class RunLog(Protocol):
 
 
 class Committer:
-    """Appends the rounds of one run to the log during one epoch, and keeps the latest state in memory."""
+    """Appends the rounds of one run to the log during one epoch, and keeps the latest state in memory.
+
+    Attributes:
+        loaded_blobs: The view of the head of `load_state`, and then its parts, latest first.
+    """
 
     def __init__(
         self,
@@ -81,7 +85,7 @@ class Committer:
         """The first record of this epoch takes from `identity` what its parent lacks.
 
         A run with masked rounds needs `masking`. The audit needs `retains_mask_sums` to recompute them.
-        If `needs_interim_model()`, the round before the trees also commits the evaluated network.
+        If `needs_interim_model()`, the round before a further cycle or the trees also commits the network.
         """
         self.masking = masking
         self._needs_interim_model = needs_interim_model
@@ -92,6 +96,7 @@ class Committer:
         self._replica = replica
         self._log = log
         self._state = ServerState()
+        self.loaded_blobs: dict[str, Buffer] = {}
 
     @property
     def stage_name(self) -> str:
@@ -121,6 +126,13 @@ class Committer:
         view = await self._replica.get_blob(head.view)
         parts = {part.digest: await self._replica.get_blob(part.digest) for part in head.view_parts}
         self._state = await asyncio.to_thread(self._trainer.load_state, chain, view, parts)
+        self.loaded_blobs = {head.view: view} | {
+            part.digest: parts[part.digest] for part in reversed(head.view_parts)
+        }
+
+    async def prepare_merge(self) -> None:
+        """Do the part of the next merge that needs no sum. A merge waits for it."""
+        await asyncio.to_thread(self._trainer.prepare_merge, self._state)
 
     async def merge_round(self, head: CommitRecord, seal: Seal, total: UploadSum) -> MergedRound:
         """Merge `total`, the plain sum of the contributions of `seal`, into the state of `head`."""
@@ -199,7 +211,7 @@ class Committer:
             return digest
 
         is_final = self.policy.is_final_round(round_number, result.metrics)
-        has_model = is_final or (self._needs_interim_model() and self._begins_trees(result))
+        has_model = is_final or (self._needs_interim_model() and self._has_evaluated_network(result))
         record = CommitRecord(
             job=self.policy.job,
             run_id=parent.run_id if parent else self._identity.run_id,
@@ -225,10 +237,11 @@ class Committer:
         )
         return MergedRound(record, blobs, result)
 
-    def _begins_trees(self, result: RoundResult) -> bool:
+    def _has_evaluated_network(self, result: RoundResult) -> bool:
         if self._state.round < 0 or not isinstance(self._state.stage, EvaluationState):
             return False
-        return isinstance(unpack_container(result.state, StateHeader)[0].stage, TreeState)
+        stage = unpack_container(result.state, StateHeader)[0].stage
+        return stage.is_further_cycle if isinstance(stage, TrainingState) else isinstance(stage, TreeState)
 
     async def _commit_record(
         self, merged: MergedRound, puts: Mapping[str, bytes], deletes: Sequence[str]

@@ -123,14 +123,15 @@ class EpochRunner:
 
     async def run(self) -> None:
         """Advance the leader until `LeadershipLostError` is raised."""
-        try:
-            async with open_task_group() as group:
+        async with open_task_group() as group:
+            try:
                 group.create_task(self._advance_leader(group))
                 await self._leadership.wait_until_lost()
                 raise LeadershipLostError(f"epoch {self.leader.epoch} has ended")
-        finally:
-            self._is_over = True
-            self.changes.notify()
+            finally:
+                # Before the group ends: a directive without the stopping runs would discard their uploads.
+                self._is_over = True
+                self.changes.notify()
 
     def add_run(
         self, run: str, committer: Committer, head: CommitRecord, sign_record: RecordSigner
@@ -139,7 +140,13 @@ class EpochRunner:
         head_age_seconds = max(time.time() - head.time, 0.0)
         machine = self.leader.add_run(run, committer.policy, head, get_loop_time(), head_age_seconds)
         driver = RoundDriver(
-            machine, committer, sign_record, self._fetch_total, self._wakeup.set, self.changes.notify
+            machine,
+            committer,
+            sign_record,
+            self._fetch_total,
+            self._wakeup.set,
+            self.changes.notify,
+            len(self.leader.scheduler.parents),
         )
         self.drivers[run] = driver
         driver.open_round()

@@ -1,5 +1,6 @@
 """Assembles and runs a coordinator."""
 
+import sys
 from contextlib import AsyncExitStack
 from functools import partial
 
@@ -36,6 +37,9 @@ from fallowmere.transport.routes import BLOB_ROUTE, COMMIT_ROUTE, LINK_PATH, PRO
 from fallowmere.transport.server import add_hello_route, serve
 from fallowmere.transport.telemetry import Telemetry
 
+# The event loop gives up the GIL at each socket call, and by default waits 5 ms while a thread computes.
+SWITCH_INTERVAL_SECONDS = 0.0005
+
 
 async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> None:
     """Serve until cancelled, or until this replica's disk fails.
@@ -45,6 +49,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
     """
     policy = node.run.get_policy()
     tune_server_memory()
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     # Cached now, because it reads files that an upgrade may replace while this process runs.
     describe_arithmetic()
     async with AsyncExitStack() as stack:

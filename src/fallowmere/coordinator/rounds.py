@@ -1,5 +1,6 @@
 """Carries out the decisions of one run's `RoundMachine`."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -27,6 +28,8 @@ from fallowmere.transport.sums import SumUnavailableError
 
 # All directives of a round together carry this many bytes of client blobs. The others pass down the tree.
 MAX_ATTACHED_BLOB_BYTES = 8_000_000
+# The directives leave first, because a computing thread would delay the event loop.
+PREPARATION_DELAY_SECONDS = 0.02
 _NO_SECRET = SkipRound("the previous round had ended the run, so it drew no secret for this one")
 
 PushedSums = Sequence[tuple[SumRequest, bytes]]
@@ -63,6 +66,7 @@ class RoundDriver:
         fetch_total: TotalFetcher,
         wake_leader: Callable[[], None],
         send_directives: Callable[[], None],
+        aggregator_count: int,
     ) -> None:
         self.machine = machine
         self.is_writing = False
@@ -78,7 +82,10 @@ class RoundDriver:
         self._granted_round = 0
         self._links: dict[str, _LinkState] = {}
         self._pushed_sums: dict[str, tuple[frozenset[Contribution], bytes]] = {}
-        self._head_blobs: dict[str, bytes] = {}
+        # The previous leader may not have sent them.
+        max_bytes = MAX_ATTACHED_BLOB_BYTES // max(aggregator_count, 1)
+        self._head_blobs = _select_small_blobs(committer.loaded_blobs, max_bytes)
+        self._supplied_aggregators: set[str] = set()
         self._checks: UploadChecks | None = None
 
     @property
@@ -102,12 +109,10 @@ class RoundDriver:
         """Commit rounds until the run is finished. Raise what makes it fail, or `LeadershipLostError`."""
         assert self._committer is not None
         while self.machine.phase is not Phase.FINISHED:
-            if self.machine.head.layout.is_masked and self.machine.phase is not Phase.FAILED:
-                merged = await self._merge_masked_round(self._committer)
-            else:
-                collected = await self._collect_total()
-                assert collected is not None
-                merged = await self._committer.merge_round(self.machine.head, *collected)
+            async with open_task_group() as group:
+                task = group.create_task(self._prepare_merge(self._committer))
+                merged = await self._merge_round(self._committer)
+                task.cancel()
             await self._commit_round(self._committer, merged)
         # A finished run stays in the directives, without its state in memory.
         self._committer = None
@@ -151,7 +156,10 @@ class RoundDriver:
         """Add the blobs and the proof that `aggregator` lacks to `directive`."""
         link, head = self._links.setdefault(aggregator, _LinkState()), self.machine.head
         # Blobs would queue up on the link of an aggregator that is more than one round behind.
-        if link.sent_round == link.reported_round == head.round - 1:
+        is_due = link.sent_round in (None, head.round - 1) and link.reported_round == head.round - 1
+        # They may be what has ended the previous link, so they are sent once.
+        if is_due and aggregator not in self._supplied_aggregators:
+            self._supplied_aggregators.add(aggregator)
             directive = replace(directive, blobs=self._head_blobs)
         if (proof := self._sign_record(head)) != link.sent_proof:
             directive = replace(directive, proof=proof)
@@ -178,8 +186,17 @@ class RoundDriver:
         if opens_round:
             await evaluate_failpoint(RoundPhase.COLLECT, entry.round)
 
-    async def _merge_masked_round(self, committer: Committer) -> MergedRound:
+    async def _prepare_merge(self, committer: Committer) -> None:
+        await asyncio.sleep(PREPARATION_DELAY_SECONDS)
+        if self.machine.phase is Phase.COLLECTING:
+            await committer.prepare_merge()
+
+    async def _merge_round(self, committer: Committer) -> MergedRound:
         machine = self.machine
+        if not machine.head.layout.is_masked or machine.phase is Phase.FAILED:
+            collected = await self._collect_total()
+            assert collected is not None
+            return await committer.merge_round(machine.head, *collected)
         result = await self._unmask_round(self._checks.masked_round) if self._checks else _NO_SECRET
         if isinstance(result, SkipRound):
             log_event("round_skipped", run=machine.run, round=machine.round, cause=result.reason)
@@ -294,6 +311,7 @@ class RoundDriver:
         self.open_round()
         max_bytes = MAX_ATTACHED_BLOB_BYTES // max(len(self._links), 1)
         self._head_blobs = _select_small_blobs(merged.client_blobs, max_bytes)
+        self._supplied_aggregators.clear()
         self._pushed_sums.clear()
         self._announce_change()
 

@@ -28,6 +28,7 @@ from fallowmere.runs.state import ServiceState
 from fallowmere.runs.submissions import check_spec, inherit_key
 from fallowmere.stages.states import TREE_STAGE
 from fallowmere.training.descriptions import compute_tensor_digest
+from fallowmere.training.job import create_learner, is_large_consortium
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.warm_start import check_parent_blob, read_parent
 
@@ -186,9 +187,11 @@ class RunFactory:
 
     def _create_trainer(self, spec: RunSpec) -> ServerTrainer:
         policy = self.get_policy(spec)
+        is_large = is_large_consortium(policy.bank_count, policy.cohort_size, policy.budget_bytes)
         trainer = ServerTrainer(
             spec.training,
             spec.schema,
+            create_learner(spec.training, spec.schema, is_large),
             round_count=policy.round_count,
             masked_stages=[stage.name for stage in spec.stages if stage.aggregation == "masked"],
             cohort_size=policy.cohort_size,

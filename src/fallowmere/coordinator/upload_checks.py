@@ -1,6 +1,7 @@
 """Connects the checks of one masked round to its `RoundMachine` and its key holders."""
 
 from collections.abc import Callable
+from functools import cached_property
 
 import msgspec
 
@@ -14,7 +15,7 @@ from fallowmere.protocol.round_machine import RoundMachine
 
 
 class UploadChecks:
-    """The verdicts on the uploads of the open round of `machine`. `on_verdict` is called after each.
+    """The verdicts on the uploads of the open round of `machine`. `on_verdict` wakes the leader.
 
     Attributes:
         masked_round: The caller runs it, and seals it.
@@ -27,8 +28,15 @@ class UploadChecks:
         self._machine = machine
         self._round_number = machine.round
         self._on_verdict = on_verdict
-        self._verifier = Verifier(self.masked_round.context, self.masked_round.challenge)
         self._evidence: dict[Envelope, list[Evidence]] = {}
+        self._reported_banks: set[str] = set()
+        # A follower's opening can precede the report of its upload.
+        self._early_openings: dict[str, dict[frozenset[int], Opening]] = {}
+
+    @cached_property
+    def _verifier(self) -> Verifier:
+        # Not in the constructor, which precedes the round's directives.
+        return Verifier(self.masked_round.context, self.masked_round.challenge)
 
     def verify_upload(self, evidence: Evidence) -> None:
         """Begin the check of the upload with `evidence`, which an aggregator has reported."""
@@ -46,12 +54,16 @@ class UploadChecks:
             self._apply_verdict(Acceptance(envelope))
             return
         self._verifier.add_envelope(envelope)
-        self._receive_answer(opening)
+        self._reported_banks.add(envelope.bank)
+        for known in (opening, *self._early_openings.pop(envelope.bank, {}).values()):
+            self._receive_answer(known)
         self.masked_round.check_envelope(evidence.envelope)
 
     def _receive_answer(self, answer: Opening | Rejection) -> None:
         if isinstance(answer, Rejection):
             self._apply_verdict(self._verifier.receive_rejection(answer))
+        elif answer.bank not in self._reported_banks:
+            self._early_openings.setdefault(answer.bank, {})[answer.share_indices] = answer
         elif verdict := self._verifier.receive_opening(answer):
             self._apply_verdict(verdict)
 
@@ -68,4 +80,6 @@ class UploadChecks:
         else:
             for evidence in self._evidence.pop(verdict.envelope, ()):
                 self._machine.accept_upload(self._round_number, evidence, verdict.envelope.min_bank_count)
-        self._on_verdict()
+        # Before the cutoff, an acceptance changes no decision that the next report would not.
+        if isinstance(verdict, Rejection) or self._machine.open_round.closing_at is not None:
+            self._on_verdict()

@@ -1,1 +1,1 @@
-"""Schemas, readers, scaling, sampling and the synthetic generator."""
+"""A bank's tables: the schema, readers, the scaling, the index and checks."""

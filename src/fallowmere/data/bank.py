@@ -1,20 +1,22 @@
 """Stratified sampling from one bank's tables."""
 
 from dataclasses import dataclass, replace
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.cache import Counts, TableCache
-from fallowmere.data.disagreements import find_disagreements
-from fallowmere.data.histograms import count_records
-from fallowmere.data.index import BankIndex, open_index
-from fallowmere.data.layout import TRAIN, VALIDATION
+from fallowmere.data.checking.disagreements import find_disagreements
+from fallowmere.data.encoding.histograms import count_records
+from fallowmere.data.encoding.null_codes import confirm_common_codes, list_bank_codes
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.files.layout import TRAIN, VALIDATION
+from fallowmere.data.indexing.cache import Counts, TableCache
+from fallowmere.data.indexing.index import BankIndex, open_index
+from fallowmere.data.indexing.row_cursor import RowCursor
 from fallowmere.data.rows import AGE_FIELD, Records, Rows, Spelling, get_hashes
-from fallowmere.data.scaling import Scaling, confirm_common_codes, list_bank_codes
 from fallowmere.data.schema import Schema
 
 HISTOGRAM_ROW_COUNT = 50_000
@@ -39,13 +41,21 @@ class Stratum:
     record_count: int
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class StratifiedRows:
-    """Labelled rows on disk. The cost of reading them does not depend on how many there are."""
+    """Labelled rows on disk. The cost of reading them does not depend on how many there are.
+
+    Attributes:
+        cache: A fixed sample, which is the same in every round and run while the table is.
+        pages: Further samples, which only `select_unused_rows` reads.
+    """
 
     cache: TableCache
     schema: Schema
     scaling: Scaling
+    pages: tuple[TableCache, ...] = ()
+    cursor: RowCursor | None = None
+    advances_cursor: bool = False
 
     @property
     def positive_count(self) -> int:
@@ -57,7 +67,7 @@ class StratifiedRows:
         """The number of rows that are labelled as legitimate."""
         return self.cache.count_rows(0)
 
-    @property
+    @cached_property
     def strata(self) -> tuple[Stratum, ...]:
         """The strata that can be sampled, positives first."""
         extents = [extent for extent in self.cache.extents if extent.record_count]
@@ -68,12 +78,26 @@ class StratifiedRows:
             for extent, rank in zip(extents, ranks, strict=True)
         )
 
+    def select_unused_rows(self) -> Self:
+        """Return a table whose `sample` methods advance `cursor`, if there is one."""
+        return self._unused_rows
+
+    @cached_property
+    def _unused_rows(self) -> Self:
+        return replace(self, advances_cursor=True)
+
     def sample(self, rng: np.random.Generator, positive_count: int, negative_count: int) -> Rows:
         """Return uniformly drawn positive rows, then negative rows.
 
         Rows repeat only if their class has too few. An empty class contributes no rows.
         """
-        return self.transform_records(self.cache.sample_classes(rng, positive_count, negative_count))
+        return self.transform_records(self.sample_class_records(rng, positive_count, negative_count))
+
+    def sample_class_records(
+        self, rng: np.random.Generator, positive_count: int, negative_count: int
+    ) -> Records:
+        """Return the records that `sample` transforms."""
+        return self.cache.sample_classes(rng, positive_count, negative_count, self._sample_extents)
 
     def sample_strata(self, rng: np.random.Generator, counts: Counts) -> Rows:
         """Return `counts[i]` uniformly drawn rows of each of `strata`, in that order.
@@ -86,7 +110,12 @@ class StratifiedRows:
         """Return the records that `sample_strata` transforms."""
         extent_counts = np.zeros(len(self.cache.extents), np.int64)
         extent_counts[np.flatnonzero([extent.record_count for extent in self.cache.extents])] = counts
-        return self.cache.sample_extents(rng, extent_counts)
+        return self._sample_extents(rng, extent_counts)
+
+    def _sample_extents(self, rng: np.random.Generator, counts: Counts) -> Records:
+        if self.cursor is None or not self.advances_cursor:
+            return self.cache.sample_extents(rng, counts)
+        return self.cursor.draw_records(self.cache, self.pages, rng, counts)
 
     def get_age_days(self, records: Records) -> NDArray[np.float32]:
         """Return the days from the time of each of `records` to the newest time of the training table.
@@ -118,17 +147,21 @@ class BankData:
         self._attach_index(open_index(bank_directory, schema, cache_directory), scaling)
 
     @classmethod
-    def from_index(cls, index: BankIndex, scaling: Scaling) -> Self:
+    def from_index(cls, index: BankIndex, scaling: Scaling, cursor: RowCursor | None = None) -> Self:
         """Return the rows of an index that is already open, and may be provisional."""
         bank = cls.__new__(cls)
-        bank._attach_index(index, scaling)
+        bank._attach_index(index, scaling, cursor)
         return bank
 
-    def _attach_index(self, index: BankIndex, scaling: Scaling) -> None:
+    def _attach_index(self, index: BankIndex, scaling: Scaling, cursor: RowCursor | None = None) -> None:
         scaling = adapt_scaling(scaling, index)
-        self.train = StratifiedRows(index.train, index.schema, scaling)
+        train, validation, *pages = (
+            cache.omit_masks() if scaling.spelling == Spelling.CURRENT else cache
+            for cache in (index.train, index.validation, *index.pages)
+        )
+        self.train = StratifiedRows(train, index.schema, scaling, tuple(pages), cursor)
         self.trusted, self.held_out = (
-            StratifiedRows(index.validation.select_group(group, scaling.split_version), index.schema, scaling)
+            StratifiedRows(validation.select_group(group, scaling.split_version), index.schema, scaling)
             for group in (0, 1)
         )
 

@@ -9,25 +9,31 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.data.categories import is_binary_type
-from fallowmere.data.columns import (
+from fallowmere.data.encoding.scaling import SPLIT_VERSION
+from fallowmere.data.files.snapshot import TableSnapshot, take_snapshot
+from fallowmere.data.formats.columns import (
     ColumnError,
     encode_categories,
     get_scalar_column,
     hash_categories,
     hash_ids,
 )
+from fallowmere.data.formats.tables import Batch, DuplicateColumnError, list_column_names, read_batches
 from fallowmere.data.reader import encode_batch
-from fallowmere.data.rows import Records, Spelling, get_hashes, restore_round_amounts
-from fallowmere.data.scaling import SPLIT_VERSION
+from fallowmere.data.row_keys import (
+    MAX_UNSPLIT_ROW_COUNT,
+    Keys,
+    hash_numbers,
+    mix_bits,
+    mix_columns,
+    number_equal_keys,
+)
+from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.schema import Schema, normalize_column_name
-from fallowmere.data.snapshot import TableSnapshot, take_snapshot
-from fallowmere.data.tables import Batch, DuplicateColumnError, list_column_names, read_batches
+from fallowmere.data.values.categories import is_binary_type
 from fallowmere.errors import InputError
 
 HELD_OUT_SHARE = 0.1
-STOPPING_SHARE = 0.08
-MAX_UNSPLIT_ROW_COUNT = 4
 _ID_NAME = re.compile(
     r"(transaction|trans|txn?|trx|payment)_?(id|uuid|key|no|nr|num|number|ref|reference)|id|uuid|reference"
 )
@@ -35,8 +41,6 @@ _POSITION_NAME = re.compile(
     r"_?(index|idx|row|row_?(id|index|no|nr|num|number)|(index_)?level_\d+|unnamed:_\d+)_?"
 )
 _NUMBER_OR_TIME = re.compile(r"[-\d:. ]+")
-
-Keys = NDArray[np.uint64]
 
 
 @dataclass(frozen=True)
@@ -146,35 +150,6 @@ def _hash_column(table: _Table, name: str) -> NDArray[np.uint32]:
     return np.concatenate(parts)
 
 
-def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """Return whether each row is reserved for the stopping rule, given its `hash_numbers` and its label.
-
-    Equal rows are numbered and decided separately, so that training sees every frequent combination.
-    The index of its first row varies that decision between banks, each of which may have one such fraud.
-    Categories are ignored: a value that only this bank has must not affect its uploads.
-    """
-    _, first_indices, indices, counts = np.unique_all(number_keys)
-    salts = np.where(counts > MAX_UNSPLIT_ROW_COUNT, 2 * first_indices, 0).astype(np.uint64)
-    keys = number_equal_keys(mix_bits(number_keys + salts[indices] + labels))
-    return mix_bits(keys) < np.uint64(STOPPING_SHARE * 2**64)
-
-
-def number_equal_keys(keys: Keys) -> Keys:
-    """Add to each key the number of equal ones before it, in place, and return `keys`."""
-    order = np.argsort(keys, kind="stable")
-    sorted_keys = keys[order]
-    keys[order] += (np.arange(len(keys)) - np.searchsorted(sorted_keys, sorted_keys)).astype(np.uint64)
-    return keys
-
-
-def hash_numbers(records: Records) -> Keys:
-    """Return a hash of each record's unscaled numeric features."""
-    numeric = restore_round_amounts(records["numeric"])
-    # NaN and zero each have several bit patterns.
-    numeric = np.where(np.isnan(numeric), np.float32(np.nan), numeric + np.float32(0))
-    return mix_columns(np.zeros(len(records), np.uint64), numeric.view(np.uint32))
-
-
 def _hash_features(batch: Batch, schema: Schema) -> Keys:
     """Return [2, row]: the hash of the features as they are stored, and one that no file format changes."""
     records = encode_batch(batch, schema)
@@ -191,18 +166,3 @@ def _find_typed_values(batch: Batch, name: str) -> NDArray[np.bool_]:
         return np.ones(len(batch.columns), np.bool_)
     texts, indices = encode_categories(batch, name)
     return np.array([_NUMBER_OR_TIME.fullmatch(text) is not None for text in texts], np.bool_).take(indices)
-
-
-def mix_columns(keys: Keys, words: NDArray[np.uint32]) -> Keys:
-    """Return `keys` mixed with each column of `words`."""
-    for column in words.T:
-        keys = mix_bits(keys + column)
-    return keys
-
-
-def mix_bits(keys: Keys) -> Keys:
-    """Return one step of SplitMix64 (Steele, Lea and Flood, 2014)."""
-    keys = keys + np.uint64(0x9E3779B97F4A7C15)
-    keys = (keys ^ keys >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
-    keys = (keys ^ keys >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
-    return keys ^ keys >> np.uint64(31)

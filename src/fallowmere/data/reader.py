@@ -1,9 +1,10 @@
 """Streams a table as records or as model-ready rows, and writes scores."""
 
 import logging
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -11,19 +12,19 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from fallowmere.data.columns import (
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.files.snapshot import TableSnapshot
+from fallowmere.data.formats.columns import (
     convert_labels,
     convert_numbers,
     encode_categories,
     hash_categories,
     hash_spellings,
 )
-from fallowmere.data.csv_output import format_csv_column
+from fallowmere.data.formats.csv_output import format_csv_column
+from fallowmere.data.formats.tables import Batch, read_batches
 from fallowmere.data.rows import AGE_FIELD, SOURCE_HASH_SEED, Records, Rows, Spelling, create_record_dtype
-from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
-from fallowmere.data.snapshot import TableSnapshot
-from fallowmere.data.tables import Batch, read_batches
 from fallowmere.errors import InputError
 from fallowmere.files import open_atomically
 
@@ -31,6 +32,7 @@ SCORE_COLUMN = "score"
 SCORE_FIELD = pa.field(SCORE_COLUMN, pa.float32())
 # Bounds the memory of a model's activations.
 SCORING_ROW_COUNT = 4096
+_TILE_COLUMN_COUNT = 32
 
 _logger = logging.getLogger(__name__)
 
@@ -41,20 +43,26 @@ def encode_batch(batch: Batch, schema: Schema, is_version_one: bool = False) -> 
     With `is_version_one`, every hash is that of `Spelling.VERSION_ONE`, which refuses no category.
     """
 
-    def hash_column(name: str, seed: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32] | int]:
+    def hash_column(name: str, seed: int, row_masks: NDArray[np.uint32]) -> NDArray[np.uint32]:
         if is_version_one:
-            return hash_categories(batch, name, seed, Spelling.VERSION_ONE), 0
+            return hash_categories(batch, name, seed, Spelling.VERSION_ONE)
         hashes, indices = hash_spellings(batch, name, seed)
-        masks = (hashes[:-1] ^ hashes[-1]).T
-        return hashes[-1].take(indices), masks.take(indices, axis=0) if masks.any() else 0
+        if (masks := (hashes[:-1] ^ hashes[-1]).T).any():
+            row_masks[:] = masks.take(indices, axis=0)
+        row_hashes: NDArray[np.uint32] = hashes[-1].take(indices)
+        return row_hashes
 
     records = np.zeros(len(batch.columns), create_record_dtype(schema))
-    for index, name in enumerate(schema.numeric):
-        records["numeric"][:, index] = convert_numbers(batch, name)
-    for index, name in enumerate(schema.categorical):
-        records["categorical"][:, index], records["categorical_mask"][..., index] = hash_column(name, index)
+    _store_columns(records["numeric"], [convert_numbers(batch, name) for name in schema.numeric])
+    _store_columns(
+        records["categorical"],
+        [
+            hash_column(name, index, records["categorical_mask"][..., index])
+            for index, name in enumerate(schema.categorical)
+        ],
+    )
     if schema.source in batch.columns.column_names:
-        records["source"], records["source_mask"] = hash_column(schema.source, SOURCE_HASH_SEED)
+        records["source"] = hash_column(schema.source, SOURCE_HASH_SEED, records["source_mask"])
     if schema.label in batch.columns.column_names:
         records["label"] = convert_labels(batch, schema.label)
     if schema.time:
@@ -62,12 +70,19 @@ def encode_batch(batch: Batch, schema: Schema, is_version_one: bool = False) -> 
     return records
 
 
+def _store_columns(target: NDArray[Any], columns: Sequence[NDArray[Any]]) -> None:
+    """Copy `columns` to `target`, which is [row, column]. One column at a time would miss the cache."""
+    for first in range(0, len(columns), _TILE_COLUMN_COUNT):
+        tile = slice(first, first + _TILE_COLUMN_COUNT)
+        target[:, tile] = np.stack(columns[tile]).T
+
+
 def iterate_rows(
     table: Path | TableSnapshot, schema: Schema, scaling: Scaling, with_label: bool = False
 ) -> Iterator[Rows]:
     """Yield all rows of `table`, in order and in batches of bounded size."""
     names = (*schema.feature_columns, schema.label) if with_label else schema.feature_columns
-    for batch in read_batches(table, names, schema=schema):
+    for batch in read_batches(table, names, schema=schema, keeps_dictionaries=True):
         yield from split_records(
             encode_batch(batch, schema, scaling.has_version_one_spellings), schema, scaling
         )
@@ -111,7 +126,12 @@ def write_batches(path: Path, input_schema: pa.Schema, batches: Iterable[list[pa
                 [pa.array(file_schema.names), *(pa.nulls(0, type) for type in file_schema.types)]
             )
             file_schema = pa.record_batch(empty_columns, names.to_pylist()).schema
-        writer_type = pyarrow.csv.CSVWriter if is_csv else partial(pq.ParquetWriter, write_page_checksum=True)
+        # Trying a dictionary on scores takes longer than writing them.
+        repeated_names = [field.name for field in file_schema if not pa.types.is_floating(field.type)]
+        create_parquet_writer = partial(
+            pq.ParquetWriter, write_page_checksum=True, use_dictionary=repeated_names
+        )
+        writer_type = pyarrow.csv.CSVWriter if is_csv else create_parquet_writer
         with open_atomically(path, is_private=False) as file, writer_type(file, file_schema) as writer:
             for columns in batches:
                 arrays = pa.record_batch(columns, schema=input_schema).columns

@@ -35,25 +35,39 @@ def hash_category(text: str, seed: int) -> int:
     return mmh3.hash(text.encode().lower(), seed, signed=False)
 
 
-def create_record_dtype(schema: Schema) -> np.dtype[np.void]:
+def create_record_dtype(schema: Schema, has_masks: bool = True) -> np.dtype[np.void]:
     """Return the fixed-size form of one transaction: raw numbers (NaN for null) and hashed categories.
 
     Each hash XOR its mask at the index of an earlier `Spelling` is the hash of that one. Only a cache sets
-    `is_stopping_row`; see `fallowmere.data.held_out.find_stopping_rows`. If the schema declares `time`,
+    `is_stopping_row`; see `fallowmere.data.row_keys.find_stopping_rows`. If the schema declares `time`,
     a record also has AGE_FIELD, which is infinite except in the cache of a training table.
     """
+    masks = [
+        ("categorical_mask", "<u4", (len(Spelling) - 1, len(schema.categorical))),
+        ("source_mask", "<u4", (len(Spelling) - 1,)),
+    ]
     return np.dtype(
         [
             ("numeric", "<f4", (len(schema.numeric),)),
             ("categorical", "<u4", (len(schema.categorical),)),
             ("source", "<u4"),
             ("label", "<f4"),
-            ("categorical_mask", "<u4", (len(Spelling) - 1, len(schema.categorical))),
-            ("source_mask", "<u4", (len(Spelling) - 1,)),
             ("is_stopping_row", "<u4"),
             *([(AGE_FIELD, "<f4")] if schema.time else []),
+            *(masks if has_masks else []),
         ]
     )
+
+
+def view_words(records: Records) -> NDArray[np.uint32]:
+    """Return the contiguous `records` as [record, word]. NumPy copies words faster than fields."""
+    return records.view(np.uint32).reshape(len(records), records.itemsize // 4)
+
+
+def concatenate_records(parts: Sequence[Records]) -> Records:
+    """Join one or more arrays of one type, several times faster than `np.concatenate`."""
+    records: Records = np.concatenate([view_words(part) for part in parts]).ravel().view(parts[0].dtype)
+    return records
 
 
 def restore_round_amounts(

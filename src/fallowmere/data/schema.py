@@ -4,6 +4,7 @@ import math
 import re
 import unicodedata
 from collections import Counter
+from difflib import get_close_matches
 from itertools import product
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from fallowmere.errors import InputError
 SCHEMA_FILE_NAME = "schema.json"
 # Round 1 uploads about 3 kB for each numeric column, so more would not fit the default budget.
 MAX_FEATURE_COUNT = 10_000
+_MIN_KEY_SIMILARITY = 0.81
 
 
 def normalize_column_name(name: str) -> str:
@@ -107,8 +109,15 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 def load_schema(path: Path) -> Schema:
-    """Read the schema in the JSON file `path`."""
+    """Read the schema in the JSON file `path`. Other keys are ignored, unless they resemble an absent one."""
     try:
-        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=Schema)
+        text = path.read_text(encoding="utf-8-sig")
+        schema, keys = msgspec.json.decode(text, type=Schema), msgspec.json.decode(text).keys()
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InputError(f"cannot load schema {path}: {error}") from error
+    absent_keys = [key for key in Schema.__struct_fields__ if key not in keys]
+    for key in sorted(keys - set(Schema.__struct_fields__)):
+        name = normalize_column_name(key).removesuffix("_column").removesuffix("_columns")
+        if matches := get_close_matches(name, absent_keys, n=1, cutoff=_MIN_KEY_SIMILARITY):
+            raise InputError(f"cannot load schema {path}: unknown key {key!r}; did you mean {matches[0]!r}?")
+    return schema

@@ -7,6 +7,7 @@ last class also takes every higher one.
 import bisect
 import math
 from collections.abc import Sequence
+from functools import cache
 
 from fallowmere.codec.layout import BUCKET_COUNT, Segment
 from fallowmere.codec.payload import ZERO_BUCKET, get_bucket, get_bucket_edge
@@ -21,9 +22,13 @@ _BUCKET_CENTER = 2**-0.25
 
 def list_counter_buckets(segment: Segment) -> list[int]:
     """Return the highest bucket of each counter of `segment`, ascending. The first counts zeros."""
-    limit_bucket = get_bucket(segment.norm_limit)
-    offsets = _CALIBRATION_OFFSETS if segment.is_calibrating else _OFFSETS
-    return [ZERO_BUCKET, *(limit_bucket + step for step in offsets if 0 < limit_bucket + step < BUCKET_COUNT)]
+    return list(_list_buckets(get_bucket(segment.norm_limit), segment.is_calibrating))
+
+
+@cache
+def _list_buckets(limit_bucket: int, is_calibrating: bool) -> tuple[int, ...]:
+    offsets = _CALIBRATION_OFFSETS if is_calibrating else _OFFSETS
+    return ZERO_BUCKET, *(limit_bucket + step for step in offsets if 0 < limit_bucket + step < BUCKET_COUNT)
 
 
 def find_counter(segment: Segment, norm: float) -> int:

@@ -14,6 +14,7 @@ MULTIPLIER_BITS = 30
 
 _MODULUS = np.uint64(PRIME)
 _HALF_BITS = 24
+_BYTE_WEIGHTS = 256 ** np.arange(ELEMENT_SIZE)
 
 
 def reduce_integers(integers: NDArray[np.integer]) -> Elements:
@@ -48,10 +49,14 @@ def compute_inner_products(left: Elements, right: Elements, starts: NDArray[np.i
     return [((high << 2 * _HALF_BITS) + (middle << _HALF_BITS) + low) % PRIME for high, middle, low in sums]
 
 
-def project_elements(signs: NDArray[np.float64], elements: Elements) -> Elements:
-    """Return the matrix `signs`, of 1 and -1, times `elements`. Every floating-point sum is exact."""
-    high, low = ((signs @ half.astype(np.float64)).astype(np.int64) for half in _split_elements(elements))
-    return reduce_integers(high * 2**_HALF_BITS + low)
+def project_elements(signs: NDArray[np.floating], elements: Elements) -> Elements:
+    """Return the matrix `signs`, of 1, 0 and -1, times `elements`.
+
+    Each byte of the elements is projected separately, so that the sums are below 2**24 and exact in float32.
+    """
+    digits = np.ascontiguousarray(elements, "<u8").view(np.uint8).reshape(-1, 8).astype(np.float32)
+    sums = (signs @ digits).astype(np.int64)
+    return reduce_integers(sums[:, :ELEMENT_SIZE] @ _BYTE_WEIGHTS)
 
 
 def _split_elements(elements: Elements) -> tuple[Elements, Elements]:

@@ -1,7 +1,9 @@
 """Converts an upload to integers, and a sum of such integers back. Neither has a bank's own indices."""
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping
+from functools import reduce
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -90,10 +92,12 @@ def decode_integers(layout: MaskedLayout, total: Share, payload_count: int) -> d
     vectors |= {
         part: center_elements(total.elements[span]).astype(np.float64) for part, span in layout.exact_parts
     }
+    segment_vectors: defaultdict[str, dict[Part, NDArray[np.float64]]] = defaultdict(dict)
+    for part in layout.parts:
+        segment_vectors[layout.source.segments[part.segment_index].name][part] = vectors[part]
     sums: dict[str, Any] = {}
     for segment, span in zip(layout.masked_segments, layout.counter_ranges, strict=True):
-        index = layout.source.segments.index(segment)
-        parts = {part: vectors[part] for part in layout.parts if part.segment_index == index}
+        parts = segment_vectors[segment.name]
         scale = estimate_mean_norm(segment, total.elements[span].tolist()) if segment.is_calibrating else 1.0
         if segment.table_width is not None:
             sums[segment.name] = _join_rows(layout, segment, parts, payload_count, scale)
@@ -136,7 +140,7 @@ def _scale_part(layout: MaskedLayout, part: Part, entry: Floats | RowValues, div
     if segment.resolution:
         values = _round_to_resolution(segment, values.astype(np.float64))
     factor = part.norm_limit / max(_compute_norm(values), part.norm_limit * divisor) / part.unit
-    is_refined = any(item.is_residual and item.segment_index == part.segment_index for item in layout.parts)
+    is_refined = part.segment_index in layout.refined_segments
     scaled: NDArray[Any] = np.zeros(count_integers(part), np.float64 if is_refined else np.float32)
     np.multiply(values, factor, out=scaled[: part.size], dtype=np.float64)
     return scaled if part.bits is None else rotate_values(scaled, _get_seed(layout, part))
@@ -165,8 +169,10 @@ def _join_rows(
     for part, vector in vectors.items():
         threshold = 0 if part.bits is None else _ROW_THRESHOLD * math.sqrt(ROUNDING_VARIANCE * payload_count)
         matrix = vector.reshape(-1, segment.row_width)
-        is_kept = (np.abs(matrix) > threshold).any(axis=1)
-        indices.append(layout.list_rows(part)[is_kept])
-        matrices.append(matrix[is_kept] * (scale * part.unit * (part.turn.period if part.turn else 1)))
-    order = np.argsort(all_indices := np.concatenate(indices))
-    return RowValues(all_indices[order], np.concatenate(matrices)[order].astype(np.float32))
+        kept = np.flatnonzero(reduce(np.logical_or, (np.abs(matrix) > threshold).T))
+        indices.append(layout.list_rows(part)[kept])
+        factor = scale * part.unit * (part.turn.period if part.turn else 1)
+        matrices.append(matrix.take(kept, axis=0) * factor)
+    # A stable sort merges ascending runs in linear time.
+    order = np.argsort(all_indices := np.concatenate(indices), kind="stable")
+    return RowValues(all_indices[order], np.concatenate(matrices).take(order, axis=0).astype(np.float32))

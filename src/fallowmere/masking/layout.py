@@ -85,6 +85,11 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
         """The segments that are not public. Each has norm counters."""
         return [segment for segment in self.source.segments if not segment.is_public]
 
+    @cached_property
+    def refined_segments(self) -> frozenset[int]:
+        """The indices of the segments that have residual parts."""
+        return frozenset(part.segment_index for part in self.parts if part.is_residual)
+
     def list_rows(self, part: Part) -> Indices:
         """Return the ascending rows of `part`, which belongs to a table."""
         return self._rows[part.name]

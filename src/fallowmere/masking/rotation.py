@@ -22,22 +22,29 @@ _FACTOR = reduce(np.kron, [np.array([[1, 1], [1, -1]], np.int8)] * (BLOCK_SIZE.b
 def rotate_values(values: NDArray[_Float], seed: int) -> NDArray[_Float]:
     """Return the rotation of `values`, whose length is a multiple of `BLOCK_SIZE`."""
     first_signs, second_signs = _get_signs(seed, len(values))
-    spread = _transform_blocks(values * first_signs).reshape(-1, BLOCK_SIZE).T.ravel()
-    return np.asarray(_transform_blocks(spread * second_signs) / BLOCK_SIZE, values.dtype)
+    spread = _transform_blocks(values * first_signs)
+    spread *= second_signs
+    rotated = _transform_blocks(spread).reshape(BLOCK_SIZE, -1).T.ravel()
+    rotated /= BLOCK_SIZE
+    return rotated
 
 
 def restore_integers(integers: NDArray[np.int16], seed: int) -> NDArray[np.float64]:
     """Invert `rotate_values`. All sums are integers below 2**53, so any BLAS gives the same bits."""
     first_signs, second_signs = _get_signs(seed, len(integers))
-    spread = _transform_blocks(integers.astype(np.float64)) * second_signs
-    restored = _transform_blocks(spread.reshape(BLOCK_SIZE, -1).T.ravel()) * first_signs
-    return np.asarray(restored / BLOCK_SIZE, np.float64)
+    spread = _transform_blocks(integers.astype(np.float64)).reshape(BLOCK_SIZE, -1).T.ravel()
+    restored, factor = spread * second_signs, _FACTOR.astype(np.float64)
+    for _ in range(2):
+        restored = restored.reshape(len(factor), -1).T @ factor
+    return np.asarray(restored.ravel() * first_signs / BLOCK_SIZE, np.float64)
 
 
 def _transform_blocks(values: NDArray[_Float]) -> NDArray[_Float]:
+    """Return the first value of every transformed block, then the second of each, and so on."""
     factor = _FACTOR.astype(values.dtype)
-    rows = values.reshape(-1, len(factor)) @ factor
-    return (factor @ rows.reshape(-1, *factor.shape)).ravel()
+    for _ in range(2):
+        values = factor @ values.reshape(-1, len(factor)).T
+    return values.ravel()
 
 
 @lru_cache(maxsize=64)

@@ -25,7 +25,8 @@ def create_turn(round_number: int, row_count: int, max_turn_size: int) -> Turn:
 def list_turn_rows(turn: Turn, frequent_indices: Indices) -> Indices:
     """Return the ascending rows of `turn`."""
     indices = np.arange(turn.start, turn.stop, turn.period)
-    return indices[~np.isin(indices, frequent_indices)]
+    positions, remainders = np.divmod(frequent_indices - turn.start, turn.period)
+    return np.delete(indices, positions[(remainders == 0) & (positions >= 0) & (positions < len(indices))])
 
 
 def choose_frequent_rows(scores: Floats, count: int) -> Indices:
@@ -33,7 +34,12 @@ def choose_frequent_rows(scores: Floats, count: int) -> Indices:
 
     Earlier rows win ties, because a vocabulary lists the most widely held values first.
     """
-    return np.sort(np.argsort(-scores, kind="stable")[:count])
+    if not 0 < count < len(scores):
+        return np.arange(min(count, len(scores)))
+    threshold = np.partition(scores, -count)[-count]
+    is_chosen = scores > threshold
+    is_chosen[np.flatnonzero(scores == threshold)[: count - np.count_nonzero(is_chosen)]] = True
+    return np.flatnonzero(is_chosen)
 
 
 def update_row_scores(scores: Floats, total: RowValues) -> Floats:

@@ -46,7 +46,7 @@ class Mask(NamedTuple):
 
 
 def expand_seed(layout: MaskedLayout, seed: bytes) -> Mask:
-    """Return the mask of `seed`. Its words are read-only."""
+    """Return the mask of `seed`."""
     stream, share_format = KeyStream(seed, "mask"), layout.payload_format
     elements = reduce_integers(stream.read_uint64(share_format.element_count + layout.checked_count))
     share = Share(stream.read_uint16(share_format.word_count), elements[: share_format.element_count])
@@ -55,9 +55,14 @@ def expand_seed(layout: MaskedLayout, seed: bytes) -> Mask:
 
 def add_masks(layout: MaskedLayout, seeds: list[bytes]) -> Mask:
     """Return the sum of the masks of `seeds`, of which there is at least one."""
-    first, *others = (expand_seed(layout, seed) for seed in seeds)
-    total, blinds = Share(first.share.words.copy(), first.share.elements), first.blinds
-    for mask in others:
-        total.add_share(mask.share)
-        blinds = blinds + mask.blinds
-    return Mask(total, reduce_integers(blinds))
+    return combine_masks([expand_seed(layout, seed) for seed in seeds])
+
+
+def combine_masks(masks: list[Mask]) -> Mask:
+    """Return the sum of `masks`, of which there is at least one."""
+    words, elements, blinds = masks[0].share.words, masks[0].share.elements, masks[0].blinds
+    if len(masks) == 1:
+        return masks[0]
+    for share, other_blinds in masks[1:]:
+        words, elements, blinds = words + share.words, elements + share.elements, blinds + other_blinds
+    return Mask(Share(words, reduce_integers(elements)), reduce_integers(blinds))

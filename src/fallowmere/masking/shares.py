@@ -13,6 +13,9 @@ from fallowmere.codec.mask_plan import MAX_WORD_BITS, MIN_WORD_BITS
 from fallowmere.hashing import Buffer
 from fallowmere.masking.field import ELEMENT_SIZE, PRIME, Elements, add_elements
 
+_PLANE_SHIFTS = np.arange(MAX_WORD_BITS - MIN_WORD_BITS, dtype=np.uint64)[:, None]
+_PLANE_MASKS = (1 << _PLANE_SHIFTS).astype(np.uint8)
+
 
 @dataclass
 class Share:
@@ -60,13 +63,13 @@ class ShareFormat:
 
         The higher bits of a word are dropped. They hold carries, which depend on the unmasked values.
         """
+        words = share.words[: self.word_count]
+        low_bytes, high_bytes = words.astype(np.uint8), (words >> 8).astype(np.uint8)
         parts: list[NDArray[np.uint8]] = []
         start = 0
         for count, bits in self.runs:
-            words = share.words[start : start + count]
-            high_bytes = (words >> 8).astype(np.uint8)
-            parts.append(words.astype(np.uint8))
-            parts += [np.packbits(high_bytes & 1 << plane) for plane in range(bits - MIN_WORD_BITS)]
+            planes = high_bytes[start : start + count] & _PLANE_MASKS[: bits - MIN_WORD_BITS]
+            parts += low_bytes[start : start + count], np.packbits(planes)
             start += count
         parts.append(share.elements.astype("<u8").view(np.uint8).reshape(-1, 8)[:, :ELEMENT_SIZE].ravel())
         return np.concatenate(parts).tobytes()
@@ -76,23 +79,31 @@ class ShareFormat:
         data = np.frombuffer(buffer, np.uint8)
         if len(data) != self.byte_count:
             raise PayloadError("malformed", f"share has {len(data)} bytes, expected {self.byte_count}")
-        share, start = self.create_zeros(), 0
+        low_bytes, high_bytes = np.empty(self.word_count, np.uint8), np.zeros(self.word_count, np.uint8)
+        start = 0
         for count, bits in self.runs:
             run, data = data[: count * bits // 8], data[count * bits // 8 :]
-            high_bytes = np.zeros(count, np.uint8)
-            for plane in run[count:].reshape(-1, count // 8)[::-1]:
-                high_bytes += high_bytes
-                high_bytes += np.unpackbits(plane)
-            words = share.words[start : start + count]
-            np.left_shift(high_bytes, 8, out=words, dtype=np.uint16)
-            words |= run[:count]
+            low_bytes[start : start + count] = run[:count]
+            if bits > MIN_WORD_BITS:
+                # Each 64-bit integer holds one bit of 8 words.
+                planes = np.unpackbits(run[count:]).view(np.uint64).reshape(-1, count // 8)
+                planes[1:] <<= _PLANE_SHIFTS[1 : len(planes)]
+                np.bitwise_or.reduce(planes, out=high_bytes[start : start + count].view(np.uint64))
             start += count
-        element_bytes = np.zeros((self.element_count, 8), np.uint8)
-        element_bytes[:, :ELEMENT_SIZE] = data.reshape(-1, ELEMENT_SIZE)
-        share.elements = element_bytes.view("<u8").ravel()
-        if share.elements.max(initial=0) >= PRIME:
-            raise PayloadError("malformed", f"share has a field element that is not below {PRIME}")
-        return share
+        words = high_bytes.astype(np.uint16)
+        words *= 256
+        words |= low_bytes
+        return Share(words, _unpack_elements(data))
+
+
+def _unpack_elements(data: NDArray[np.uint8]) -> Elements:
+    # Each element is read together with the first two bytes of the next.
+    padded = data.tobytes() + bytes(8)
+    elements: Elements = np.ndarray(len(data) // ELEMENT_SIZE, "<u8", padded, strides=ELEMENT_SIZE)
+    elements = elements & np.uint64(256**ELEMENT_SIZE - 1)
+    if elements.max(initial=0) >= PRIME:
+        raise PayloadError("malformed", f"share has a field element that is not below {PRIME}")
+    return elements
 
 
 def center_words(words: NDArray[np.uint16], bits: int) -> NDArray[np.int16]:

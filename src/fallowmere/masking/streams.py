@@ -10,6 +10,8 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 SEED_SIZE = 32
+_BLOCK_BYTES = 16
+_ZEROS = memoryview(bytes(1 << 20))
 
 
 def generate_seed() -> bytes:
@@ -19,9 +21,8 @@ def generate_seed() -> bytes:
 
 def hash_fields(purpose: str, *fields: object) -> bytes:
     """Return the SHA-256 digest of `fields`, in an unambiguous encoding that `purpose` makes distinct."""
-    digest = hashes.Hash(hashes.SHA256())
-    digest.update(msgspec.msgpack.encode(("fallowmere masking 1", purpose, fields), order="deterministic"))
-    return digest.finalize()
+    encoded = msgspec.msgpack.encode(("fallowmere masking 1", purpose, fields), order="deterministic")
+    return hashes.Hash.hash(hashes.SHA256(), encoded)
 
 
 class KeyStream:
@@ -33,15 +34,15 @@ class KeyStream:
 
     def read_bytes(self, count: int) -> bytes:
         """Return the next `count` bytes."""
-        return self._encryptor.update(bytes(count))
+        return self._read_array(count).tobytes()
 
     def read_uint16(self, count: int) -> NDArray[np.uint16]:
-        """Return `count` uniform words, read-only."""
-        return np.frombuffer(self.read_bytes(2 * count), "<u2")
+        """Return `count` uniform words."""
+        return self._read_array(2 * count).view("<u2")
 
     def read_uint64(self, count: int) -> NDArray[np.uint64]:
-        """Return `count` uniform words, read-only."""
-        return np.frombuffer(self.read_bytes(8 * count), "<u8")
+        """Return `count` uniform words."""
+        return self._read_array(8 * count).view("<u8")
 
     def read_signs(self, count: int) -> NDArray[np.int8]:
         """Return `count` values that are 1 or -1."""
@@ -50,7 +51,12 @@ class KeyStream:
 
     def read_normals(self, count: int) -> NDArray[np.float64]:
         """Return `count` standard normal values, by the Box-Muller transform."""
-        radii, angles = ((self.read_uint64(2 * count) >> 11) / 2.0**53).reshape(2, count)
+        return self.read_normal_rows(1, count).ravel()
+
+    def read_normal_rows(self, row_count: int, width: int) -> NDArray[np.float64]:
+        """Return the results of `row_count` calls of `read_normals(width)`."""
+        uniforms = ((self.read_uint64(2 * row_count * width) >> 11) / 2.0**53).reshape(row_count, 2, width)
+        radii, angles = uniforms[:, 0], uniforms[:, 1]
         normals: NDArray[np.float64] = np.sqrt(-2 * np.log1p(-radii)) * np.cos(2 * np.pi * angles)
         return normals
 
@@ -59,3 +65,10 @@ class KeyStream:
         index_mask = np.uint64((1 << count.bit_length()) - 1)
         keys = np.sort(self.read_uint64(count) & ~index_mask | np.arange(count, dtype=np.uint64))
         return np.asarray(keys & index_mask, np.intp)
+
+    def _read_array(self, byte_count: int) -> NDArray[np.uint8]:
+        # `update_into` demands room for one more block.
+        output = np.empty(byte_count + _BLOCK_BYTES, np.uint8)
+        zeros = _ZEROS[:byte_count] if byte_count <= len(_ZEROS) else bytes(byte_count)
+        self._encryptor.update_into(zeros, output.data)
+        return output[:byte_count]

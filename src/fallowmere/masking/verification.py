@@ -18,7 +18,8 @@ from fallowmere.masking.envelopes import (
     verify_envelope,
 )
 from fallowmere.masking.layout import MaskedPayload
-from fallowmere.masking.seeds import add_masks, expand_seed, list_requested_seeds
+from fallowmere.masking.mask_opener import MaskOpener, OpeningTask
+from fallowmere.masking.seeds import list_requested_seeds
 
 PAYLOAD_INDEX = -1
 """Stands for the masked payload among the indices of the seeds."""
@@ -46,6 +47,12 @@ class Acceptance(msgspec.Struct, frozen=True):
     envelope: Envelope
 
 
+def create_openings(task: OpeningTask, contents: Sequence[bytes]) -> list[Opening]:
+    """Return the openings of `task`, given the result of `MaskOpener.open_masks`."""
+    pairs = zip(task.groups, contents, strict=True)
+    return [Opening(task.bank, task.envelope_digest, frozenset(group), content) for group, content in pairs]
+
+
 def create_check(context: RoundContext, challenge: bytes) -> NormCheck:
     """Return the round's check. Openings under a second challenge would reveal the short segments."""
     if hash_challenge(challenge) != context.challenge_digest:
@@ -54,11 +61,12 @@ def create_check(context: RoundContext, challenge: bytes) -> NormCheck:
 
 
 class PayloadOpener:
-    """An aggregator's part in the checks of one round."""
+    """An aggregator's part in the checks of one round. Its constructor takes milliseconds."""
 
     def __init__(self, context: RoundContext, challenge: bytes) -> None:
         self._context = context
         self._check = create_check(context, challenge)
+        self._check.draw_sample()
 
     def open_payload(self, envelope: Envelope, payload: Buffer) -> tuple[MaskedPayload, Opening]:
         """Return `payload` parsed and its opening, or raise `PayloadError` or `EnvelopeError`."""
@@ -79,13 +87,18 @@ class KeyHolder:
             raise ValueError(f"key is not among the replica_keys of round {context.round}")
         self.context = context
         self.replica_index = context.replica_keys.index(public_key)
-        self._check = create_check(context, challenge)
+        self.opener = MaskOpener(create_check(context, challenge), context.seed_count)
         self._key = key
         self._bank_keys = bank_keys
         self._seeds: dict[Envelope, dict[int, bytes]] = {}
 
     def open_envelope(self, envelope: Envelope, leader_index: int) -> list[Opening] | Rejection:
-        """Return this replica's openings for the leader.
+        """Return this replica's openings for the leader."""
+        task = self.create_task(envelope, leader_index)
+        return task if isinstance(task, Rejection) else create_openings(task, self.opener.open_masks(task))
+
+    def create_task(self, envelope: Envelope, leader_index: int) -> OpeningTask | Rejection:
+        """Verify and decrypt `envelope`, and return what remains to be done for `open_envelope`.
 
         A follower opens each seed by itself, because the leader takes them from whichever followers answer.
         """
@@ -94,27 +107,26 @@ class KeyHolder:
         except EnvelopeError as error:
             return Rejection(envelope.bank, str(error))
         indices = list_requested_seeds(self.context.replica_count, self.replica_index, leader_index)
-        digest, openings = envelope.compute_digest(self.context), []
-        for group in [indices] if self.replica_index == leader_index else [[index] for index in indices]:
-            mask = add_masks(self.context.layout, [seeds[index] for index in group])
-            openings.append(
-                Opening(envelope.bank, digest, frozenset(group), self._check.compute_opening(*mask))
-            )
-        return openings
+        groups = [indices] if self.replica_index == leader_index else [[index] for index in indices]
+        digest = envelope.compute_digest(self.context)
+        return OpeningTask(
+            envelope.bank, digest, [{index: seeds[index] for index in group} for group in groups]
+        )
+
+    def prepare_sums(self, envelopes: Sequence[Envelope], seed_indices: Iterable[int]) -> None:
+        """Do the work of `sum_masks` without returning a sum, or raise `EnvelopeError`."""
+        self.sum_masks(envelopes, seed_indices)
 
     def sum_masks(self, envelopes: Sequence[Envelope], seed_indices: Iterable[int]) -> dict[int, bytes]:
         """Return the sum of the masks of `envelopes` for each seed, or raise `EnvelopeError`.
 
         Only `release.ReleaseRule` may decide to call this.
         """
-        layout, all_seeds = self.context.layout, [self._get_seeds(envelope) for envelope in envelopes]
-        mask_sums = {}
-        for index in seed_indices:
-            total = layout.sum_format.create_zeros()
-            for seeds in all_seeds:
-                total.add_share(expand_seed(layout, seeds[index]).share)
-            mask_sums[index] = layout.sum_format.pack_share(total)
-        return mask_sums
+        all_seeds = [(envelope.bank, self._get_seeds(envelope)) for envelope in envelopes]
+        return {
+            index: self.opener.totals[index].encode_sum([(bank, seeds[index]) for bank, seeds in all_seeds])
+            for index in seed_indices
+        }
 
     def _get_seeds(self, envelope: Envelope) -> dict[int, bytes]:
         if envelope not in self._seeds:

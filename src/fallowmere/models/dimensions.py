@@ -25,6 +25,8 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         direct_count: The numeric values that the head reads besides the last layer's output.
         compresses_tail: Whether large logits grow logarithmically, so that float32 scores do not tie at 1.
         columns: The columns that the network reads, if screening has chosen them. Otherwise it reads all.
+        is_large: Whether this is a large consortium's network, whose tables have other limits and priors.
+        member_count: The members of an ensemble, among which each layer is divided equally. Otherwise 1.
     """
 
     embedding_rows: _Size
@@ -35,3 +37,9 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     direct_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     compresses_tail: bool = False
     columns: ColumnSelection | msgspec.UnsetType = msgspec.UNSET
+    is_large: bool | msgspec.UnsetType = msgspec.UNSET
+    member_count: _Size | msgspec.UnsetType = msgspec.UNSET
+
+    def __post_init__(self) -> None:
+        if any(width % (self.member_count or 1) for width in self.hidden_widths):
+            raise ValueError(f"hidden_widths must be multiples of member_count ({self.member_count})")

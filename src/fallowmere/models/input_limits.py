@@ -14,6 +14,7 @@ import numpy as np
 from fallowmere.bilevel.problem import CATEGORY_SUBSTITUTES, RANGE_LIMITS, Arrays, Vector
 from fallowmere.data.bank import BankData, StratifiedRows
 from fallowmere.data.rows import Rows, concatenate_rows
+from fallowmere.models.indices import rank_keys
 from fallowmere.models.logistic import apply_sigmoid, fit_logistic, fit_shift
 from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits, select_values
 
@@ -120,12 +121,16 @@ def _measure_missing_labels(train: Rows, trusted: Rows) -> Vector:
     """Return for each column the evidence, in nats, that one value or quantile lacks fraud labels."""
     quantiles, rows = np.linspace(0, 1, QUANTILE_COUNT + 1)[1:-1], concatenate_rows([trusted, train])
     values = np.hsplit(rows.numeric, 2)[0].T
-    columns = [np.searchsorted(np.quantile(column[: len(trusted)], quantiles), column) for column in values]
-    columns += [np.unique(column, return_inverse=True)[1] for column in rows.categorical.T]
+    columns = [
+        # Seven comparisons are faster than the bisection of `searchsorted`.
+        (column > np.quantile(column[: len(trusted)], quantiles)[:, None]).sum(axis=0, dtype=np.uint8)
+        for column in map(np.ascontiguousarray, values)
+    ]
+    columns += [rank_keys(column)[1] for column in rows.categorical.T.astype(np.int64)]
     kinds = 2 * (np.arange(len(rows)) >= len(trusted)) + rows.label.astype(np.intp)
     evidence = np.zeros(len(columns), np.float32)
     for index, groups in enumerate(columns):
-        if (group_count := groups.max() + 1) <= MAX_CATEGORY_COUNT:
+        if (group_count := int(groups.max()) + 1) <= MAX_CATEGORY_COUNT:
             counts = np.bincount(kinds * group_count + groups, minlength=4 * group_count).reshape(4, -1)
             expected = (counts[0] + 0.5) * (counts[3] + 0.5) / (counts[2] + 0.5)
             expected *= counts[1].sum() / expected.sum()

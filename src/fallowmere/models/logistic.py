@@ -37,6 +37,9 @@ def fit_shift(
     logits: Vector, positive_count: float, prior_shift: float, prior_deviation: float = BASE_RATE_DEVIATION
 ) -> float:
     """Return the posterior mode of a shift of `logits`."""
+    if not len(logits) and prior_deviation == np.inf:
+        # Every shift is a mode, and the bisection would end at its upper bound.
+        return prior_shift
 
     def compute_derivative(shift: float) -> float:
         expected_count = float(apply_sigmoid(logits + np.float32(shift)).sum())

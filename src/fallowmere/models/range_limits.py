@@ -37,7 +37,7 @@ def apply_range_limits(rows: Rows, limits: Vector) -> Rows:
     """Return `rows` with substitutes for values beyond their limit. `limits` is the RANGE_LIMITS block."""
     bounds, substitutes = limits.reshape(2, -1)
     numeric = rows.numeric.copy()
-    values, null_indicators = np.hsplit(numeric, 2)
+    values, null_indicators = numeric[:, : len(bounds)], numeric[:, len(bounds) :]
     np.copyto(values, substitutes, where=(values > bounds) & (null_indicators == 0))
     return replace(rows, numeric=numeric)
 

@@ -25,8 +25,9 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.data.bank import BankData
 from fallowmere.data.rows import Records, Rows, concatenate_rows
+from fallowmere.models.bank_cache import cache_per_bank
 from fallowmere.models.base_rate import Enrichment, LogitHistogram, estimate_enrichment
-from fallowmere.models.input_limits import fit_input_limits
+from fallowmere.models.input_limits import LogitFunction, fit_input_limits
 from fallowmere.models.logistic import apply_sigmoid as apply_sigmoid
 from fallowmere.models.logistic import fit_shift as fit_shift
 
@@ -38,6 +39,7 @@ MAX_HELD_OUT_ROWS = 1024
 MAX_CALIBRATION_ROWS = 16384
 SECRET_ROW_COUNT = 16
 MIN_ENRICHED_PRECISION = 0.5  # Beside an enriched trusted table, the least fraud rate over the label rate.
+MIN_CREDIBLE_LABEL_COUNT, LOST_LABEL_RATIO, MAX_ORDINARY_FRAUD_ODDS = 20, 4, 0.15
 
 _logger = logging.getLogger(__name__)
 
@@ -57,12 +59,14 @@ class CalibrationRows:
     Attributes:
         labels: Those of the trusted rows.
         label_rate: The share of the training rows that have a fraud label.
+        is_label_rate_credible: See `_is_label_rate_credible`. `label_rate` is smoothed, and never 0 or 1.
     """
 
     train_logits: Vector
     trusted_logits: Vector
     labels: Vector
     label_rate: float
+    is_label_rate_credible: bool = True
 
     def solve_shift(self, rate: float, start: float) -> float:
         """Return the shift within 30 of `start` at which the training rows have the mean score `rate`."""
@@ -70,6 +74,8 @@ class CalibrationRows:
 
     def estimate_enrichment(self, prior_shift: float) -> Enrichment:
         """Return whether and how much the trusted table overstates the log-odds of fraud."""
+        if not self.is_label_rate_credible:
+            return Enrichment()
         trusted, population = map(LogitHistogram.from_logits, (self.trusted_logits, self.train_logits))
         fraud_count = float(self.labels.sum())
         enrichment = estimate_enrichment(trusted, fraud_count, population, self.limit_shift(prior_shift))
@@ -132,10 +138,10 @@ class StratifiedProblem:
         """Draw `batch_count` batches, each with fixed numbers of noisy and trusted rows of each class."""
         parts, orders, coefficients, start = [], [], [], 0
         for table, (positives, negatives) in (
-            (self.bank.train, TRAIN_BATCH),
+            (self.bank.train.select_unused_rows(), TRAIN_BATCH),
             (self.bank.trusted, TRUSTED_BATCH),
         ):
-            records = table.cache.sample_classes(rng, positives * batch_count, negatives * batch_count)
+            records = table.sample_class_records(rng, positives * batch_count, negatives * batch_count)
             if self.has_stopping_rows and table is self.bank.trusted:
                 records = _replace_stopping_rows(records)
             rows = table.transform_records(records)
@@ -185,7 +191,11 @@ class StratifiedProblem:
         """Return `parameters` with the blocks of `fit_input_limits`, if the classifier applies them."""
         if not self.has_input_limits:
             return parameters
-        return parameters | fit_input_limits(self.bank, partial(self.classifier.compute_logits, parameters))
+        return parameters | fit_input_limits(self.bank, self.create_logit_estimator(parameters))
+
+    def create_logit_estimator(self, parameters: Arrays) -> LogitFunction:
+        """Return a function for many calls, whose logits may have an error of a percent."""
+        return partial(self.classifier.compute_logits, parameters)
 
     def compute_prior_shift(self, parameters: Arrays) -> float:
         """Return the shift of the logits that is expected without trusted rows."""
@@ -198,7 +208,13 @@ class StratifiedProblem:
             self.classifier.compute_logits(parameters, rows) for rows in (train, trusted)
         )
         counts = self.bank.train.positive_count + 1, self.bank.train.negative_count + 1
-        return CalibrationRows(train_logits, trusted_logits, trusted.label, counts[0] / sum(counts))
+        return CalibrationRows(
+            train_logits,
+            trusted_logits,
+            trusted.label,
+            counts[0] / sum(counts),
+            _is_label_rate_credible(self.bank),
+        )
 
     def _calibrate_to_rate(self, parameters: Arrays) -> Arrays:
         """Shift the bias until the mean score on the less fitted table is the posterior fraud rate.
@@ -225,6 +241,20 @@ class StratifiedProblem:
         return math.log(noisy_odds * (1 - POSITIVE_SHARE) / POSITIVE_SHARE)
 
 
+def _is_label_rate_credible(bank: BankData) -> bool:
+    """Return whether the training labels give a fraud rate that an enriched trusted table could exceed.
+
+    Enrichment draws on the frauds that a bank knows. If it knows several times its few fraud labels, and
+    they are an ordinary share of the trusted rows, the training table has lost its labels.
+    """
+    train, trusted = bank.train, bank.trusted
+    has_lost_labels = (
+        train.positive_count < min(MIN_CREDIBLE_LABEL_COUNT, trusted.positive_count / LOST_LABEL_RATIO)
+        and trusted.positive_count < MAX_ORDINARY_FRAUD_ODDS * trusted.negative_count
+    )
+    return bool(train.positive_count and train.negative_count and not has_lost_labels)
+
+
 def _replace_stopping_rows(records: Records) -> Records:
     """Return `records` without the stopping rows. The other rows of each class repeat to keep its size."""
     parts = []
@@ -235,6 +265,7 @@ def _replace_stopping_rows(records: Records) -> Records:
     return records.take(np.concatenate(parts))
 
 
+@cache_per_bank
 def compute_secret_seed(bank: BankData) -> int:
     """Return a number that stays the same while the bank's rows do, and that no server can derive."""
     rows = bank.trusted.read(SECRET_ROW_COUNT)

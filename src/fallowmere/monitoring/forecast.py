@@ -3,6 +3,7 @@
 import math
 import statistics
 
+from fallowmere.bilevel.default.options import DEFAULT_MAX_ROUNDS, FallowmereOptions
 from fallowmere.bilevel.registry import ALGORITHMS, parse_options
 from fallowmere.monitoring.observation import Observation
 from fallowmere.protocol.settings import CONVERGED_METRIC, DEFAULT_ROUND_COUNT, MAX_AUTOMATIC_ROUND_COUNT
@@ -24,7 +25,9 @@ def get_round_limit(observation: Observation) -> int:
     training, max_rounds = observation.run.training, None
     if training.algorithm in ALGORITHMS:
         options = parse_options(training.algorithm, training.head_mode, training.options)
-        max_rounds = getattr(options, "max_rounds", None)
+        max_rounds = (
+            (options.max_rounds or DEFAULT_MAX_ROUNDS) if isinstance(options, FallowmereOptions) else None
+        )
     if horizon := history.find_metric(HORIZON_METRIC) or max_rounds:
         evaluation_count = MAX_EVALUATION_ROUND_COUNT if training.algorithm == "default" else 0
         # Round 1 fits the scaling, and the algorithm does not count it.

@@ -6,6 +6,7 @@ import hashlib
 from collections import Counter
 from importlib.resources import files
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import jinja2
 
@@ -15,12 +16,14 @@ from fallowmere.monitoring.formatting import format_duration, format_megabytes, 
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.observer import fetch_observation
 from fallowmere.monitoring.overview import MAX_NAMED_BANKS, create_overview, list_key_figures
-from fallowmere.monitoring.plots import Plot, draw_plots
 from fallowmere.monitoring.refusals import describe_refusal
 from fallowmere.monitoring.service import MAX_LISTED_COUNT, list_service_tables
 from fallowmere.monitoring.stored_run import StoredRun
 from fallowmere.plurals import format_count
 from fallowmere.run_layout import RunLayout
+
+if TYPE_CHECKING:
+    from fallowmere.monitoring.plots import Plot
 
 REPORT_FILE_NAME = "report.html"
 
@@ -38,7 +41,7 @@ _templates.filters |= {
 }
 
 
-def render_page(observation: Observation, plots: list[Plot], refresh_seconds: float | None = None) -> str:
+def render_page(observation: Observation, plots: "list[Plot]", refresh_seconds: float | None = None) -> str:
     """Return the page, which updates itself if `refresh_seconds` is given."""
     overview = create_overview(observation)
     state_counts = Counter(bank.state for bank in overview.banks)
@@ -60,6 +63,9 @@ def render_page(observation: Observation, plots: list[Plot], refresh_seconds: fl
 
 def write_report(target: Path, output_path: Path, run_prefix: str | None = None) -> None:
     """Write the report of `target`. Unless that is a finished local run, this runs an event loop."""
+    # Imported here because a run would wait a second for matplotlib before it starts.
+    from fallowmere.monitoring.plots import draw_plots
+
     layout = RunLayout(target)
     if layout.summary_path.exists():
         observation = StoredRun(layout, run_prefix).read_observation()

@@ -65,6 +65,8 @@ def describe_selection(selection: Selection) -> str:
         return f"With {labels}, there are too few to compare {proposal} with {reference}. {outcome}"
     low, high = selection.gain_interval
     relation = "better than" if low > 0 else "worse than" if high < 0 else "not clearly different from"
+    if high < 0 and selection.share > 0 and not selection.has_parent:
+        outcome += " An average usually ranks better, so a small loss is accepted."
     return (
         f"On at least {labels} of {format_count(selection.bank_count, 'bank')}, {proposal} is {relation} "
         f"{reference}: the log-likelihood for each fraud label changes by {selection.gain:+.4f} "

@@ -15,8 +15,14 @@ from numpy.typing import NDArray
 
 from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import BASE_TABLE_SCALE, EFFECTS, EMBEDDING, Arrays
-from fallowmere.data.scaling import VERSION_ONE_SPELLINGS, Scaling
-from fallowmere.data.vocabulary import BASE_PREFIX, HASHES, Vocabulary, Words, has_encrypted_vocabulary
+from fallowmere.data.encoding.scaling import VERSION_ONE_SPELLINGS, Scaling
+from fallowmere.data.encoding.vocabulary import (
+    BASE_PREFIX,
+    HASHES,
+    Vocabulary,
+    Words,
+    has_encrypted_vocabulary,
+)
 from fallowmere.hashing import compute_digest
 from fallowmere.privacy.census import decrypt_scaling, decrypt_vocabulary
 from fallowmere.privacy.keys import CategoryKey

@@ -11,8 +11,8 @@ from functools import lru_cache
 import numpy as np
 
 from fallowmere.bilevel.segments import RowValues, SparseRows
-from fallowmere.data.scaling import Scaling
-from fallowmere.data.vocabulary import Vocabulary, Words
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.encoding.vocabulary import Vocabulary, Words
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import CategoryKey
 
@@ -89,12 +89,13 @@ def extend_vocabulary(
     sums: Mapping[str, RowValues],
     bank_count: int,
     expected_fingerprint: int | None = None,
+    adopts_common_key: bool = True,
 ) -> Vocabulary:
     """Append the shared tokens in `sums`, the sum of `bank_count` censuses, to the encrypted `vocabulary`.
 
     The most widely held come first, so they never collide with each other in a table that is too small.
     The first census also fixes the key's fingerprint: `expected_fingerprint` if most banks sent it, or any
-    that all banks sent. Otherwise it changes nothing.
+    that two thirds of the banks sent (all banks, without `adopts_common_key`). Otherwise it changes nothing.
     """
     tokens, fingerprints = vocabulary.values, sums[FINGERPRINT_SEGMENT]
     for census in (sums[name] for name in (TOKEN_SEGMENT, PARENT_SEGMENT) if name in sums):
@@ -105,13 +106,11 @@ def extend_vocabulary(
         tokens = np.concatenate([tokens, shared[~np.isin(shared, tokens)]])
     fingerprint = vocabulary.key_fingerprint
     if fingerprint is None and len(fingerprints.indices):
-        expected_count = np.rint(
-            fingerprints.values.ravel()[fingerprints.indices == expected_fingerprint]
-        ).sum()
-        if 2 * expected_count > bank_count:
+        key_counts = np.rint(fingerprints.values.ravel())
+        if 2 * key_counts[fingerprints.indices == expected_fingerprint].sum() > bank_count:
             fingerprint = expected_fingerprint
-        elif len(fingerprints.indices) == 1:
-            fingerprint = int(fingerprints.indices[0])
+        elif len(key_counts) == 1 or (adopts_common_key and 3 * key_counts.max() >= 2 * bank_count):
+            fingerprint = int(fingerprints.indices[key_counts.argmax()])
         else:
             return vocabulary
     return replace(vocabulary, values=tokens[:MAX_VOCABULARY_SIZE], key_fingerprint=fingerprint)

@@ -28,7 +28,7 @@ class _Assignment:
         return self.grant.reserved_bytes if is_eager or self.is_admitted else get_request_bound(0)
 
 
-class Accounts:
+class UsageMeter:
     """The ledger counts each byte once: in the reservation of an open grant, or in a statement."""
 
     def __init__(self, budget: BudgetSettings, incarnation: str) -> None:

@@ -1,11 +1,12 @@
 """An aggregator's grants and exchanges with the leader. A bank has one grant at a time, across all runs."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import chain
 
 from fallowmere.hashing import compute_digest
-from fallowmere.protocol.accounts import Accounts
+from fallowmere.protocol.accounts import UsageMeter
 from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.messages import (
     BankState,
@@ -71,7 +72,7 @@ class AggregatorCore:
         self._listed_runs: Mapping[str, RunEnd | None] = {}
         self._grants: dict[str, Grant] = {}
         self._uploading: dict[str, Grant] = {}
-        self._accounts = Accounts(budget, incarnation)
+        self._accounts = UsageMeter(budget, incarnation)
         self._query_id = 0
         self._queries: dict[int, Query] = {}
         self._query_statement_numbers: dict[int, int] = {}
@@ -142,7 +143,7 @@ class AggregatorCore:
             failure=self.failure,
             catalog_digest=self._catalog_digest,
             runs={
-                run: collector.create_report(self._find_working_banks(run, now), now)
+                run: collector.create_report(frozenset(self._iterate_working_banks(run, now)), now)
                 for run, collector in self.collectors.items()
             },
         )
@@ -163,7 +164,10 @@ class AggregatorCore:
         collector = self.collectors[run]
         if not collector.has_open_batch():
             return math.inf
-        return collector.get_batch_deadline(self._find_working_banks(run, now), now)
+        if not collector.has_cutoff() and any(self._iterate_working_banks(run, now)):
+            # This is called after every upload, so it must not look at every grant.
+            return math.inf
+        return collector.get_batch_deadline(frozenset(self._iterate_working_banks(run, now)), now)
 
     def open_query(self, query: Query) -> int:
         """Put `query` to the leader until `close_query`, and return its id."""
@@ -187,10 +191,12 @@ class AggregatorCore:
 
     # Towards the banks
 
-    def set_candidate(self, run: str, bank: str, highest_round: int, work_seconds: float) -> None:
+    def set_candidate(
+        self, run: str, bank: str, highest_round: int, work_seconds: float, host: int = 0
+    ) -> None:
         """Offer `bank` for `run` until `remove_candidate`, once the head has reached `highest_round`."""
         if collector := self.collectors.get(run):
-            collector.candidates.set_bank(bank, highest_round, work_seconds)
+            collector.candidates.set_bank(bank, highest_round, work_seconds, host)
 
     def remove_candidate(self, run: str, bank: str, refusal: str | None = None) -> None:
         """Stop offering `bank` for `run`, and close its unused grant. The leader is told of `refusal`."""
@@ -229,7 +235,7 @@ class AggregatorCore:
         self._accounts.settle_grant(grant, is_answered)
 
     def get_lost_grant_bytes(self, bank: str) -> int:
-        """Return `Accounts.get_lost_grant_bytes`."""
+        """Return `UsageMeter.get_lost_grant_bytes`."""
         return self._accounts.get_lost_grant_bytes(bank)
 
     def meter_bytes(self, bank: str, byte_count: int, now: float) -> bool:
@@ -320,12 +326,10 @@ class AggregatorCore:
         else:
             self._close_unused_grant(grant.bank)
 
-    def _find_working_banks(self, run: str, now: float) -> frozenset[str]:
+    def _iterate_working_banks(self, run: str, now: float) -> Iterator[str]:
         collector = self.collectors[run]
-        grants = (*self._grants.values(), *self._uploading.values())
-        return frozenset(
-            grant.bank for grant in grants if grant.run == run and collector.is_awaited(grant, now)
-        )
+        grants = chain(self._grants.values(), self._uploading.values())
+        return (grant.bank for grant in grants if grant.run == run and collector.is_awaited(grant, now))
 
     def _close_unused_grant(self, bank: str, run: str | None = None) -> None:
         if (grant := self._grants.get(bank)) and run in (None, grant.run):

@@ -1,5 +1,7 @@
 """An aggregator's decisions for one connected bank: what to push to it, and for which runs it is offered."""
 
+import zlib
+
 from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.enrollment import Enrollment
@@ -10,15 +12,18 @@ from fallowmere.protocol.session_actions import SendAssignment, SessionAction
 
 
 class BankSession:
-    """One connection of `bank`, from its `join` until `close`.
+    """One connection of `bank` at `address`, from its `join` until `close`.
 
     Call `advance` after each of its requests. After a directive, call it if the session `is_waiting`, if the
     bank is in `core.list_selected_banks()`, or if `core.revision` has changed.
     """
 
-    def __init__(self, core: AggregatorCore, bank: str, join: messages.Join) -> None:
+    def __init__(
+        self, core: AggregatorCore, bank: str, join: messages.Join, address: str | None = None
+    ) -> None:
         self._core = core
         self._bank = bank
+        self._host = zlib.crc32((address or "").encode())
         self._catalog = b""
         self._charges_query_id = None if join.has_charges else core.open_query(Query(bank))
         self._enrollments: dict[str, Enrollment] = {}
@@ -44,10 +49,21 @@ class BankSession:
         )
 
     @property
+    def awaits_leader(self) -> bool:
+        """Whether it may have an open query. No other session depends on the answers in a directive."""
+        is_confirmed = all(enrollment.is_confirmed for enrollment in self._enrollments.values())
+        return self._charges_query_id is not None or not is_confirmed
+
+    @property
     def is_waiting(self) -> bool:
         """Whether any directive can make something due, even if it does not select the bank."""
         is_open = self._charges_query_id is not None or self._unanswered_grant is not None
         return is_open or any(enrollment.is_waiting for enrollment in self._enrollments.values())
+
+    @property
+    def expected_seconds(self) -> float:
+        """The longest `Enrollment.expected_seconds`. Sessions are advanced in descending order of it."""
+        return max((enrollment.expected_seconds for enrollment in self._enrollments.values()), default=0.0)
 
     def enroll(self, enroll: messages.Enroll) -> None:
         """Offer the bank for a run once it has caught up. Raise `RefusalError` if it has too many runs."""
@@ -81,7 +97,7 @@ class BankSession:
         if not is_offer and not self._is_cancelled:
             self._core.decline(grant.run, self._bank)
         if enrollment := self._enrollments.get(grant.run):
-            enrollment.work_seconds = now - self._assigned_at
+            enrollment.record_answer(now - self._assigned_at)
             if isinstance(answer, messages.Offer):
                 enrollment.pending = messages.PendingUpload(grant.round, answer.digest)
             # A bank without budget declines with a stored payload. One without a payload ignores the outcome.
@@ -175,7 +191,9 @@ class BankSession:
             if is_late or not enrollment.is_confirmed:
                 self._core.remove_candidate(run, self._bank)
             else:
-                self._core.set_candidate(run, self._bank, enrollment.highest_round, enrollment.work_seconds)
+                self._core.set_candidate(
+                    run, self._bank, enrollment.highest_round, enrollment.work_seconds, self._host
+                )
         for run, reason in self._refusals.items():
             self._core.remove_candidate(run, self._bank, reason)
 

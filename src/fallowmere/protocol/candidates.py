@@ -9,6 +9,7 @@ from fallowmere.protocol.messages import Candidate, CandidateChanges
 class _Bank(NamedTuple):
     highest_round: int
     work_seconds: float
+    host: int
 
 
 class _Change(NamedTuple):
@@ -34,10 +35,10 @@ class CandidateTable:
     def __len__(self) -> int:
         return len(self._banks)
 
-    def set_bank(self, bank: str, highest_round: int, work_seconds: float) -> None:
+    def set_bank(self, bank: str, highest_round: int, work_seconds: float, host: int = 0) -> None:
         """Offer `bank` while the head is at `highest_round` or later."""
-        if self._banks.get(bank) != (highest_round, work_seconds):
-            self._banks[bank] = _Bank(highest_round, work_seconds)
+        if self._banks.get(bank) != (highest_round, work_seconds, host):
+            self._banks[bank] = _Bank(highest_round, work_seconds, host)
             self._dirty_banks.add(bank)
 
     def remove_bank(self, bank: str, refusal: str | None = None) -> None:
@@ -86,7 +87,8 @@ class CandidateTable:
             if self.is_offered(bank):
                 previous = self._get_candidate(bank)
                 connected_at = previous.connected_at if isinstance(previous, Candidate) else now
-                self._record_change(bank, Candidate(self._banks[bank].work_seconds, connected_at))
+                _, work_seconds, host = self._banks[bank]
+                self._record_change(bank, Candidate(work_seconds, connected_at, host))
             else:
                 self._withheld_banks.add(bank)
                 self._record_change(bank, None)

@@ -4,7 +4,7 @@ import math
 import random
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
-from itertools import islice
+from itertools import filterfalse, islice
 
 from fallowmere.protocol.deadlines import RecentDurations
 from fallowmere.protocol.groups import Groups, GroupSelector, split_groups
@@ -18,6 +18,8 @@ MIN_DELIVERY_RATE = 0.6
 MAX_RETAINED_STRAGGLER_RATIO = 0.2
 # A bank that missed two rounds is awaited for this multiple of the time that it took, within a limit.
 WORK_TIME_ALLOWANCE = 1.2
+# With spare banks, many miss two rounds by chance. One that was ever on time must miss this many.
+CHRONIC_MISS_COUNT = 4
 # That limit in an ordinary round, as a multiple of the typical time to the quorum.
 ORDINARY_WAIT_FACTOR = 1.5
 # Every round divisible by this also selects slow banks, and has a higher limit for them.
@@ -31,6 +33,8 @@ MIN_LONG_WAIT_BANK_COUNT = 3
 INTERVAL_WAIT_FACTOR = 0.5
 # A slow bank that misses its round has no other chance soon, so its allowance is higher.
 SLOW_WORK_TIME_ALLOWANCE = 2.0
+# Banks that share a host are often slow because they compute at once. An extended round takes this many.
+MAX_SLOW_BANKS_PER_HOST = 2
 # An evaluation has one round for each sum, and the slowest banks tend to have most of its evidence. Without
 # spare banks, it waits for all: this multiple of the typical time to the quorum, for each scored model.
 EVALUATION_WAIT_FACTOR = 4.5
@@ -55,15 +59,17 @@ class CohortPlanner:
         self.quorum_durations = RecentDurations()
         self.model_count = 0
         self._policy = policy
+        self._hosts: dict[str, int] = {}
         self._selector: Selector | GroupSelector
         if policy.has_spare_banks and (groups := split_groups(groups, policy.cohort_size)):
-            self._selector = GroupSelector(rng, groups, previous_cohort)
+            self._selector = GroupSelector(rng, groups, previous_cohort, self._hosts)
         else:
-            self._selector = Selector(rng, previous_cohort)
+            self._selector = Selector(rng, previous_cohort, lambda bank: [self._hosts.get(bank, 0)])
             self._selector.select_cohort(len(previous_cohort))
         self._delivery_rate = 1.0
         self._work_seconds: dict[str, float] = {}
         self._missed_counts: Counter[str] = Counter()
+        self._merged_banks: set[str] = set()
         # Ordered sets: the least recently selected bank comes first.
         self._slow_banks: dict[str, None] = {}
         self._very_slow_banks: dict[str, None] = {}
@@ -81,15 +87,17 @@ class CohortPlanner:
             self._extended_wait_seconds / WORK_TIME_ALLOWANCE if self.quorum_durations.median_seconds else 0.0
         )
 
-    def observe_bank(self, bank: str, work_seconds: float) -> None:
-        """Note that `bank` is a candidate, and that its latest assignment took `work_seconds`."""
+    def observe_bank(self, bank: str, work_seconds: float, host: int = 0) -> None:
+        """Note that `bank` is a candidate on `host`, and that its latest assignment took `work_seconds`."""
         self._selector.add_bank(bank)
+        self._hosts[bank] = host
         self._work_seconds[bank] = work_seconds
         self._classify_bank(bank)
 
     def observe_round(self, selected_banks: Iterable[str], merged_banks: Collection[str]) -> None:
         """Note which of `selected_banks` a sealed round merges."""
         ordinary_count = merged_count = 0
+        self._merged_banks.update(filterfalse(self._is_slow_or_very_slow, merged_banks))
         for bank in dict.fromkeys(selected_banks):
             if not self.is_slow(bank):
                 ordinary_count += 1
@@ -115,26 +123,21 @@ class CohortPlanner:
     def select_first_banks(self, round_number: int, is_available: Predicate) -> list[str]:
         """Return the banks with which round `round_number` starts."""
         is_ordinary = self._exclude_slow_banks(round_number, is_available)
-        size = self.selection_count
+        size, extended_banks = self.selection_count, []
         if _is_extended_round(round_number) and not self._awaits_all_banks:
+            extended_banks = self._list_extended_banks(is_available)
             # Slow banks beyond a quarter of the cohort take the turns of others, so the sum gets no wider.
-            available_count = len(
-                list(islice(filter(is_available, self._slow_banks), self._extended_slow_count))
-            )
-            size -= max(available_count - self._max_slow_count, 0)
+            size -= max(len(extended_banks) - self._max_slow_count, 0)
         banks = self._selector.select_cohort(size, is_ordinary)
         if isinstance(self._selector, GroupSelector):
             banks += self._selector.extend_cohort(self._policy.quorum - len(banks), is_ordinary)
-        slow_count = self._policy.quorum - len(banks)
-        if self._awaits_all_banks:
-            slow_count = len(self._slow_banks)
-        elif _is_extended_round(round_number):
-            slow_count = max(slow_count, self._extended_slow_count)
-        banks += _rotate_banks(self._slow_banks, slow_count, is_available)
 
         def is_new(bank: str) -> bool:
             return bank not in banks and is_available(bank)
 
+        banks += _rotate_banks(self._slow_banks, len(extended_banks), extended_banks.__contains__)
+        slow_count = len(self._slow_banks) if self._awaits_all_banks else self._policy.quorum - len(banks)
+        banks += _rotate_banks(self._slow_banks, slow_count, is_new)
         banks += _rotate_banks(
             self._very_slow_banks,
             self._max_slow_count,
@@ -183,7 +186,7 @@ class CohortPlanner:
         is_extended_round_near = -round_number % EXTENDED_ROUND_INTERVAL in range(
             1, LOOKAHEAD_ROUND_COUNT + 1
         )
-        slow_banks = islice(self._slow_banks, self._extended_slow_count if is_extended_round_near else 0)
+        slow_banks = self._list_extended_banks(lambda bank: True) if is_extended_round_near else []
         return [*self._selector.upcoming_banks, *slow_banks]
 
     def get_wait_seconds(self, bank: str, round_number: int) -> float:
@@ -191,7 +194,7 @@ class CohortPlanner:
         if self._awaits_all_banks and bank not in self._very_slow_banks:
             wait_seconds = EVALUATION_WAIT_FACTOR * self.model_count * self.quorum_durations.median_seconds
             return min(wait_seconds, self._policy.timeout_seconds / 2)
-        if self._missed_counts[bank] < 2:
+        if not self._misses_often(bank):
             return 0.0
         allowance, limit_seconds = WORK_TIME_ALLOWANCE, self._ordinary_wait_seconds
         if _is_extended_round(round_number) and (self.is_slow(bank) or bank in self._very_slow_banks):
@@ -230,6 +233,26 @@ class CohortPlanner:
     def _long_wait_seconds(self) -> float:
         return max(LONG_WAIT_FACTOR * self.quorum_durations.median_seconds, MIN_EXTENDED_WAIT_SECONDS)
 
+    def _list_extended_banks(self, is_available: Predicate) -> list[str]:
+        """Return the slow banks of the next extended round. With few hosts, each may have its equal share."""
+        count, host_counts = self._extended_slow_count, Counter[int]()
+        host_limit = max(MAX_SLOW_BANKS_PER_HOST, math.ceil(count / max(len(set(self._hosts.values())), 1)))
+
+        def fits_host(bank: str) -> bool:
+            host = self._hosts[bank]
+            host_counts[host] += 1
+            return not host or host_counts[host] <= host_limit
+
+        return list(islice(filter(fits_host, filter(is_available, self._slow_banks)), count))
+
+    def _is_slow_or_very_slow(self, bank: str) -> bool:
+        return bank in self._slow_banks or bank in self._very_slow_banks
+
+    def _misses_often(self, bank: str) -> bool:
+        """Return whether `bank` is to be awaited or, if it needs too long for that, is slow."""
+        is_represented = self._policy.has_spare_banks and bank in self._merged_banks
+        return self._missed_counts[bank] >= (CHRONIC_MISS_COUNT if is_represented else 2)
+
     def _get_slow_wait_limit(self) -> float:
         limit_seconds = self._extended_wait_seconds
         slower_count = sum(self._work_seconds[bank] > limit_seconds for bank in self._slow_banks)
@@ -244,7 +267,7 @@ class CohortPlanner:
         return min(limit_seconds, self._policy.timeout_seconds)
 
     def _classify_bank(self, bank: str) -> None:
-        work_seconds = self._work_seconds.get(bank, 0.0) if self._missed_counts[bank] > 1 else 0.0
+        work_seconds = self._work_seconds.get(bank, 0.0) if self._misses_often(bank) else 0.0
         for banks, is_member in (
             (self._slow_banks, self._ordinary_wait_seconds < work_seconds <= self._long_wait_seconds),
             (self._very_slow_banks, self._long_wait_seconds < work_seconds <= self._policy.timeout_seconds),

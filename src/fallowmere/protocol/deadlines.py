@@ -13,6 +13,11 @@ GRACE_FRACTION = 0.25
 MIN_GRACE_SECONDS = 0.05
 # With spare banks, the grace grows from 0 to its full length between these ratios of stragglers to uploads.
 NO_GRACE_RATIO, FULL_GRACE_RATIO = 0.06, 0.4
+# With spare banks, the leader closes a round at this ratio. More uploads arrive until the aggregators hear of
+# that, and a cohort is complete soonest if 80% to 85% of the selected banks make it (journal/round-tail.md).
+CLOSING_RATIO = 0.3
+# It needs this share of a cohort, which a first round or a consortium with few spare banks reaches later.
+MIN_CLOSING_COHORT_SHARE = 0.88
 # Uploads that keep arriving extend the wait to at most this many grace periods.
 MAX_GRACE_PERIOD_COUNT = 2
 MIN_TOP_UP_SECONDS = 0.25
@@ -65,6 +70,12 @@ class CollectionTimer:
             self.quorum_seconds = None
         elif self.quorum_seconds is None:
             self.quorum_seconds = now - self.started_at
+
+    def has_most_uploads(self, straggler_count: int, cohort_size: int) -> bool:
+        """Return whether spare banks have nearly made up for `straggler_count` banks, which are few."""
+        count = self._contribution_count
+        is_enough = count >= MIN_CLOSING_COHORT_SHARE * cohort_size
+        return self.has_spare_banks and is_enough and straggler_count <= CLOSING_RATIO * count
 
     def get_cutoff(self, straggler_count: int) -> float:
         """Return when `straggler_count` banks are no longer worth waiting for; infinity without a quorum."""

@@ -1,5 +1,8 @@
 """An aggregator's record of one connected bank in one run: its catch-up, its pending payload and its view."""
 
+import math
+from collections import deque
+
 from fallowmere.protocol.aggregator import AggregatorCore, RunEnd
 from fallowmere.protocol.bank_messages import Enroll, PendingUpload, RunUnavailable
 from fallowmere.protocol.messages import BankRunState, Query
@@ -13,6 +16,8 @@ from fallowmere.protocol.session_actions import (
     SessionAction,
     list_missing_blobs,
 )
+
+RECENT_ASSIGNMENT_COUNT = 3
 
 
 class Enrollment:
@@ -31,6 +36,7 @@ class Enrollment:
         self.is_confirmed = False
         self.is_over = False
         self.work_seconds = 0.0
+        self._recent_seconds = deque[float](maxlen=RECENT_ASSIGNMENT_COUNT)
         self.awaits_prefetch_ack = False
         self._core = core
         self._bank = bank
@@ -47,6 +53,16 @@ class Enrollment:
             return self._query_id is not None
         is_ahead = collector.head is None or collector.head.round < self.highest_round
         return is_ahead or not self.is_confirmed or self.pending is not None
+
+    @property
+    def expected_seconds(self) -> float:
+        """How long an assignment takes if it is sent before those of other banks; infinity if unknown."""
+        return min(self._recent_seconds, default=math.inf)
+
+    def record_answer(self, seconds: float) -> None:
+        """Note that the bank has answered an assignment after `seconds`."""
+        self.work_seconds = seconds
+        self._recent_seconds.append(seconds)
 
     def open_query(self) -> None:
         """Ask the leader what the bank must know first, unless this aggregator knows enough."""
@@ -96,7 +112,10 @@ class Enrollment:
         if collector is None or self.awaits_prefetch_ack or not collector.is_upcoming(self._bank):
             return None
         head = collector.head
-        if head is None or head.round < self.highest_round or not (blobs := self.take_missing_blobs(head)):
+        if head is None or head.round < self.highest_round:
+            return None
+        missed_round_count = head.round - self._view_round
+        if not (collector.is_prefetch_due(missed_round_count) and (blobs := self.take_missing_blobs(head))):
             return None
         self.awaits_prefetch_ack = True
         return SendPrefetch(self.run, head.round, blobs)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection, Sequence
+from functools import cache
 
 from fallowmere.protocol.cohorts import CohortPlanner
 from fallowmere.protocol.deadlines import GRACE_FRACTION, INITIAL_TOP_UP_SECONDS, MIN_TOP_UP_SECONDS
@@ -163,12 +164,14 @@ def _create_eligibility_test(
     participation: RoundParticipation, contention: Contention, busy_banks: Collection[str], upload_bytes: int
 ) -> Predicate:
     """Return whether a bank could get a grant if it had none of another run."""
-    return lambda bank: (
-        bank not in busy_banks
-        # A grant for a half-open connection of its previous process would withhold its catch-up again.
-        and bank not in participation.starting_banks
-        and participation.locate_bank(bank) is not None
-        and contention.can_reserve(bank, upload_bytes)
+    return cache(
+        lambda bank: (
+            bank not in busy_banks
+            # A grant for a half-open connection of its previous process would withhold its catch-up again.
+            and bank not in participation.starting_banks
+            and participation.locate_bank(bank) is not None
+            and contention.can_reserve(bank, upload_bytes)
+        )
     )
 
 

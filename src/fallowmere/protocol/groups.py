@@ -7,7 +7,8 @@ With groups it recovers only each group's (journal/masking.md).
 import math
 import random
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from functools import cache
 
 from fallowmere.protocol.selection import TENURE_ROUND_COUNT, Predicate, Selector
 
@@ -65,15 +66,22 @@ class GroupSelector:
         mean_size: The available banks of a group in the latest cohort.
     """
 
-    def __init__(self, rng: random.Random, groups: Groups, previous_cohort: Iterable[str] = ()) -> None:
-        """Continue the tenures of the groups of `previous_cohort`."""
+    def __init__(
+        self,
+        rng: random.Random,
+        groups: Groups,
+        previous_cohort: Iterable[str] = (),
+        hosts: Mapping[str, int] | None = None,
+    ) -> None:
+        """Continue the tenures of the groups of `previous_cohort`. The caller keeps `hosts` current."""
+        self._hosts = {} if hosts is None else hosts
         self.mean_size = sum(map(len, groups)) / len(groups)
         self._groups = {group[0]: list(group) for group in groups}
         self._group_names = {bank: group[0] for group in groups for bank in group}
         names = dict.fromkeys(
             self._group_names[bank] for bank in previous_cohort if bank in self._group_names
         )
-        self._selector = Selector(rng, names)
+        self._selector = Selector(rng, names, self._list_hosts)
         self._cohort_names = self._selector.select_cohort(len(names))
         self._selected_banks: set[str] = set()
         for name in self._groups:
@@ -107,17 +115,23 @@ class GroupSelector:
         banks = self._take_banks(filter(present_names.__contains__, self._cohort_names), is_available)
         # The groups that `select_cohort` has left out come first.
         absent_names = [name for name in reversed(self._cohort_names) if name not in present_names]
+        is_group_available = self._create_predicate(is_available)
         while len(banks) < count:
             if not absent_names:
-                absent_names = self._selector.extend_cohort(1, self._create_predicate(is_available))
-                self._cohort_names += absent_names
+                # Each call scans the queue, so it takes as many groups as are certainly needed.
+                group_count = max((count - len(banks)) // (2 * STORED_GROUP_SIZE), 1)
+                absent_names = self._selector.extend_cohort(group_count, is_group_available)[::-1]
+                self._cohort_names += reversed(absent_names)
             if not absent_names:
                 break
             banks += self._take_banks([absent_names.pop()], is_available)
         return banks
 
+    def _list_hosts(self, name: str) -> list[int]:
+        return [self._hosts.get(bank, 0) for bank in self._groups[name]]
+
     def _create_predicate(self, is_available: Predicate) -> Predicate:
-        return lambda name: any(map(is_available, self._groups[name]))
+        return cache(lambda name: any(map(is_available, self._groups[name])))
 
     def _take_banks(self, names: Iterable[str], is_available: Predicate, size: float = math.inf) -> list[str]:
         """Select the available banks of the groups `names`, while their number gets closer to `size`."""

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fallowmere.protocol.messages import Candidate, CandidateChanges, Report, RunReport
+from fallowmere.protocol.records import Contribution
 from fallowmere.serial_numbers import is_revoked
 
 HEARTBEAT_SECONDS = 0.25
@@ -14,6 +15,10 @@ LIVENESS_TIMEOUT_SECONDS = 1.5
 MIN_PAUSE_SECONDS = 1.4 * HEARTBEAT_SECONDS
 # An aggregator is left out while it acknowledges directives this much later than another one does.
 MAX_LAG_SECONDS = 0.6
+# In a larger consortium than this, that grows in proportion: an aggregator that serves thousands of
+# handshakes or views lags too, and replacing its banks would overload the others (journal/handshakes.md).
+BANKS_PER_MAX_LAG = 2000
+MAX_LAG_FACTOR = 5.0
 # It is suspended once that has lasted this long, plus this multiple of the lag that it had at first.
 LAG_SUSPENSION_SECONDS = 2.0
 LAG_SUSPENSION_FACTOR = 2.0
@@ -66,21 +71,35 @@ class _Exclusion:
         self.start_count += 1
 
 
+class HeldContribution(NamedTuple):
+    """A contribution and the aggregator that holds it."""
+
+    aggregator: str
+    contribution: Contribution
+
+
 @dataclass
 class RunView:
     """What the leader knows of one run at one aggregator process.
 
     Attributes:
+        held: The contributions of `report` by bank.
         refusals: The reason of each connected bank that refuses the run.
     """
 
     report: RunReport
+    held: dict[str, HeldContribution] = field(default_factory=dict)
     candidates: dict[str, Candidate] = field(default_factory=dict)
     refusals: dict[str, str] = field(default_factory=dict)
     candidate_version: int = 0
 
-    def apply_report(self, report: RunReport) -> None:
-        """Take in a later `report` of the same instance."""
+    def apply_report(self, aggregator: str, report: RunReport) -> None:
+        """Take in a later `report` of the same instance. It usually only appends contributions."""
+        known = self.report.contributions if self.held else ()
+        if report.contributions[: len(known)] != known:
+            self.held, known = {}, ()
+        for contribution in report.contributions[len(known) :]:
+            self.held[contribution.bank] = HeldContribution(aggregator, contribution)
         self.report, changes = report, report.candidate_changes
         if changes.base_version > self.candidate_version:
             return
@@ -155,9 +174,15 @@ class Membership:
     def __init__(self, epoch: int) -> None:
         self.members: dict[str, Member] = {}
         self._epoch = epoch
+        self._max_lag_seconds = MAX_LAG_SECONDS
         self._directive_at = math.inf
         # The latest interval in which the leader created no directive, although one was due.
         self._pause_start = self._pause_end = -math.inf
+
+    def observe_bank_count(self, bank_count: int) -> None:
+        """Note that a run has `bank_count` banks."""
+        seconds = MAX_LAG_SECONDS * min(bank_count / BANKS_PER_MAX_LAG, MAX_LAG_FACTOR)
+        self._max_lag_seconds = max(self._max_lag_seconds, seconds)
 
     def observe_directive(self, now: float) -> None:
         """Note that the leader creates a directive at `now`."""
@@ -184,7 +209,7 @@ class Membership:
         for run, part in report.runs.items():
             view = previous_views.get(run)
             member.runs[run] = view if view and view.report.instance == part.instance else RunView(part)
-            member.runs[run].apply_report(part)
+            member.runs[run].apply_report(aggregator, part)
         return member
 
     def receive_partial_report(self, aggregator: str, now: float) -> None:
@@ -224,7 +249,7 @@ class Membership:
         return {
             member.name: member
             for member in members
-            if self._get_acknowledged_time(member) + member.recent_round_trip_seconds + MAX_LAG_SECONDS
+            if self._get_acknowledged_time(member) + member.recent_round_trip_seconds + self._max_lag_seconds
             >= latest
         }
 

@@ -53,10 +53,12 @@ class Candidate(Struct, frozen=True, array_like=True):
     Attributes:
         work_seconds: How long its latest assignment took.
         connected_at: Since when it has been a candidate here, on its aggregator's clock.
+        host: A hash of the address from which it has connected, or 0.
     """
 
     work_seconds: float
     connected_at: float
+    host: int = 0
 
 
 class CandidateChanges(Struct, frozen=True, array_like=True):
@@ -256,6 +258,13 @@ class SumRequest(Struct, frozen=True):
     contributions: tuple[Contribution, ...]
     children: tuple["SumRequest", ...]
     run: str
+
+
+class ForwardedEnvelopes(Struct, frozen=True):
+    """From an aggregator to a follower: some `Evidence.envelope`s of the open round of `run_id`."""
+
+    run_id: str
+    envelopes: tuple[bytes, ...]
 
 
 # Any server to any member of the consortium

@@ -66,6 +66,8 @@ class OpenRound:
         self.is_over = False
         self.waiting_since = self.complete_by = self.expected_until = math.inf
         self._scheduler = scheduler
+        # As of the ledger entry with that sequence number.
+        self._fresh_grants: tuple[int, list[Grant]] = -1, []
         self.verdicts = Verdicts(bool(head.masking), self.get_durable_rejections())
 
     @property
@@ -117,8 +119,12 @@ class OpenRound:
 
     def list_fresh_grants(self) -> list[Grant]:
         """Return those of `list_all_grants` that are not stale."""
-        oldest_attempt = self.policy.get_oldest_attempt(self.attempt)
-        return [grant for grant in self.list_all_grants() if grant.attempt >= oldest_attempt]
+        sequence = self._scheduler.ledger.sequence
+        if self._fresh_grants[0] != sequence:
+            oldest_attempt = self.policy.get_oldest_attempt(self.attempt)
+            grants = [grant for grant in self.list_all_grants() if grant.attempt >= oldest_attempt]
+            self._fresh_grants = sequence, grants
+        return list(self._fresh_grants[1])
 
     def list_awaited_grants(self, participation: RoundParticipation) -> list[Grant]:
         """Return the working grants of `participation` that are not overdue."""

@@ -2,23 +2,15 @@
 
 import math
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import NamedTuple
 
-from fallowmere.protocol.membership import HEARTBEAT_SECONDS, Latency, Member
+from fallowmere.protocol.membership import HEARTBEAT_SECONDS, HeldContribution, Latency, Member
 from fallowmere.protocol.messages import Grant, Report, RunReport
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.selection import Predicate
 from fallowmere.serial_numbers import is_revoked
-
-
-class HeldContribution(NamedTuple):
-    """A mergeable contribution and the aggregator that holds it."""
-
-    aggregator: str
-    contribution: Contribution
 
 
 class RoundParticipation:
@@ -40,24 +32,38 @@ class RoundParticipation:
         round_number: int,
         oldest_attempt: int,
         revoked_serials: frozenset[int],
-        rejected_banks: Container[str],
+        rejected_banks: Collection[str],
     ) -> None:
         self.members = members
         self._run = run
         self._views = {name: member.get_run(run) for name, member in members.items()}
-        self.held = {
-            contribution.bank: HeldContribution(name, contribution)
-            for name, view in self._views.items()
-            if view.report.head_round == round_number - 1
-            for contribution in view.report.contributions
-            if contribution.attempt >= oldest_attempt
-            and contribution.bank not in rejected_banks
-            and not is_revoked(contribution.bank, view.report.serials[contribution.bank], revoked_serials)
+        self.held: dict[str, HeldContribution] = {}
+        for view in self._views.values():
+            if view.report.head_round != round_number - 1:
+                continue
+            if oldest_attempt <= 0 and not revoked_serials:
+                self.held |= view.held
+                continue
+            self.held |= {
+                bank: item
+                for bank, item in view.held.items()
+                if item.contribution.attempt >= oldest_attempt
+                and not is_revoked(bank, view.report.serials[bank], revoked_serials)
+            }
+        for bank in rejected_banks:
+            self.held.pop(bank, None)
+        unmoved = {
+            (name, member.report.incarnation): self._find_unmoved_banks(name)
+            for name, member in members.items()
         }
         self.working = {
             grant.bank: grant
             for grant in grants
-            if grant.bank not in self.held and grant.bank not in rejected_banks and self._is_active(grant)
+            if grant.bank not in self.held
+            and grant.bank not in rejected_banks
+            and (
+                grant.bank in unmoved.get((grant.aggregator, grant.incarnation), ()) or self._is_active(grant)
+            )
         }
         self.starting_banks = {
             query.bank: name
@@ -127,6 +133,11 @@ class RoundParticipation:
         return any(
             self.members[name].is_sending and view.report.batch is None for name, view in self._views.items()
         )
+
+    def _find_unmoved_banks(self, aggregator: str) -> frozenset[str]:
+        """Return the banks that work at `aggregator` and are candidates at no other: `_is_active` holds."""
+        others = (view.candidates for name, view in self._views.items() if name != aggregator)
+        return self._views[aggregator].report.working_banks.difference(*others)
 
     def _is_active(self, grant: Grant) -> bool:
         member = self.members.get(grant.aggregator)

@@ -4,7 +4,7 @@ from enum import StrEnum
 
 from fallowmere.errors import FallowmereError
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 
 class Reason(StrEnum):

@@ -13,6 +13,7 @@ from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.serial_numbers import is_revoked
 
 RECENT_VIEW_COUNT = 1024
+CATCH_UP_UPLOAD_SHARE = 0.2
 
 
 class RoundCollector:
@@ -100,6 +101,17 @@ class RoundCollector:
         """Return whether `bank` has had a grant for the open round here, or is expected to get one soon."""
         return bank in self._wait_deadlines or bank in self.directive.upcoming_banks
 
+    def is_prefetch_due(self, missed_round_count: int) -> bool:
+        """Return whether a view that is `missed_round_count` rounds old can be updated without harm.
+
+        The links and the banks are idle while the leader merges. A long catch-up needs more time than that,
+        so it begins once the round's assignments have probably all arrived.
+        """
+        if self.is_sealed or not self._wait_deadlines:
+            return True
+        has_uploads = len(self.contributions) >= CATCH_UP_UPLOAD_SHARE * len(self._wait_deadlines)
+        return missed_round_count > 1 and has_uploads and not self.directive.is_closing
+
     def is_stale(self, attempt: int) -> bool:
         """Return whether a payload that was computed in `attempt` is past the staleness limit."""
         return self.directive.policy.is_stale(attempt, self.directive.attempt)
@@ -185,6 +197,12 @@ class RoundCollector:
     def has_open_batch(self) -> bool:
         """Return whether contributions are held and `close_batch` is outstanding."""
         return self.batch is None and bool(self.contributions)
+
+    def has_cutoff(self) -> bool:
+        """Return whether the open batch can be closed while a bank is still working."""
+        return self.directive.is_closing or (
+            self._timer is not None and self._timer.quorum_seconds is not None
+        )
 
     def get_batch_deadline(self, working_banks: Collection[str], now: float) -> float:
         """Return when the open batch stops waiting for `working_banks`."""

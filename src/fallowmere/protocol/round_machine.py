@@ -92,6 +92,7 @@ class RoundMachine:
         self._grant_planner = GrantPlanner(scheduler, arbiter, policy, self.cohorts)
         self._merged_record: CommitRecord | None = None
         self._begin_round(head, opened_at)
+        scheduler.membership.observe_bank_count(policy.bank_count)
         for member in scheduler.membership.members.values():
             self._observe_candidates(member.get_run(run).candidates)
 
@@ -238,7 +239,7 @@ class RoundMachine:
     def _observe_candidates(self, candidates: Mapping[str, Candidate | str | None]) -> None:
         for bank, candidate in candidates.items():
             if isinstance(candidate, Candidate):
-                self.cohorts.observe_bank(bank, candidate.work_seconds)
+                self.cohorts.observe_bank(bank, candidate.work_seconds, candidate.host)
 
     def _begin_commit(self, record: CommitRecord, now: float) -> None:
         self._merged_record, self.is_committing = None, True
@@ -298,6 +299,8 @@ class RoundMachine:
     def _get_timeout(self, participation: RoundParticipation) -> float:
         """Return the open attempt's timeout, which is short if only aborts can free the banks it needs."""
         timeout_seconds = self.policy.get_timeout(self.open_round.attempt)
+        if not participation.starting_banks:
+            return timeout_seconds
         blocked_banks = {
             grant.bank
             for grant in self.open_round.list_fresh_grants()
@@ -322,11 +325,9 @@ class RoundMachine:
                 for grant in state.list_awaited_grants(participation)
                 if not (state.is_sum_pushed and participation.is_past_batch(grant))
             ]
-            if (
-                wait_times
-                and not is_timed_out
-                and not has_passed(max(timer.get_cutoff(len(wait_times)), *wait_times), now)
-            ):
+            has_most_uploads = timer.has_most_uploads(len(wait_times), self.policy.cohort_size)
+            cutoff = now if has_most_uploads else timer.get_cutoff(len(wait_times))
+            if wait_times and not is_timed_out and not has_passed(max(cutoff, *wait_times), now):
                 return
             state.closing_at = now
             self._outbox.actions.append(SendDirectives())

@@ -57,7 +57,7 @@ def read_run_registry(authority_directory: Path, operator_run_path: Path) -> Run
     if stored and is_current:
         return registry
     if bundled.provisioned is not None:
-        return registry.add_run(ProvisionedRun(spec))
+        return registry.add_run(ProvisionedRun(spec, masks_uploads=bool(bundled.provisioned.masks_uploads)))
     # The release that wrote format version 1 had no category key.
     has_key = (authority_directory / FINGERPRINT_FILE_NAME).exists()
     return registry.add_run(

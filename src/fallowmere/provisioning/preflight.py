@@ -1,6 +1,7 @@
 """Checks a start-up bundle, and its connection to each server that its holder needs."""
 
 import asyncio
+import logging
 import stat
 import time
 from contextlib import ExitStack
@@ -14,7 +15,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.x509.oid import NameOID
 
-from fallowmere.client.meter import Meter, open_export_meter
+from fallowmere.client.meter import Meter, get_preflight_delay, open_export_meter
 from fallowmere.client.meter_files import get_copy_directory
 from fallowmere.client.own_run import check_category_key
 from fallowmere.config import CoordinatorConfig, NodeConfig, ServerConfig
@@ -33,6 +34,8 @@ EXPIRY_WARNING = timedelta(days=30)
 CLOCK_WARNING_SECONDS = 10.0
 
 _BUDGET_ADVICE = "Run the command again later."
+
+_logger = logging.getLogger(__name__)
 
 Status = Literal["ok", "warning", "failed"]
 
@@ -71,6 +74,9 @@ async def run_preflight(node: NodeConfig, timeout_seconds: float) -> list[Findin
                 return [*findings, Finding("bundle", "failed", "meter_unusable", str(error), advice)]
             except FallowmereError as error:
                 return [*findings, Finding("bundle", "failed", "budget_exceeded", str(error), _BUDGET_ADVICE)]
+            if delay := get_preflight_delay(meter, node.run.get_policy(), len(servers)):
+                _logger.info("waiting %.0f s, because a new meter pays for its connections in advance", delay)
+                await asyncio.sleep(delay)
         checks = (
             _check_server(node, server, timeout_seconds, meter)
             for server in servers

@@ -61,11 +61,13 @@ class RunOrigin(msgspec.Struct, frozen=True):
     Attributes:
         explicit_options: The keys of `training.options` that the operator's file sets.
         parent_digest, parent_key_fingerprint: Those of `training.warm_start`, if this machine has the file.
+        has_begun: The run has committed rounds. If no registry lists it, an earlier release has begun it.
     """
 
     explicit_options: frozenset[str] = frozenset()
     parent_digest: str | None = None
     parent_key_fingerprint: int | None = None
+    has_begun: bool = False
 
 
 class ProvisionResult(msgspec.Struct, frozen=True):
@@ -173,12 +175,17 @@ def provision(
             output_directory, (name for name in run.banks if name in valid)
         )
         fingerprint = read_key_fingerprint(authority_directory)
+        entry = stored or ProvisionedRun(
+            spec,
+            origin.explicit_options,
+            masks_uploads=run.training.algorithm == "default" and not origin.has_begun,
+        )
         values = ProvisionedValues(
             parent_digest=origin.parent_digest,
             key_fingerprint=None if fingerprint is None else f"{fingerprint:08x}",
+            masks_uploads=entry.masks_uploads or None,
         )
         run = replace(run, provisioned=values)
-        entry = stored or ProvisionedRun(spec, origin.explicit_options)
         entry = replace(
             entry, spec=run.get_spec(), explicit_options=entry.explicit_options & origin.explicit_options
         )

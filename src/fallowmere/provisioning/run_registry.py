@@ -17,11 +17,13 @@ class ProvisionedRun(msgspec.Struct, frozen=True):
     Attributes:
         explicit_options: The keys of its options that the operator's file has always set.
         has_version_one_defaults: It began under the release that wrote format version 1.
+        masks_uploads: See `ProvisionedValues`.
     """
 
     spec: RunSpec
     explicit_options: frozenset[str] = frozenset()
     has_version_one_defaults: bool = False
+    masks_uploads: bool = False
 
 
 class RunRegistry(msgspec.Struct, frozen=True):

@@ -6,6 +6,7 @@ from fallowmere.replication.health import HealthMonitor
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import Environment
+from fallowmere.replication.recovery.archive_gate import ArchiveGate
 from fallowmere.replication.recovery.supervisor import Supervisor
 from fallowmere.replication.reports import Phase, ReplicaReport
 from fallowmere.replication.service import PeerService
@@ -13,6 +14,7 @@ from fallowmere.replication.sync.archive_check import ArchiveCheck
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.sync.history import History
 from fallowmere.replication.sync.snapshots import Snapshots
+from fallowmere.replication.sync.values import Values
 
 
 class ReplicaComponents:
@@ -25,14 +27,30 @@ class ReplicaComponents:
         self.monitor = HealthMonitor(environment, self.peers, signal)
         self.history = History(environment, self.peers, signal)
         self.blobs = Blobs(self.history, self.peers, signal)
+        self.values = Values(environment.storage, self.blobs, self.peers)
         self.archive_check = ArchiveCheck(self.history, self.blobs)
         self.snapshots = Snapshots(environment, self.blobs, signal)
+        archive_gate = ArchiveGate(environment.storage, self.blobs, self.archive_check, self.peers)
         self.supervisor = Supervisor(
-            environment, self.history, self.blobs, self.peers, signal, self.get_report
+            environment,
+            self.history,
+            self.blobs,
+            self.values,
+            archive_gate,
+            self.peers,
+            signal,
+            self.get_report,
         )
         self.campaign = Campaign(self.peers, self.monitor, signal, self.get_report, self._create_leadership)
         self.service = PeerService(
-            self.history, self.blobs, self.peers, self.monitor, signal, self.get_report
+            self.history,
+            self.blobs,
+            self.values,
+            self.peers,
+            self.monitor,
+            signal,
+            self.get_report,
+            archive_gate.lacks_blobs,
         )
 
     async def run(self) -> None:
@@ -111,4 +129,6 @@ class ReplicaComponents:
     def _create_leadership(self) -> Leadership:
         name = self._environment.name
         client = self._environment.etcd.get_client(name)
-        return Leadership(name, client, self.history, self.blobs, self.peers, self.monitor, self._signal)
+        return Leadership(
+            name, client, self.history, self.blobs, self.values, self.peers, self.monitor, self._signal
+        )

@@ -26,6 +26,7 @@ from fallowmere.replication.replicator import PendingWrite, Replicator
 from fallowmere.replication.reports import Watermark
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.sync.history import History
+from fallowmere.replication.sync.values import Values
 from fallowmere.replication.writes import (
     DATA_PREFIX,
     EPOCH_KEY,
@@ -71,6 +72,7 @@ class Leadership:
         client: EtcdApi,
         history: History,
         blobs: Blobs,
+        values: Values,
         peers: Peers,
         monitor: HealthMonitor,
         signal: Signal,
@@ -84,6 +86,7 @@ class Leadership:
         self._client = client
         self._name = name
         self._history = history
+        self._values = values
         self._peers = peers
         self._monitor = monitor
         self._signal = signal
@@ -262,11 +265,13 @@ class Leadership:
             revision = max(self._revision, mirrored.revision * (mirrored.generation == self.generation))
             write = StagedWrite(Watermark(self.generation, revision), self._token, changes, blobs)
             pending = self._pending = self._replicator.stage_write(write)
-            if round_number is not None:
-                # If etcd gets a record whose blobs never leave this machine, a new generation must start.
+            references = self._values.hold_in_memory(changes)
+            if round_number is not None or references:
+                # If etcd names data that never leaves this machine, a new generation must start.
                 await self._replicator.wait_until_sent(pending)
+            if round_number is not None:
                 await evaluate_failpoint(RoundPhase.COMMIT, round_number)
-            await self._swap_token(TOKEN_KEY, self._token, changes)
+            await self._swap_token(TOKEN_KEY, self._token, {**changes, **references})
             return self._revision, pending
 
     async def _swap_token(self, key: str, expected: bytes, changes: Changes) -> None:

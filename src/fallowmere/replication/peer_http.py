@@ -11,6 +11,7 @@ from aiohttp import web
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.replication.errors import PeerError, PeerNotFoundError
+from fallowmere.replication.paced_body import PacedBody
 from fallowmere.replication.ports import Chunks, PeerApi
 from fallowmere.replication.replica import Replica
 from fallowmere.replication.reports import ReplicaReport, Watermark
@@ -48,7 +49,7 @@ class _RemotePeer:
         )
 
     async def stage_write(self, chunks: Chunks) -> bool:
-        return await self._call_method(self._write_session, "POST", "writes", bool, chunks)
+        return await self._call_method(self._write_session, "POST", "writes", bool, PacedBody(chunks))
 
     async def read_records(self, first_index: int, last_index: int, digest: str) -> list[bytes]:
         return await self._call_method(
@@ -62,6 +63,10 @@ class _RemotePeer:
         async with self._open_request(self._session, "GET", f"blobs/{digest}", None) as response:
             await consume(response.content.iter_any())
 
+    async def read_value(self, digest: str) -> bytes:
+        async with self._open_request(self._session, "GET", f"values/{digest}", None) as response:
+            return await response.read()
+
     async def receive_probe(self, chunks: Chunks) -> None:
         await self._call_method(self._write_session, "POST", "probes", object, chunks)
 
@@ -71,18 +76,18 @@ class _RemotePeer:
         method: str,
         path: str,
         result_type: type[_Result],
-        chunks: Chunks | None = None,
+        body: Chunks | PacedBody | None = None,
     ) -> _Result:
-        async with self._open_request(session, method, path, chunks) as response:
+        async with self._open_request(session, method, path, body) as response:
             return msgspec.json.decode(await response.read(), type=result_type)
 
     @asynccontextmanager
     async def _open_request(
-        self, session: aiohttp.ClientSession, method: str, path: str, chunks: Chunks | None
+        self, session: aiohttp.ClientSession, method: str, path: str, body: Chunks | PacedBody | None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         url = f"{self._url}{PATH_PREFIX}/{path}"
         try:
-            async with session.request(method, url, data=chunks) as response:
+            async with session.request(method, url, data=body) as response:
                 await raise_for_refusal(response)
                 yield response
         except (*CONNECTION_ERRORS, RefusalError, msgspec.DecodeError) as error:
@@ -123,6 +128,7 @@ def add_peer_routes(app: web.Application, replica: Replica) -> None:
         "GET", f"records/{{first:{_INTEGER}}}/{{last:{_INTEGER}}}/{_DIGEST}", _read_records, reads_state=True
     )
     add_route("GET", f"blobs/{_DIGEST}", _read_blob, reads_state=True)
+    add_route("GET", f"values/{_DIGEST}", _read_value, reads_state=True)
 
 
 async def _promise_generation(service: PeerService, request: web.Request) -> None:
@@ -146,3 +152,7 @@ async def _read_records(service: PeerService, request: web.Request) -> list[byte
 
 async def _read_blob(service: PeerService, request: web.Request) -> Buffer:
     return await service.read_blob(request.match_info["digest"])
+
+
+async def _read_value(service: PeerService, request: web.Request) -> Buffer:
+    return await service.read_value(request.match_info["digest"])

@@ -6,6 +6,7 @@ import math
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
+from itertools import chain
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -20,6 +21,12 @@ from fallowmere.replication.reports import Lineage, PeerIncarnation, Phase, Repl
 # as failed. The slowest may span an earlier fault. A refused connection counts at once.
 MIN_FAILURE_TIMEOUT_SECONDS = 1.5
 MAX_FAILURE_TIMEOUT_SECONDS = 5.0
+# A silent leader stops every round, and a needless election costs about one. So it has this timeout, plus
+# twice the slowest recent answer.
+MIN_LEADER_TIMEOUT_SECONDS = 0.6
+# If such a leader then answers, it was only busy, and its successor may be too. For this long, leaders have
+# the ordinary timeout.
+BUSY_LEADER_SECONDS = 600.0
 STABLE_POLL_SECONDS = 0.15
 UNSTABLE_POLL_SECONDS = 0.04
 RETRY_SECONDS = 0.1
@@ -39,6 +46,7 @@ class Peers:
         required_count: How many of them form a majority with this replica.
         replica_names: All replicas, including this one, sorted.
         mismatched_names: The peers that count as unreachable because they have other `replica_names`.
+        slow_answer_seconds: The second slowest recent answer of any reachable peer.
     """
 
     def __init__(self, environment: Environment, signal: Signal) -> None:
@@ -47,12 +55,15 @@ class Peers:
         self.mismatched_names: set[str] = set()
         self.required_count = get_majority(len(self.names) + 1) - 1
         self.reports: dict[str, ReplicaReport] = {}
+        self.slow_answer_seconds = 0.0
         self._apis = environment.peers
         self._storage = environment.storage
         self._signal = signal
         self._silent_seconds = dict.fromkeys(self.names, 0.0)
         self._round_trips = {name: deque[float](maxlen=ROUND_TRIP_SAMPLE_COUNT) for name in self.names}
         self._failure_timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS
+        self._overdue_names: set[str] = set()
+        self._busy_until = -math.inf
 
     def is_serving(self, name: str) -> bool:
         """Return whether `name` is reachable and has caught up."""
@@ -90,12 +101,17 @@ class Peers:
             try:
                 report = await self._fetch_report(name)
             except PeerTimeoutError:
+                self._overdue_names.discard(name)
                 continue
             except PeerError as error:
+                self._overdue_names.discard(name)
                 self._mark_unreachable(name, str(error))
             else:
                 self._round_trips[name].append(get_loop_time() - start_time)
                 self._receive_report(report)
+                if name in self._overdue_names:
+                    self._overdue_names.remove(name)
+                    self._busy_until = get_loop_time() + BUSY_LEADER_SECONDS
             await asyncio.sleep(STABLE_POLL_SECONDS if is_stable() else UNSTABLE_POLL_SECONDS)
 
     async def detect_failures(self) -> None:
@@ -103,12 +119,19 @@ class Peers:
         while True:
             await asyncio.sleep(STABLE_POLL_SECONDS)
             samples = (list(self._round_trips[name])[-_TIMEOUT_SAMPLE_COUNT:] for name in self.reports)
-            slow_seconds = max((min(heapq.nlargest(2, seconds)) for seconds in samples), default=0.0)
-            timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS + 2 * slow_seconds
+            self.slow_answer_seconds = max((min(heapq.nlargest(2, item)) for item in samples), default=0.0)
+            timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS + 2 * self.slow_answer_seconds
             self._failure_timeout_seconds = min(timeout_seconds, MAX_FAILURE_TIMEOUT_SECONDS)
-            for name in list(self.reports):
+            slowest_seconds = max(chain(*map(self._round_trips.__getitem__, self.reports)), default=0.0)
+            leader_seconds = MIN_LEADER_TIMEOUT_SECONDS + 2 * slowest_seconds
+            if get_loop_time() < self._busy_until:
+                leader_seconds = math.inf
+            for name, report in list(self.reports.items()):
                 self._silent_seconds[name] += STABLE_POLL_SECONDS
-                if self._silent_seconds[name] > self._failure_timeout_seconds:
+                is_overdue = report.is_leading and self._silent_seconds[name] > leader_seconds
+                if is_overdue:
+                    self._overdue_names.add(name)
+                if is_overdue or self._silent_seconds[name] > self._failure_timeout_seconds:
                     self._mark_unreachable(name, f"no answer for {self._silent_seconds[name]:.1f} s")
 
     async def fetch_reports(self, names: Iterable[str]) -> list[ReplicaReport]:

@@ -145,7 +145,10 @@ class PeerApi(Protocol):
         """Wait briefly until the replica has fsynced every write up to `target`; return whether it has."""
 
     async def stage_write(self, chunks: Chunks) -> bool:
-        """Return whether the replica has fsynced this encoded write and all that it builds on."""
+        """Return whether the replica has fsynced this encoded write and all that it builds on.
+
+        Each of `chunks` is requested once the previous one has left this machine.
+        """
 
     async def read_records(self, first_index: int, last_index: int, digest: str) -> list[bytes]:
         """Return encoded records from `first_index` on, of the chain that has `digest` at `last_index`."""
@@ -155,6 +158,9 @@ class PeerApi(Protocol):
 
     async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
         """Pass the content of the blob `digest` to `consume`, which must verify it."""
+
+    async def read_value(self, digest: str) -> bytes:
+        """Return the value to which etcd refers by `digest`. The caller must verify it."""
 
     async def receive_probe(self, chunks: Chunks) -> None:
         """Discard `chunks`."""

@@ -21,22 +21,22 @@ from fallowmere.replication.writes import StagedWrite, encode_write, split_chunk
 HEDGE_TIME_FACTOR = 1.5
 # After a stall, the previous time says little; the wait is never longer than a transfer at this rate.
 MIN_HEDGE_BYTES_PER_SECOND = 50e6
-# A staged write goes to every replica, but the fastest majority has a link of this rate to itself first.
-LINK_BYTES_PER_SECOND = 125e6
 
 
 class PendingWrite:
     """A write on its way to the replicas.
 
     Attributes:
-        is_sent: All its bytes have left for a follower, or no follower can take them.
+        sent_names: The followers for which all its bytes have left this machine.
+        failed_names: The followers to which its transfer has failed.
         staged_names: The replicas that have fsynced it as a staged write, fastest first.
     """
 
     def __init__(self, write: StagedWrite) -> None:
         self.write = write
         self.encoded = encode_write(write)
-        self.is_sent = False
+        self.sent_names: set[str] = set()
+        self.failed_names: set[str] = set()
         self.staged_names: list[str] = []
 
 
@@ -76,17 +76,23 @@ class Replicator:
     def stage_write(self, write: StagedWrite) -> PendingWrite:
         """Start to fsync `write` on every replica."""
         pending = self._latest = PendingWrite(write)
-        pending.is_sent = not self._peers.names
         self._blobs.hold_in_memory(write.blobs)
         self._start_task(self._stage_locally(pending))
         self._signal.notify()
         return pending
 
     async def wait_until_sent(self, pending: PendingWrite) -> None:
-        """Wait until the bytes of `pending`, which was just staged, have probably left this machine."""
-        # A socket buffers megabytes. No acknowledgement can arrive within this time and a round trip.
-        await asyncio.sleep(len(pending.encoded) * bool(self._peers.names) / LINK_BYTES_PER_SECOND)
-        await self._signal.wait_until(lambda: pending.is_sent)
+        """Wait until the bytes of `pending` have left for a follower, or its transfers have failed.
+
+        No acknowledgement can arrive within a round trip of that, so etcd's write loses no time.
+        """
+
+        def has_left() -> bool:
+            serving_names = filter(self._peers.is_serving, self._peers.names)
+            has_failed = bool(pending.failed_names) and pending.failed_names.issuperset(serving_names)
+            return bool(pending.sent_names) or has_failed or not self._peers.names
+
+        await self._signal.wait_until(has_left)
 
     def track_revision(self, revision: int) -> None:
         """Ask the followers to acknowledge `revision`, which etcd has accepted, once they mirror it."""
@@ -155,21 +161,29 @@ class Replicator:
                 await self._signal.next_change.wait()
             sent = pending
             if pending.write.blobs and self._is_redundant(name):
-                await asyncio.sleep(len(pending.encoded) * self._peers.required_count / LINK_BYTES_PER_SECOND)
-            with suppress(PeerError):
+                await self._wait_for_fastest(pending)
+            try:
                 async with self._peers.open_transfer(name) as peer:
-                    if await peer.stage_write(self._iterate_write(pending)):
+                    if await peer.stage_write(self._iterate_write(pending, name)):
                         pending.staged_names.append(name)
-            pending.is_sent = True
+                pending.sent_names.add(name)
+            except PeerError:
+                pending.failed_names.add(name)
             follower_names = [item for item in pending.staged_names if item != self._name]
             if pending.write.blobs and len(follower_names) == self._peers.required_count:
                 self._fastest_names = follower_names
             self._signal.notify()
 
-    async def _iterate_write(self, pending: PendingWrite) -> Chunks:
-        async for chunk in split_chunks(pending.encoded):
-            yield chunk
-        pending.is_sent = True
+    async def _wait_for_fastest(self, pending: PendingWrite) -> None:
+        """Leave the link to the fastest majority until `pending` has left for it, unless that stalls."""
+        await self._signal.wait_until(
+            lambda: (pending.sent_names | pending.failed_names).issuperset(self._fastest_names),
+            len(pending.encoded) * self._peers.required_count / MIN_HEDGE_BYTES_PER_SECOND,
+        )
+
+    async def _iterate_write(self, pending: PendingWrite, name: str) -> Chunks:
+        yield pending.encoded
+        pending.sent_names.add(name)
         self._signal.notify()
 
     async def _track_watermark(self, name: str) -> None:

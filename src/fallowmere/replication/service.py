@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from fallowmere.concurrency import Signal
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.refusals import Reason, RefusalError
@@ -11,6 +13,7 @@ from fallowmere.replication.ports import Chunks
 from fallowmere.replication.reports import Phase, ReplicaReport, Watermark
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.sync.history import History
+from fallowmere.replication.sync.values import Values
 from fallowmere.replication.writes import decode_write
 
 WATERMARK_WAIT_SECONDS = 1.0
@@ -23,13 +26,17 @@ class PeerService:
         self,
         history: History,
         blobs: Blobs,
+        values: Values,
         peers: Peers,
         monitor: HealthMonitor,
         signal: Signal,
         get_report: Callable[[], ReplicaReport],
+        lacks_blobs: Callable[[], bool],
     ) -> None:
+        self._lacks_blobs = lacks_blobs
         self._history = history
         self._blobs = blobs
+        self._values = values
         self._peers = peers
         self._monitor = monitor
         self._signal = signal
@@ -37,7 +44,7 @@ class PeerService:
 
     async def get_report(self) -> ReplicaReport:
         """Return this replica's report."""
-        return self._get_report()
+        return replace(self._get_report(), lacks_blobs=self._lacks_blobs())
 
     async def promise_generation(self, generation: int) -> None:
         """Durably refuse the writes of earlier generations."""
@@ -64,6 +71,7 @@ class PeerService:
             encoded = b"".join([chunk async for chunk in tracked])
             write = decode_write(encoded)
             self._blobs.hold_in_memory(write.blobs)
+            self._values.hold_in_memory(write.changes)
             sample.is_representative = bool(write.blobs)
         if not await self.wait_for_watermark(write.base):
             return False
@@ -87,6 +95,10 @@ class PeerService:
     async def read_blob(self, digest: str) -> Buffer:
         """Return a verified blob. That is safe in every phase, because the digest defines it."""
         return await self._blobs.read_local_blob(digest)
+
+    async def read_value(self, digest: str) -> bytes:
+        """Return a value to which etcd refers."""
+        return await self._values.read_local_value(digest)
 
     async def receive_probe(self, chunks: Chunks) -> None:
         """Discard `chunks`."""

@@ -13,8 +13,9 @@ from fallowmere.codec.container import has_version_one
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.runs.spec import RunSpec
-from fallowmere.training.blobs import JobDigests, read_model_header
+from fallowmere.training.blobs import read_model_header
 from fallowmere.training.descriptions import WARM_START_DIGEST_KEY, describe_differences, describe_settings
+from fallowmere.training.job_digests import JobDigests
 from fallowmere.training.settings import TrainingSettings, compute_job_digest, list_version_one_variants
 
 # Before format version 3, only round 0 of a cold start asked for this segment.

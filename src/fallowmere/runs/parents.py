@@ -8,8 +8,8 @@ import dataclasses
 import msgspec
 import numpy as np
 
-from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, MEMBER_BLOCKS, Vector
-from fallowmere.data.added_columns import add_columns
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, MEMBER_BLOCKS, Matrix, Vector
+from fallowmere.data.encoding.added_columns import add_columns
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.hashing import Buffer
@@ -100,12 +100,17 @@ def _add_columns(model: SharedModel, schema: Schema) -> SharedModel:
 def _widen_first_layer(encoder: Vector, old: Network, new: Network) -> Vector:
     """A new numeric input has zero weights. A new category has zero rows, so it needs random weights."""
     widened = new.initialize_encoder(create_rng(0, "added columns"))
-    (old_first, *old_layers), (new_first, *new_layers) = (
-        old.unpack_layers(encoder),
-        new.unpack_layers(widened),
-    )
-    for source, target in zip(old_layers, new_layers, strict=True):
-        target[:] = source
+    for index, (source, target) in enumerate(
+        zip(old.unpack_matrices(encoder), new.unpack_matrices(widened), strict=True)
+    ):
+        if index % len(old.layer_shapes):
+            target[:] = source
+        else:
+            _copy_first_layer(source, target, old, new)
+    return widened
+
+
+def _copy_first_layer(old_first: Matrix, new_first: Matrix, old: Network, new: Network) -> None:
     old_count, new_count = old.embedded_inputs.start // 2, new.embedded_inputs.start // 2
     width = new_first.shape[1]
     for old_rows, new_rows in (
@@ -117,4 +122,3 @@ def _widen_first_layer(encoder: Vector, old: Network, new: Network) -> Vector:
         target[:, :old_count] = old_first[old_rows].reshape(-1, old_count, width)
     embedded = old_first[old.embedded_inputs]
     new_first[new.embedded_inputs][: len(embedded)], new_first[-1] = embedded, old_first[-1]
-    return widened

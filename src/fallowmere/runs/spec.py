@@ -36,10 +36,10 @@ class StageSpec(Struct, frozen=True, forbid_unknown_fields=True):
     aggregation: Literal["plain", "masked"] = "plain"
 
 
-def list_builtin_stages() -> tuple[StageSpec, ...]:
-    """Return the stages of a run of an earlier release. A leader resolves those of a new run."""
+def list_builtin_stages(aggregation: Literal["plain", "masked"] = "plain") -> tuple[StageSpec, ...]:
+    """Return the stages that every run has. A leader resolves all those of a new run."""
     states = (EncodingState, TrainingState, EvaluationState)
-    return tuple(StageSpec(str(state.__struct_config__.tag)) for state in states)
+    return tuple(StageSpec(str(state.__struct_config__.tag), aggregation) for state in states)
 
 
 class RunSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -9,15 +9,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
-from fallowmere.data.layout import TEST
+from fallowmere.data.files.layout import TEST
+from fallowmere.data.files.snapshot import TableChangedError, TableSnapshot
+from fallowmere.data.files.watcher import read_complete_table, watch_bank_table
 from fallowmere.data.reader import SCORING_ROW_COUNT, iterate_rows
 from fallowmere.data.rows import Rows
-from fallowmere.data.snapshot import TableChangedError, TableSnapshot
-from fallowmere.data.watcher import read_complete_table, watch_bank_table
 from fallowmere.errors import InputError
 from fallowmere.serving.local_bank import LocalBank
-from fallowmere.serving.paired_bootstrap import Labels, Scores
-from fallowmere.serving.score_chunks import iterate_chunks, join_parts, select_largest
+from fallowmere.serving.paired_bootstrap import Labels
+from fallowmere.serving.score_chunks import (
+    StoredVector,
+    iterate_chunks,
+    select_largest,
+    select_rows,
+    store_parts,
+)
+from fallowmere.serving.scorer import prepare_scorer
 from fallowmere.training.blobs import SharedModel
 
 THRESHOLD_KEY, ALERT_RATE_KEY = "threshold", "alert_rate"
@@ -47,7 +54,7 @@ class OperatingPoint(msgspec.Struct, frozen=True, kw_only=True):
     recall_by_amount: float | None
 
 
-def find_threshold(scores: Scores, rate: float, is_exempt: Labels | None = None) -> float:
+def find_threshold(scores: StoredVector, rate: float, is_exempt: Labels | None = None) -> float:
     """Return the threshold with the most alerts that flags at most `rate` of the rows that are not exempt.
 
     Tied rows are all alerts or none. The threshold is halfway between two of the nonempty `scores`, so that
@@ -57,7 +64,7 @@ def find_threshold(scores: Scores, rate: float, is_exempt: Labels | None = None)
     row_count = len(scores) - np.count_nonzero(is_exempt)
     # The tolerance keeps 0.29 * 100 from being rounded down to 28.
     if (max_count := math.floor(rate * row_count * (1 + 1e-12))) >= row_count:
-        return float(scores.min())
+        return float(min(part.min() for (part,) in iterate_chunks(scores)))
     counted = (part[~exempt] for part, exempt in iterate_chunks(scores, is_exempt))
     highest_passed = select_largest(counted, max_count + 1)[-1]
     lowest_alert = min(part[part > highest_passed].min(initial=np.inf) for (part,) in iterate_chunks(scores))
@@ -67,7 +74,7 @@ def find_threshold(scores: Scores, rate: float, is_exempt: Labels | None = None)
 
 def describe_alerts(
     name: str,
-    scores: Scores,
+    scores: StoredVector,
     labels: Labels,
     threshold: float,
     fraud_amounts: NDArray[np.float64] | None = None,
@@ -79,7 +86,7 @@ def describe_alerts(
         return float(part / total) if total else None
 
     alert_count = sum(int(np.count_nonzero(part >= threshold)) for (part,) in iterate_chunks(scores))
-    is_caught = scores[labels] >= threshold
+    is_caught = select_rows(scores, labels) >= threshold
     caught_count, alert_rate = int(is_caught.sum()), alert_count / len(scores)
     weights = None if fraud_amounts is None else np.abs(np.nan_to_num(fraud_amounts, posinf=0, neginf=0))
     return OperatingPoint(
@@ -101,11 +108,7 @@ def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> flo
     The rows are those of the test table, on which nothing is fitted. If it is too small, they are a sample of
     the training table.
     """
-    architecture = model.restore_architecture()
-
-    def score_rows(rows: Rows) -> Vector:
-        return architecture.score(model.parameters, rows)
-
+    score_rows = prepare_scorer(model.restore_architecture(), model.parameters)
     scores = _score_test_table(model, bank, score_rows)
     if alert_rate * len(scores) < MIN_ALERT_COUNT:
         train = bank.open_data(model).train
@@ -126,10 +129,12 @@ def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> flo
     return find_threshold(scores, alert_rate)
 
 
-def _score_test_table(model: SharedModel, bank: LocalBank, score_rows: Callable[[Rows], Vector]) -> Vector:
-    def score_table(table: TableSnapshot) -> Vector:
+def _score_test_table(
+    model: SharedModel, bank: LocalBank, score_rows: Callable[[Rows], Vector]
+) -> StoredVector:
+    def score_table(table: TableSnapshot) -> StoredVector:
         parts = iterate_rows(table, model.header.schema, model.scaling) if table.files else ()
-        return join_parts(map(score_rows, parts), np.float32)
+        return store_parts(map(score_rows, parts), np.float32)
 
     watcher = watch_bank_table(bank.data_directory, TEST, is_presumed_complete=True)
     try:

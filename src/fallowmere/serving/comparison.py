@@ -11,7 +11,7 @@ import numpy as np
 from fallowmere.intervals import CONFIDENCE
 from fallowmere.plurals import format_count
 from fallowmere.serving.paired_bootstrap import Labels, Scores, compute_metrics, resample_differences
-from fallowmere.serving.score_chunks import iterate_chunks
+from fallowmere.serving.score_chunks import StoredVector, iterate_chunks, map_chunks
 from fallowmere.training.quality import has_both_classes
 
 # With fewer rows of either class, the bootstrap's intervals are too narrow (journal/evaluate.md).
@@ -96,7 +96,9 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     conclusion: str
 
 
-def compare_scores(labels: Labels, scores: Mapping[str, Scores], false_positive_rate: float) -> Comparison:
+def compare_scores(
+    labels: Labels, scores: Mapping[str, StoredVector], false_positive_rate: float
+) -> Comparison:
     """Compare the named `scores`, each with one finite value for each of `labels`."""
     models = sorted(
         (_describe_model(name, labels, values, false_positive_rate) for name, values in scores.items()),
@@ -112,7 +114,7 @@ def compare_scores(labels: Labels, scores: Mapping[str, Scores], false_positive_
     is_best = {pair.verdict for pair in top_pairs} == {Verdict.BETTER}
     return Comparison(
         row_count=len(labels),
-        fraud_count=int(labels.sum()),
+        fraud_count=int(np.count_nonzero(labels)),
         false_positive_rate=false_positive_rate,
         confidence=CONFIDENCE,
         models=tuple(models),
@@ -122,23 +124,33 @@ def compare_scores(labels: Labels, scores: Mapping[str, Scores], false_positive_
     )
 
 
-def _describe_model(name: str, labels: Labels, scores: Scores, false_positive_rate: float) -> ModelResult:
+def _describe_model(
+    name: str, labels: Labels, scores: StoredVector, false_positive_rate: float
+) -> ModelResult:
     precision, recall = None, None
     if has_both_classes(labels):
         precision, recall = compute_metrics(labels, scores, false_positive_rate).tolist()
-    is_probability = len(scores) > 0 and scores.min() >= 0 and scores.max() <= 1
+    is_probability = len(scores) > 0 and all(
+        part.min() >= 0 and part.max() <= 1 for (part,) in iterate_chunks(scores)
+    )
     return ModelResult(
         name, precision, recall, _compute_calibration(labels, scores) if is_probability else None
     )
 
 
-def _compute_calibration(labels: Labels, scores: Scores) -> Calibration:
+def _compute_calibration(labels: Labels, scores: StoredVector) -> Calibration:
     bin_count = len(CALIBRATION_BIN_EDGES) - 1
     sums, squared_error = np.zeros((3, bin_count)), 0.0
-    for is_fraud, part in iterate_chunks(labels, scores):
+
+    def sum_chunk(is_fraud: Labels, part: Scores) -> tuple[Scores, float]:
         indices = np.digitize(part, CALIBRATION_BIN_EDGES[1:-1])
-        sums += [np.bincount(indices, weights, bin_count) for weights in (None, part, is_fraud)]
-        squared_error += float(np.sum((part - is_fraud) ** 2, dtype=np.float64))
+        bin_sums = np.array(
+            [np.bincount(indices, weights, bin_count) for weights in (None, part, is_fraud)], np.float64
+        )
+        return bin_sums, float(np.sum((part - is_fraud) ** 2, dtype=np.float64))
+
+    for bin_sums, chunk_error in map_chunks(sum_chunk, labels, scores):
+        sums, squared_error = sums + bin_sums, squared_error + chunk_error
     bins = tuple(
         CalibrationBin(*edges, int(row_count), predicted_count, int(fraud_count))
         for edges, (row_count, predicted_count, fraud_count) in zip(
@@ -152,7 +164,7 @@ def _compute_calibration(labels: Labels, scores: Scores) -> Calibration:
 
 def _compare_pair(
     labels: Labels,
-    scores: Mapping[str, Scores],
+    scores: Mapping[str, StoredVector],
     first: ModelResult,
     second: ModelResult,
     false_positive_rate: float,
@@ -163,7 +175,7 @@ def _compare_pair(
     )
     intervals: list[tuple[float, float] | None] = [None, None]
     verdict = Verdict.TOO_FEW_FRAUDS
-    if min(labels.sum(), len(labels) - labels.sum()) >= MIN_CLASS_ROW_COUNT:
+    if min(np.count_nonzero(labels), len(labels) - np.count_nonzero(labels)) >= MIN_CLASS_ROW_COUNT:
         samples = resample_differences(
             labels, scores[first.name], scores[second.name], false_positive_rate, np.random.default_rng(0)
         )
@@ -178,7 +190,7 @@ def _compare_pair(
 
 
 def _write_conclusion(labels: Labels, top_pairs: Sequence[PairResult]) -> str:
-    fraud_count = int(labels.sum())
+    fraud_count = int(np.count_nonzero(labels))
     frauds = format_count(fraud_count, "fraud")
     if fraud_count < MIN_CLASS_ROW_COUNT:
         return f"Too few frauds to tell: the rows have {frauds}, and {MIN_CLASS_ROW_COUNT} are needed."

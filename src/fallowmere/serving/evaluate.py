@@ -8,19 +8,19 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import Vector
-from fallowmere.data.ages import SECONDS_PER_DAY, convert_times
-from fallowmere.data.columns import convert_labels, convert_precise_numbers
+from fallowmere.data.files.layout import VALIDATION, require_table
+from fallowmere.data.files.output_paths import check_outside_tables
+from fallowmere.data.files.snapshot import TableSnapshot, take_snapshot
+from fallowmere.data.formats.ages import SECONDS_PER_DAY, convert_times
+from fallowmere.data.formats.columns import convert_labels, convert_precise_numbers
+from fallowmere.data.formats.tables import Batch, list_column_names, read_batches
 from fallowmere.data.held_out import find_held_out_rows
-from fallowmere.data.layout import VALIDATION, require_table
-from fallowmere.data.output_paths import check_outside_tables
 from fallowmere.data.reader import write_batches
 from fallowmere.data.schema import Schema
-from fallowmere.data.snapshot import TableSnapshot, take_snapshot
-from fallowmere.data.tables import Batch, list_column_names, read_batches
 from fallowmere.errors import InputError
 from fallowmere.serving.paired_bootstrap import Labels
-from fallowmere.serving.score_chunks import join_parts
+from fallowmere.serving.progress import track_batches
+from fallowmere.serving.score_chunks import StoredVector, join_parts, store_parts
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
 
@@ -66,11 +66,11 @@ class EvaluationRows:
         day_count = float(last_day - first_day) + has_only_dates
         return day_count if day_count >= _MIN_DAY_COUNT else None
 
-    def compute_scores(self, model: SharedModel) -> Vector:
+    def compute_scores(self, model: SharedModel) -> StoredVector:
         """Return the scores that `fallowmere predict` gives to the rows."""
         schema = model.header.schema
-        parts = map(Scorer(model).score_batch, self.read_batches(schema.feature_columns, schema=schema))
-        return join_parts(parts, np.float32)
+        batches = self.read_batches(schema.feature_columns, schema=schema, is_scoring=True)
+        return store_parts(Scorer(model).score_batches(batches), np.float32)
 
     def write_rows(self, output_path: Path) -> int:
         """Write the rows with all their columns, and return their number."""
@@ -89,11 +89,25 @@ class EvaluationRows:
             raise InputError(f"cannot write the rows of {self.path} to {output_path}: {error}") from error
 
     def read_batches(
-        self, column_names: Sequence[str], optional_names: Sequence[str] = (), schema: Schema | None = None
+        self,
+        column_names: Sequence[str],
+        optional_names: Sequence[str] = (),
+        schema: Schema | None = None,
+        is_scoring: bool = False,
     ) -> Iterator[Batch]:
-        """Yield these columns of the rows, in nonempty batches."""
-        offset = 0
-        for batch in read_batches(self.table, column_names, optional_names, schema or self.schema):
+        """Yield these columns of the rows, in nonempty batches. Only scoring accepts dictionary types."""
+        offset, batches = (
+            0,
+            read_batches(
+                self.table,
+                column_names,
+                optional_names,
+                schema or self.schema,
+                keeps_dictionaries=is_scoring,
+                uses_threads=is_scoring,
+            ),
+        )
+        for batch in track_batches("Scoring" if is_scoring else "Reading", self.table, batches):
             start, offset = offset, offset + len(batch.columns)
             selected = (
                 batch if self.mask is None else batch.take_rows(np.flatnonzero(self.mask[start:offset]))

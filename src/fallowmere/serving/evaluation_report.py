@@ -5,17 +5,17 @@ from pathlib import Path
 
 import msgspec
 
-from fallowmere.data.output_paths import check_output_path
+from fallowmere.data.files.output_paths import check_output_path
+from fallowmere.data.files.snapshot import take_snapshot
+from fallowmere.data.formats.tables import list_column_names, match_column
 from fallowmere.data.reader import SCORE_COLUMN
-from fallowmere.data.snapshot import take_snapshot
-from fallowmere.data.tables import list_column_names, match_column
 from fallowmere.errors import InputError
 from fallowmere.serving.alerts import OperatingPoint, describe_alerts, find_threshold
 from fallowmere.serving.comparison import Comparison, compare_scores
 from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
 from fallowmere.serving.export import Export, list_export_files, read_export
 from fallowmere.serving.own_scores import read_own_scores
-from fallowmere.serving.paired_bootstrap import Scores
+from fallowmere.serving.score_chunks import StoredVector
 
 AMOUNT_COLUMN = "amount"
 DEFAULT_FALSE_POSITIVE_RATE = 0.01
@@ -48,7 +48,7 @@ class EvaluationReport(Comparison, frozen=True, kw_only=True):
 
 
 def evaluate_models(request: EvaluationRequest) -> EvaluationReport:
-    """Return the report. Without `score_paths`, a row takes one byte of memory, and four for each model."""
+    """Return the report. A row takes one byte of memory, unless `score_paths` must be reordered."""
     _check_request(request)
     exports = {path: read_export(path) for path in request.model_paths}
     rows = _select_rows(request, exports)
@@ -61,7 +61,9 @@ def evaluate_models(request: EvaluationRequest) -> EvaluationReport:
         )
     amount_name = request.amount_name or match_column(rows.path, AMOUNT_COLUMN, rows.schema.numeric)
     amounts = rows.read_numbers(amount_name, labels) if amount_name else None
-    scores: dict[str, Scores] = {str(path): rows.compute_scores(item.model) for path, item in exports.items()}
+    scores: dict[str, StoredVector] = {
+        str(path): rows.compute_scores(item.model) for path, item in exports.items()
+    }
     for path in request.score_paths:
         scores[str(path)] = read_own_scores(rows, len(labels), path, request.score_column, request.key_name)
     if request.held_out_path:

@@ -13,12 +13,13 @@ from fallowmere.bilevel.default import FallowmereOptions
 from fallowmere.bilevel.problem import ENTITY_BINS, OFFSET_MEANS, SOURCE_WEIGHTS, WEIGHTING, Arrays, Vector
 from fallowmere.bilevel.registry import parse_options
 from fallowmere.data.bank import BankData, StratifiedRows
-from fallowmere.data.columns import encode_categories
-from fallowmere.data.layout import TRAIN
-from fallowmere.data.reader import encode_batch
-from fallowmere.data.snapshot import TableSnapshot
-from fallowmere.data.tables import Batch, read_batches
-from fallowmere.data.watcher import read_complete_table, watch_bank_table
+from fallowmere.data.files.layout import TRAIN
+from fallowmere.data.files.snapshot import TableSnapshot
+from fallowmere.data.files.watcher import read_complete_table, watch_bank_table
+from fallowmere.data.formats.columns import encode_categories
+from fallowmere.data.formats.tables import Batch, read_batches
+from fallowmere.data.reader import encode_batch, split_records
+from fallowmere.data.rows import Records
 from fallowmere.errors import InputError
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, compute_source_rates
@@ -27,12 +28,17 @@ from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.serving.error_bounds import compute_error_bounds, estimate_error_rates
 from fallowmere.serving.label_noise import BIN_SCORES, Floats, count_scores, find_bins, fit_label_noise
 from fallowmere.serving.local_bank import LocalBank
+from fallowmere.serving.parallel import map_batches
+from fallowmere.serving.progress import track_batches
 from fallowmere.serving.score_calibration import fit_score_calibration
+from fallowmere.serving.scorer import prepare_scorer
 from fallowmere.training.blobs import SharedModel
 from fallowmere.training.job import restore_model
 
 WEIGHT_SAMPLE_SIZE = 20_000
 _CANDIDATE_DTYPE = np.dtype([("probability", float), ("score", float), ("path", object), ("row", int)])
+# The records, the distinct sources, and each row's index among those.
+_EncodedBatch = tuple[Records, list[str], NDArray[np.int32]]
 
 
 class SourceWeight(msgspec.Struct, frozen=True):
@@ -107,22 +113,41 @@ def _explain_table(
     # A row's own label is part of these statistics, and would confirm itself.
     parameters = {name: block for name, block in parameters.items() if name != ENTITY_BINS}
     trusted = data.trusted.read(MAX_CALIBRATION_ROWS)
-    trusted_scores = architecture.score(parameters, trusted)
+    score_rows = prepare_scorer(architecture, parameters)
+    trusted_scores = score_rows(trusted)
     calibration = fit_score_calibration(trusted_scores, trusted.segment, trusted.label)
     groups: defaultdict[str, list[_Group]] = defaultdict(
         lambda: [_Group(label, suspect_count) for label in (0, 1)]
     )
     column_names = [*schema.feature_columns, schema.label, schema.source]
-    for batch in read_batches(table, column_names, schema=schema):
-        rows = scaling.transform_records(
-            encode_batch(batch, schema, scaling.has_version_one_spellings), schema
-        )
-        scores = architecture.score(parameters, rows)
-        probabilities = calibration.adjust_scores(scores, rows.segment)
-        sources, source_indices = encode_categories(batch, schema.source, scaling.spelling)
-        codes = 2 * source_indices + rows.label.astype(int)
+
+    def encode_rows(batch: Batch) -> _EncodedBatch:
+        records = encode_batch(batch, schema, scaling.has_version_one_spellings)
+        return records, *encode_categories(batch, schema.source, scaling.spelling)
+
+    def summarize_rows(batch: Batch, encoded: _EncodedBatch) -> list[tuple[str, _Group]]:
+        records, sources, source_indices = encoded
+        parts = [
+            (part := score_rows(rows), calibration.adjust_scores(part, rows.segment))
+            for rows in split_records(records, schema, scaling)
+        ]
+        scores, probabilities = map(np.concatenate, zip(*parts, strict=True))
+        codes, summaries = 2 * source_indices + records["label"].astype(int), []
         for code in np.unique(codes).tolist():
-            groups[sources[code // 2]][code % 2].add_rows(batch, scores, probabilities, codes == code)
+            summaries.append((sources[code // 2], group := _Group(code % 2, suspect_count)))
+            group.set_rows(batch, scores, probabilities, np.flatnonzero(codes == code))
+        return summaries
+
+    batches = track_batches(
+        "Scoring",
+        table,
+        read_batches(table, column_names, schema=schema, keeps_dictionaries=True, uses_threads=True),
+    )
+    for summaries in map_batches(
+        batches, schema, encode_rows, summarize_rows, isinstance(architecture, FraudModel)
+    ):
+        for source, group in summaries:
+            groups[source][group.label].add_group(group)
     if not groups and data.train.strata:
         raise InputError(f"{table.path} has lost all its rows")
     histograms = np.array([group.histogram for pair in groups.values() for group in pair], np.float64)
@@ -170,21 +195,29 @@ class _Group:
     """The rows with one source and label: their histogram, and in each bin those that contradict it most."""
 
     def __init__(self, label: int, candidates_per_bin: int) -> None:
-        self._sign, self._candidates_per_bin = 2 * label - 1, candidates_per_bin
+        self.label, self._sign, self._candidates_per_bin = label, 2 * label - 1, candidates_per_bin
         self.histogram = np.zeros(len(BIN_SCORES), np.intp)
         self.candidates = np.empty(0, _CANDIDATE_DTYPE)
 
-    def add_rows(self, batch: Batch, scores: Vector, probabilities: Floats, mask: NDArray[np.bool_]) -> None:
-        """Add the rows `mask` of `batch`. `probabilities` are the calibrated `scores`."""
-        self.histogram += count_scores(probabilities[mask])
-        added = np.empty(np.count_nonzero(mask), _CANDIDATE_DTYPE)
-        added["probability"], added["score"] = probabilities[mask], scores[mask]
-        added["path"], added["row"] = str(batch.path), batch.row_numbers[mask]
-        candidates = np.concatenate([self.candidates, added])
-        order = np.argsort(self._sign * candidates["probability"], stable=True)
-        bins = self._sign * find_bins(candidates["probability"][order])
+    def set_rows(self, batch: Batch, scores: Vector, probabilities: Floats, rows: NDArray[np.intp]) -> None:
+        """Describe the `rows` of `batch`. `probabilities` are the calibrated `scores`."""
+        self.histogram = count_scores(probabilities[rows])
+        rows = rows[self._select_candidates(probabilities[rows])]
+        self.candidates = candidates = np.empty(len(rows), _CANDIDATE_DTYPE)
+        candidates["probability"], candidates["score"] = probabilities[rows], scores[rows]
+        candidates["path"], candidates["row"] = str(batch.path), batch.row_numbers[rows]
+
+    def add_group(self, other: "_Group") -> None:
+        """Add the rows of `other`, which follow those of this group in the table."""
+        self.histogram += other.histogram
+        candidates = np.concatenate([self.candidates, other.candidates])
+        self.candidates = candidates[self._select_candidates(candidates["probability"])]
+
+    def _select_candidates(self, probabilities: Floats) -> NDArray[np.intp]:
+        order = np.argsort(self._sign * probabilities, stable=True)
+        bins = self._sign * find_bins(probabilities[order])
         ranks = np.arange(len(bins)) - np.searchsorted(bins, bins)
-        self.candidates = candidates[order[ranks < self._candidates_per_bin]]
+        return order[ranks < self._candidates_per_bin]
 
 
 def _compute_weights(

@@ -9,9 +9,10 @@ import msgspec
 
 from fallowmere.bilevel.problem import CORRECTION, EXPORTED_BLOCKS, SCORED_BLOCKS, WEIGHTING
 from fallowmere.checked_files import DamagedFileError
+from fallowmere.client.model_store import CURRENT_LINK_NAME
 from fallowmere.client.own_model import read_head_id_column
-from fallowmere.data.output_paths import check_outside_tables
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.files.output_paths import check_outside_tables
 from fallowmere.errors import InputError
 from fallowmere.files import open_atomically, resolve_output_path
 from fallowmere.models.fraud import FraudModel
@@ -153,4 +154,10 @@ def list_export_files(path: Path) -> list[Path]:
 
 def find_export_file(path: Path) -> Path:
     """Return the safetensors file that `read_export` reads for `path`."""
-    return path / SAFETENSORS_FILE_NAME if path.is_dir() else path
+    if not path.is_dir():
+        return path
+    if not (path / SAFETENSORS_FILE_NAME).exists():
+        patterns = (f"{prefix}{CURRENT_LINK_NAME}/{SAFETENSORS_FILE_NAME}" for prefix in ("", "*/"))
+        if found := sorted(str(file.parent) for pattern in patterns for file in path.glob(pattern)):
+            raise InputError(f"{path} is not an export; pass {' or '.join(found)}")
+    return path / SAFETENSORS_FILE_NAME

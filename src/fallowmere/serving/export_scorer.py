@@ -2,8 +2,10 @@
 
 import logging
 import os
-from collections.abc import Iterator
+import threading
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -12,11 +14,14 @@ from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
 from fallowmere.client.model_store import read_version
+from fallowmere.data.formats.columns import get_scalar_column
+from fallowmere.data.rows import Records, create_record_dtype
 from fallowmere.errors import InputError
 from fallowmere.serving.export import Export, find_export_file, read_export
-from fallowmere.serving.memory_tables import convert_stream, list_names, read_memory_batches
-from fallowmere.serving.reasons import Reason, match_own_names
+from fallowmere.serving.memory_tables import convert_stream, list_names, read_feature, read_memory_batches
+from fallowmere.serving.reasons import ColumnReader, Reason, match_own_names
 from fallowmere.serving.scorer import Scorer
+from fallowmere.serving.small_tables import SmallTableEncoder
 
 _logger = logging.getLogger(__name__)
 
@@ -65,6 +70,7 @@ class _LoadedExport(NamedTuple):
     export: Export
     scorer: Scorer
     version: str
+    encoder: SmallTableEncoder | None
 
 
 class ExportScorer:
@@ -74,6 +80,7 @@ class ExportScorer:
         self._path = find_export_file(path.absolute())
         self._signature = self._read_signature()
         self._loaded = self._load_export()
+        self._load_lock = threading.Lock()
 
     def score_rows(self, table: Any, reason_count: int = 0) -> ScoredRows:
         """Score an Arrow table, a DataFrame or a dict of columns, as `predict` scores a Parquet file.
@@ -84,28 +91,42 @@ class ExportScorer:
             InputError: `table` lacks a feature column, or has a value that its column does not allow.
         """
         self._follow_export()
-        export, scorer, version = self._loaded
+        export, scorer, version, encoder = self._loaded
         if not isinstance(reason_count, int | np.integer) or reason_count < 0:
             raise InputError(f"reason_count must be a whole number from 0, not {reason_count!r}")
         schema, table = export.model.header.schema, convert_stream(table)
-        batches = list(read_memory_batches(table, schema))
-        scores = np.concatenate([np.empty(0, np.float32), *map(scorer.score_batch, batches)])
-        if not reason_count:
-            return ScoredRows(scores, version, export.threshold)
-        names, reasons = match_own_names(schema, list_names(table)), []
-        for batch in batches:
-            reasons += scorer.find_reasons(batch, np.ones(len(batch.columns), bool), names, reason_count)
-        return ScoredRows(scores, version, export.threshold, reasons)
+        names = match_own_names(schema, list_names(table)) if reason_count else {}
+        parts: Iterable[tuple[Records, ColumnReader]]
+        if encoder and (small_records := encoder.encode_table(table)) is not None:
+            parts = [(small_records, partial(read_feature, table, schema, len(small_records)))]
+        else:
+            batches = read_memory_batches(table, schema)
+            parts = ((scorer.encode_batch(batch), partial(get_scalar_column, batch)) for batch in batches)
+        scores, reasons = [np.empty(0, np.float32)], []
+        for records, read_column in parts:
+            scores.append(scorer.score_records(records))
+            if reason_count:
+                reasons += scorer.find_reasons(
+                    read_column, records, np.ones(len(records), bool), names, reason_count
+                )
+        return ScoredRows(
+            np.concatenate(scores), version, export.threshold, reasons if reason_count else None
+        )
 
     def _follow_export(self) -> None:
         """Load a changed file once. If it is unusable, the previous model stays in use."""
-        if (signature := self._read_signature()) == self._signature:
+        if self._read_signature() == self._signature:
             return
-        self._signature = signature
-        try:
-            self._loaded = self._load_export()
-        except InputError as error:
-            _logger.warning("still scoring with version %s: %s", self._loaded.version, error)
+        # Without the lock, a slow load of one version could replace a later one for good.
+        with self._load_lock:
+            if (signature := self._read_signature()) == self._signature:
+                return
+            try:
+                self._loaded = self._load_export()
+            except InputError as error:
+                _logger.warning("still scoring with version %s: %s", self._loaded.version, error)
+            finally:
+                self._signature = signature
 
     def _load_export(self) -> _LoadedExport:
         # `current` may be switched between the two reads.
@@ -113,7 +134,12 @@ class ExportScorer:
         export, stored = read_export(path), read_version(path.parent)
         if export.bank is None:
             _logger.warning("%r has the uncalibrated shared head; export a bank's model", str(self._path))
-        return _LoadedExport(export, Scorer(export.model), stored.record.label if stored else export.digest)
+        scorer, schema, scaling = Scorer(export.model), export.model.header.schema, export.model.scaling
+        # The first call compiles kernels and builds indexes, which no transaction should wait for.
+        scorer.score_records(np.zeros(1, create_record_dtype(schema)))
+        is_version_one = scaling.vocabulary is None or scaling.has_version_one_spellings
+        encoder = None if is_version_one else SmallTableEncoder(schema)
+        return _LoadedExport(export, scorer, stored.record.label if stored else export.digest, encoder)
 
     def _read_signature(self) -> tuple[int, ...] | None:
         try:

@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from fallowmere.data.columns import encode_categories
-from fallowmere.data.layout import TRAIN, require_table
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.files.layout import TRAIN, require_table
+from fallowmere.data.formats.columns import encode_categories
+from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.reader import encode_batch
-from fallowmere.data.scaling import Scaling
-from fallowmere.data.tables import read_batches
 from fallowmere.errors import InputError
 from fallowmere.models.base_rate import MIN_CALIBRATED_FRAUD_COUNT, RateInterval, estimate_rate_interval
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS

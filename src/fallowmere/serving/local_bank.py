@@ -11,8 +11,8 @@ from fallowmere.client.bank_run import BankRun
 from fallowmere.client.own_model import load_own_parameters
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, read_progress
 from fallowmere.data.bank import BankData
-from fallowmere.data.index import BankIndex
-from fallowmere.data.index_loader import use_offline_index
+from fallowmere.data.indexing.index import BankIndex
+from fallowmere.data.indexing.index_loader import use_offline_index
 from fallowmere.training.blobs import SharedModel
 from fallowmere.training.client import ClientTrainer
 

@@ -1,16 +1,19 @@
 """Reads an Arrow table, a DataFrame or a dict of columns with the rules for a Parquet file."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Hashable, Iterator, Sequence
+from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
-from fallowmere.data.format_declaration import TableFormat
+from fallowmere.data.files.format_declaration import TableFormat
+from fallowmere.data.formats.columns import get_scalar_column
+from fallowmere.data.formats.parquet_files import BATCH_ROW_COUNT
+from fallowmere.data.formats.tables import Batch, match_column, replace_view
 from fallowmere.data.schema import Schema
-from fallowmere.data.tables import BATCH_ROW_COUNT, Batch, match_column, replace_view
-from fallowmere.data.text_numbers import DecimalMarks
+from fallowmere.data.values.text_numbers import DecimalMarks
 from fallowmere.errors import InputError
 
 # Stands for the file in error messages.
@@ -19,16 +22,23 @@ _PATH = Path("the table")
 
 def read_memory_batches(table: Any, schema: Schema) -> Iterator[Batch]:
     """Yield the feature columns of `table` in nonempty batches. A dict of single values is one row."""
+    return create_batches(
+        select_columns(convert_stream(table), schema, schema.feature_columns), schema.numeric
+    )
+
+
+def create_batches(table: pa.Table, numeric_names: Sequence[str]) -> Iterator[Batch]:
+    """Yield `table` in nonempty batches. It may lack those of `numeric_names` that hold no text."""
     batches = [
         pa.record_batch(list(map(replace_view, batch.columns)), batch.schema.names)
-        for batch in _select_features(table, schema).to_batches(BATCH_ROW_COUNT)
+        for batch in table.to_batches(BATCH_ROW_COUNT)
         if len(batch)
     ]
 
     def read_columns(names: Sequence[str]) -> Iterator[pa.RecordBatch]:
-        return (batch.select(list(names)) for batch in batches)
+        return (batch.select([name for name in names if name in table.column_names]) for batch in batches)
 
-    marks, row_number = DecimalMarks(None, read_columns, schema.numeric, TableFormat()), 1
+    marks, row_number = DecimalMarks(None, read_columns, numeric_names, TableFormat()), 1
     for batch in batches:
         yield Batch(_PATH, batch, np.arange(row_number, row_number + len(batch)), marks)
         row_number += len(batch)
@@ -51,25 +61,45 @@ def list_names(table: Any) -> list[str]:
     return [key for key in keys if isinstance(key, str)]
 
 
-def _select_features(table: Any, schema: Schema) -> pa.Table:
-    available = list_names(table := convert_stream(table))
+@lru_cache(maxsize=16)
+def match_features(schema: Schema, keys: tuple[Hashable, ...]) -> tuple[str | None, ...]:
+    """Return each feature's name among a table's `keys`, or None if it is optional and absent."""
+    available = [key for key in keys if isinstance(key, str)]
     matches = {name: match_column(_PATH, name, available) for name in schema.feature_columns}
     if missing := [
         name for name, match in matches.items() if not match and name not in (schema.optional or ())
     ]:
         raise InputError(f"{_PATH} lacks the columns {missing}; it has {available}")
-    columns = {name: _convert_column(table[match], match) for name, match in matches.items() if match}
+    return tuple(matches.values())
+
+
+def select_columns(table: Any, schema: Schema, names: Sequence[str]) -> pa.Table:
+    """Return the features `names` of a result of `convert_stream`."""
+    matches = dict(zip(schema.feature_columns, match_features(schema, tuple(list_names(table))), strict=True))
+    columns = {name: _convert_column(table[match], match) for name in names if (match := matches[name])}
     if len(row_counts := set(map(len, columns.values()))) > 1:
         raise InputError(f"the columns of {_PATH} have different lengths: {sorted(row_counts)}")
     nulls = pa.nulls(max(row_counts, default=0))
-    return pa.table({name: columns.get(name, nulls) for name in matches})
+    return pa.table({name: columns.get(name, nulls) for name in names})
+
+
+def read_feature(table: Any, schema: Schema, row_count: int, name: str) -> pa.Array:
+    """Return `get_scalar_column` for one feature of a small, nonempty result of `convert_stream`."""
+    columns = select_columns(table, schema, [name]).combine_chunks()
+    # An absent optional column has no length of its own.
+    (batch,) = create_batches(columns if len(columns) else pa.table({name: pa.nulls(row_count)}), ())
+    return get_scalar_column(batch, name)
+
+
+def is_scalar(values: Any) -> bool:
+    """Return whether an entry of a dict is one value and not a column."""
+    return isinstance(values, str | bytes) or not hasattr(values, "__len__")
 
 
 def _convert_column(values: Any, name: str) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
-    is_scalar = isinstance(values, str | bytes) or not hasattr(values, "__len__")
     try:
-        return pa.array([values] if is_scalar else values, from_pandas=True)
-    except (pa.ArrowException, OverflowError, TypeError) as error:
+        return pa.array([values] if is_scalar(values) else values, from_pandas=True)
+    except (pa.ArrowException, OverflowError, TypeError, UnicodeError) as error:
         raise InputError(f"cannot read the column {name!r} of {_PATH} as one type: {error}") from error

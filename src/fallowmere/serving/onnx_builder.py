@@ -3,9 +3,9 @@
 from typing import Any
 
 import numpy as np
-import onnx
 from numpy.typing import ArrayLike, NDArray
-from onnx import TensorProto, helper, numpy_helper
+
+from fallowmere.serving.onnx_messages import create_node, create_tensor
 
 RUNTIME_DOMAIN, ML_DOMAIN = "com.microsoft", "ai.onnx.ml"
 
@@ -14,8 +14,8 @@ class GraphBuilder:
     """A value is the name of a tensor, and any other input becomes a constant of float32 or int64."""
 
     def __init__(self) -> None:
-        self.nodes: list[onnx.NodeProto] = []
-        self.constants: list[TensorProto] = []
+        self.nodes: list[Any] = []
+        self.constants: list[Any] = []
 
     def add_node(self, operator: str, *inputs: str | ArrayLike, output: str = "", **attributes: Any) -> str:
         """Append a node, and return its output."""
@@ -24,13 +24,13 @@ class GraphBuilder:
             value if isinstance(value, str) else self.add_constant(_widen_array(value)) for value in inputs
         ]
         # ONNX Runtime before 1.22 names a fused node after its parts, and refuses equal names.
-        self.nodes.append(helper.make_node(operator, names, [output], name=output, **attributes))
+        self.nodes.append(create_node(operator, names, [output], name=output, **attributes))
         return output
 
     def add_constant(self, array: NDArray[Any]) -> str:
         """Return a value that has the type of `array`."""
-        self.constants.append(numpy_helper.from_array(array, f"constant_{len(self.constants)}"))
-        return self.constants[-1].name
+        self.constants.append(create_tensor(array, name := f"constant_{len(self.constants)}"))
+        return name
 
     def add_lookup(self, value: str, keys: list[int], results: list[int], default: int = -1) -> str:
         """Return the item of `results` for each int64 of `value` among `keys`, and otherwise `default`."""

@@ -2,12 +2,15 @@
 
 import os
 from pathlib import Path
+from typing import Any
 
-import onnx
 from google.protobuf.message import DecodeError  # type: ignore[import-untyped]
 
 from fallowmere.checked_files import DamagedFileError
 from fallowmere.hashing import compute_digest
+from fallowmere.serving.onnx_messages import (
+    ModelProto,
+)
 from fallowmere.training.tensor_files import (
     DAMAGED_EXPORT_ADVICE,
     DIGEST_KEY,
@@ -18,7 +21,7 @@ from fallowmere.training.tensor_files import (
 ONNX_FILE_NAME = "model.onnx"
 
 
-def encode_onnx_file(model: onnx.ModelProto) -> bytes:
+def encode_onnx_file(model: Any) -> bytes:
     """Return the bytes of a file for `read_onnx_model`."""
     content: bytes = model.SerializeToString()
     return content + _encode_digest_field(content)
@@ -36,14 +39,14 @@ def read_onnx_model(path: str | os.PathLike[str]) -> bytes:
 
 def _encode_digest_field(content: bytes) -> bytes:
     """Protobuf merges concatenated messages, so these bytes append an entry to the metadata of `content`."""
-    entry = onnx.StringStringEntryProto(key=DIGEST_KEY, value=compute_digest(content))
-    encoded: bytes = onnx.ModelProto(metadata_props=[entry]).SerializeToString()
+    entry = {"key": DIGEST_KEY, "value": compute_digest(content)}
+    encoded: bytes = ModelProto(metadata_props=[entry]).SerializeToString()
     return encoded
 
 
 def _is_legacy_file(stored: bytes) -> bool:
     try:
-        metadata = {entry.key: entry.value for entry in onnx.load_from_string(stored).metadata_props}
+        metadata = {entry.key: entry.value for entry in ModelProto.FromString(stored).metadata_props}
     except DecodeError:
         return False
     return DIGEST_KEY not in metadata and metadata.get(FORMAT_VERSION_KEY) in VERSIONS_WITHOUT_DIGEST

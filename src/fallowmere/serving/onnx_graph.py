@@ -6,11 +6,10 @@ All are standard but MurmurHash3, which is built into ONNX Runtime.
 
 import json
 from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
-import onnx
 from numpy.typing import ArrayLike
-from onnx import TensorProto, helper
 
 from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import (
@@ -25,22 +24,29 @@ from fallowmere.bilevel.problem import (
     TREE_WEIGHT,
     Arrays,
 )
-from fallowmere.data.group_ranks import list_spare_ranks
-from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT, Spelling
-from fallowmere.data.scaling import (
+from fallowmere.data.encoding.group_ranks import list_spare_ranks
+from fallowmere.data.encoding.scaling import (
     ENCODING_VERSION,
     EXACT_CODES,
     SCALED_LIMIT,
     VERSION_ONE_SPELLINGS,
     Scaling,
 )
+from fallowmere.data.encoding.vocabulary import HASHES, PREFERS_CURRENT_SPELLING
+from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT, Spelling
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import HASHES, PREFERS_CURRENT_SPELLING
 from fallowmere.models.fraud.encoded_rows import scale_effects
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 from fallowmere.models.input_limits import NO_SUBSTITUTE
 from fallowmere.serving.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, GraphBuilder
+from fallowmere.serving.onnx_messages import (
+    ModelProto,
+    TensorProto,
+    create_graph,
+    describe_value,
+)
 from fallowmere.serving.onnx_text import add_canonical_texts
+from fallowmere.serving.onnx_trees import add_tree_logits
 
 NUMERIC_INPUT, CATEGORICAL_INPUT, SCORE_OUTPUT = "numeric", "categorical", "score"
 _OPSET_VERSION, _IR_VERSION = 20, 9
@@ -48,9 +54,9 @@ _OPSET_VERSION, _IR_VERSION = 20, 9
 
 def build_onnx_model(
     network: Network, parameters: Arrays, schema: Schema, scaling: Scaling, metadata: Mapping[str, str]
-) -> onnx.ModelProto:
+) -> Any:
     """Return the graph. Its inputs are matrices with the columns in the order of `schema`."""
-    graph = GraphBuilder()
+    graph, parameters = GraphBuilder(), _drop_unused_rows(network, parameters, scaling)
     # A model of an earlier spelling may tell a padded text from a trimmed one.
     is_unified = scaling.spelling >= Spelling.UNIFIED
     texts = add_canonical_texts(graph, CATEGORICAL_INPUT) if is_unified else CATEGORICAL_INPUT
@@ -70,8 +76,6 @@ def build_onnx_model(
     features = _add_encoder(graph, network, parameters, scaled, indices)
     terms = [_add_head(graph, network, parameters, scaling, features, hashes[schema.segment_index])]
     if FOREST in parameters:
-        from fallowmere.serving.onnx_trees import add_tree_logits  # It loads the compiler.
-
         tree_logits = add_tree_logits(graph, parameters, schema, scaled, ids, hashes)
         terms = [graph.add_node("Mul", terms[0], 1 - weight), graph.add_node("Mul", tree_logits, weight)]
     if EFFECTS in parameters:
@@ -89,22 +93,17 @@ def build_onnx_model(
     odds_against = graph.add_node("Exp", graph.add_node("Neg", logits))
     graph.add_node("Reciprocal", graph.add_node("Add", odds_against, 1.0), output=SCORE_OUTPUT)
     inputs = [
-        helper.make_tensor_value_info(NUMERIC_INPUT, TensorProto.FLOAT, ["rows", len(schema.numeric)]),
-        helper.make_tensor_value_info(
-            CATEGORICAL_INPUT, TensorProto.STRING, ["rows", len(schema.categorical)]
-        ),
+        describe_value(NUMERIC_INPUT, TensorProto.FLOAT, ["rows", len(schema.numeric)]),
+        describe_value(CATEGORICAL_INPUT, TensorProto.STRING, ["rows", len(schema.categorical)]),
     ]
-    outputs = [helper.make_tensor_value_info(SCORE_OUTPUT, TensorProto.FLOAT, ["rows"])]
-    model = helper.make_model(
-        helper.make_graph(graph.nodes, "fraud_model", inputs, outputs, graph.constants),
-        opset_imports=[
-            helper.make_opsetid("", _OPSET_VERSION),
-            helper.make_opsetid(RUNTIME_DOMAIN, 1),
-            helper.make_opsetid(ML_DOMAIN, 2),
-        ],
+    outputs = [describe_value(SCORE_OUTPUT, TensorProto.FLOAT, ["rows"])]
+    model = ModelProto(
+        graph=create_graph(graph.nodes, "fraud_model", inputs, outputs, graph.constants),
         ir_version=_IR_VERSION,
         producer_name="fallowmere",
     )
+    for domain, version in (("", _OPSET_VERSION), (RUNTIME_DOMAIN, 1), (ML_DOMAIN, 2)):
+        model.opset_import.add(domain=domain, version=version)
     if scaling.exact_codes is not None:
         metadata = {**metadata, EXACT_CODES: json.dumps(scaling.exact_codes.tolist())}
     if scaling.version_one_spellings is not None:
@@ -114,8 +113,21 @@ def build_onnx_model(
         metadata = {**metadata, HASHES: json.dumps(known_hashes.tolist())}
         if scaling.vocabulary.prefers_current_spelling:
             metadata = {**metadata, PREFERS_CURRENT_SPELLING: "1"}
-    helper.set_model_props(model, {**metadata, ENCODING_VERSION: str(scaling.encoding_number)})
+    for key, value in {**metadata, ENCODING_VERSION: str(scaling.encoding_number)}.items():
+        model.metadata_props.add(key=key, value=value)
     return model
+
+
+def _drop_unused_rows(network: Network, parameters: Arrays, scaling: Scaling) -> Arrays:
+    """Return `parameters` without the table rows after the highest id, which are most of those of `full`."""
+    if scaling.vocabulary is None:
+        return parameters
+    substitutes = parameters.get(CATEGORY_SUBSTITUTES, np.zeros(0))
+    count = max(
+        network.categorical_count + len(scaling.vocabulary.values), int(substitutes.max(initial=0)) + 1
+    )
+    sizes = {EMBEDDING: count * network.dimensions.embedding_width, EFFECTS: count}
+    return {name: block[: sizes[name]] if name in sizes else block for name, block in parameters.items()}
 
 
 def _add_floor(graph: GraphBuilder, logits: str, floor: ArrayLike) -> str:

@@ -6,10 +6,15 @@ They leave a canonical text as it is, so the inputs of `read_onnx_inputs`, which
 import re
 
 import numpy as np
-from onnx import TensorProto, helper
 
-from fallowmere.data.categories import NULL_TEXTS
+from fallowmere.data.values.categories import NULL_TEXTS
 from fallowmere.serving.onnx_builder import GraphBuilder
+from fallowmere.serving.onnx_messages import (
+    TensorProto,
+    create_graph,
+    create_node,
+    describe_value,
+)
 
 # `StringSplit` takes only the space for white space.
 _OTHER_SPACES = "\t\r\n\u00a0"
@@ -63,26 +68,26 @@ def _add_rejoined(graph: GraphBuilder, texts: str, **attributes: str) -> str:
     step, index, condition, joined, part, spaced, longer, has_part, next_condition, result = (
         f"{parts}_{number}" for number in range(10)
     )
-    body = helper.make_graph(
+    body = create_graph(
         [
-            helper.make_node("Add", [step, one], [index]),
+            create_node("Add", [step, one], [index]),
             # Of a whole row of texts, ONNX Runtime's `Gather` copies only the first.
-            helper.make_node("Gather", [parts, index], [part], axis=1),
-            helper.make_node("StringConcat", [joined, space], [spaced]),
-            helper.make_node("StringConcat", [spaced, part], [longer]),
-            helper.make_node("Less", [index, counts], [has_part]),
-            helper.make_node("Where", [has_part, longer, joined], [result]),
-            helper.make_node("Identity", [condition], [next_condition]),
+            create_node("Gather", [parts, index], [part], axis=1),
+            create_node("StringConcat", [joined, space], [spaced]),
+            create_node("StringConcat", [spaced, part], [longer]),
+            create_node("Less", [index, counts], [has_part]),
+            create_node("Where", [has_part, longer, joined], [result]),
+            create_node("Identity", [condition], [next_condition]),
         ],
         f"{parts}_join",
         [
-            helper.make_tensor_value_info(step, TensorProto.INT64, []),
-            helper.make_tensor_value_info(condition, TensorProto.BOOL, []),
-            helper.make_tensor_value_info(joined, TensorProto.STRING, [None]),
+            describe_value(step, TensorProto.INT64, []),
+            describe_value(condition, TensorProto.BOOL, []),
+            describe_value(joined, TensorProto.STRING, [None]),
         ],
         [
-            helper.make_tensor_value_info(next_condition, TensorProto.BOOL, []),
-            helper.make_tensor_value_info(result, TensorProto.STRING, [None]),
+            describe_value(next_condition, TensorProto.BOOL, []),
+            describe_value(result, TensorProto.STRING, [None]),
         ],
     )
     step_count = graph.add_node("Sub", graph.add_node("Gather", graph.add_node("Shape", parts), 1), one)

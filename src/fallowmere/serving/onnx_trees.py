@@ -1,12 +1,14 @@
-"""`fallowmere.models.fraud.tree_member.compute_tree_logits` in ONNX operators. All trees descend together."""
+"""`fallowmere.models.fraud.tree_member.TreeMember` in ONNX operators. All trees descend together."""
 
 import numpy as np
-from onnx import TensorProto
 
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.data.schema import Schema
 from fallowmere.models.fraud.tree_member import read_members
 from fallowmere.serving.onnx_builder import GraphBuilder
+from fallowmere.serving.onnx_messages import (
+    TensorProto,
+)
 from fallowmere.trees.binning import BIN_COUNT, COUNTED_ID_COUNT, MAX_VALUE, NULL_BIN
 from fallowmere.trees.entity_bins import BinTable
 from fallowmere.trees.forest import Forest
@@ -50,10 +52,8 @@ def _add_entity_bins(graph: GraphBuilder, table: BinTable, entity_hashes: str, h
         "Add", graph.add_node("Mul", graph.add_node("Sub", entity_hashes, 2**31), 2**32), hashes
     )
     # The operator needs a key.
-    bins_by_key = dict(zip(table.keys.tolist(), table.bins.tolist(), strict=True)) or {0: table.unseen_bin}
-    return graph.add_lookup(
-        keys, [key - 2**63 for key in bins_by_key], [*bins_by_key.values()], table.unseen_bin
-    )
+    known_keys = (table.keys ^ np.uint64(2**63)).view(np.int64).tolist() or [0]
+    return graph.add_lookup(keys, known_keys, table.bins.tolist() or [table.unseen_bin], table.unseen_bin)
 
 
 def _add_descent(graph: GraphBuilder, forest: Forest, bins: str) -> str:
@@ -69,11 +69,20 @@ def _add_descent(graph: GraphBuilder, forest: Forest, bins: str) -> str:
         )
     )
     shape = graph.add_node("Concat", graph.add_node("Shape", bins, end=1), [len(trees)], axis=0)
-    nodes = graph.add_node("Expand", graph.add_constant(roots), shape)
+    nodes = graph.add_node("Reshape", graph.add_node("Expand", graph.add_constant(roots), shape), [-1])
     bin_count = graph.add_constant(np.array(BIN_COUNT, np.int32))
+
+    def add_take(vector: str, indices: str) -> str:
+        # ONNX Runtime's `Gather` calls memcpy for each element, which takes 20 times as long.
+        return graph.add_node("GatherElements", vector, indices)
+
     for _ in range(max(tree.depth for tree in trees)):
-        row_bins = graph.add_node("GatherElements", bins, graph.add_node("Gather", columns, nodes), axis=1)
+        row_columns = graph.add_node("Reshape", add_take(columns, nodes), shape)
+        row_bins = graph.add_node(
+            "Reshape", graph.add_node("GatherElements", bins, row_columns, axis=1), [-1]
+        )
         cells = graph.add_node("Add", graph.add_node("Mul", nodes, bin_count), row_bins)
-        sides = graph.add_node("Cast", graph.add_node("Gather", is_right, cells), to=TensorProto.INT32)
-        nodes = graph.add_node("Add", graph.add_node("Gather", children, nodes), sides)
-    return graph.add_node("ReduceSum", graph.add_node("Gather", values, nodes), [1], keepdims=0)
+        sides = graph.add_node("Cast", add_take(is_right, cells), to=TensorProto.INT32)
+        nodes = graph.add_node("Add", add_take(children, nodes), sides)
+    leaf_values = graph.add_node("Reshape", add_take(values, nodes), shape)
+    return graph.add_node("ReduceSum", leaf_values, [1], keepdims=0)

@@ -8,48 +8,100 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from blake3 import blake3
 from numpy.typing import NDArray
 
-from fallowmere.data.columns import ColumnError, convert_numbers, convert_precise_numbers, encode_categories
+from fallowmere.data.files.snapshot import TableSnapshot, take_snapshot
+from fallowmere.data.formats.columns import (
+    ColumnError,
+    convert_numbers,
+    convert_precise_numbers,
+    encode_categories,
+    find_regular_texts,
+    get_scalar_column,
+)
+from fallowmere.data.formats.tables import (
+    Batch,
+    DuplicateColumnError,
+    TableFile,
+    list_column_names,
+    read_batches,
+)
 from fallowmere.data.held_out import rank_id_name
 from fallowmere.data.schema import Schema, normalize_column_name
-from fallowmere.data.snapshot import TableSnapshot, take_snapshot
-from fallowmere.data.tables import Batch, DuplicateColumnError, TableFile, list_column_names, read_batches
 from fallowmere.errors import InputError
 from fallowmere.plurals import format_count
 from fallowmere.serving.evaluate import EvaluationRows
-from fallowmere.serving.paired_bootstrap import Scores
-
-Indices = NDArray[np.intp]
+from fallowmere.serving.id_join import IdColumn, JoinError, join_scores
+from fallowmere.serving.score_chunks import (
+    SpilledVector,
+    StoredVector,
+    iterate_chunks,
+    select_rows,
+    store_parts,
+)
 
 
 def read_own_scores(
     rows: EvaluationRows, row_count: int, path: Path, column_name: str, key_name: str | None = None
-) -> Scores:
+) -> StoredVector:
     """Return the score in the table `path` of each of the `row_count` `rows`.
 
     They are joined on `key_name`, or else on an id that both tables have. Without one, their order decides.
     """
-    table, parts = take_snapshot(path), [np.empty(0, np.float64)]
-    for batch in read_batches(table, [column_name]):
-        parts.append(convert_precise_numbers(batch, column_name))
-        if not (is_finite := np.isfinite(parts[-1])).all():
-            raise ColumnError(batch, column_name, int(is_finite.argmin()), "a finite score")
-    scores = np.concatenate(parts)
-    pairing = _Pairing(rows, row_count, table, len(scores))
-    return scores[pairing.join_rows(key_name) if key_name else pairing.find_indices(column_name)]
+    table = take_snapshot(path)
+    parts = (_convert_scores(batch, column_name) for batch in read_batches(table, [column_name]))
+    scores = store_parts(parts, np.float64)
+    pairing = _Pairing(rows, row_count, table, scores)
+    # That is several times as fast as a join.
+    if isinstance(scores, SpilledVector) and pairing.is_in_order(column_name, key_name):
+        return scores
+    return pairing.join_rows(key_name) if key_name else pairing.pair_scores(column_name)
+
+
+def _convert_scores(batch: Batch, name: str) -> NDArray[np.float64]:
+    scores = convert_precise_numbers(batch, name)
+    if not (is_finite := np.isfinite(scores)).all():
+        raise ColumnError(batch, name, int(is_finite.argmin()), "a finite score")
+    return scores
 
 
 @dataclass(frozen=True)
 class _Pairing:
-    """Each method that returns indices returns that of the score of each of `rows`."""
+    """Pairs the `values` of the table `scores` with `rows`. A result has the score of each row."""
 
     rows: EvaluationRows
     row_count: int
     scores: TableSnapshot
-    score_count: int
+    values: StoredVector
 
-    def find_indices(self, score_name: str) -> Indices:
+    @property
+    def score_count(self) -> int:
+        """The number of rows of `scores`."""
+        return len(self.values)
+
+    def is_in_order(self, score_name: str, key_name: str | None) -> bool:
+        """Return True if one pass in bounded memory shows that each score belongs to the row at its index."""
+        if self.rows.mask is not None or self.score_count != self.row_count:
+            return False
+        names, schema = [key_name] if key_name else self._list_shared_names(score_name), self.rows.schema
+        has_id = key_name or any(
+            _is_same_name(name, schema.id) if schema.id else rank_id_name(normalize_column_name(name)) == 0
+            for name in names
+        )
+        # Without an id, a further column could be one under another name. `predict` may add `alert`.
+        known_names = set(map(normalize_column_name, (*names, score_name, "alert")))
+        if not has_id and set(map(normalize_column_name, self._list_score_names(score_name))) - known_names:
+            return False
+        with suppress(pa.ArrowException, ColumnError, DuplicateColumnError):
+            return all(
+                _digest_texts(_read_texts(self.rows.read_batches([name]), name))
+                == _digest_texts(_read_texts(read_batches(self.scores, [name]), name))
+                for name in names
+            )
+        return False
+
+    def pair_scores(self, score_name: str) -> StoredVector:
         """Use the declared id, or the columns with an id's name, or those that identify every row."""
         schema, names = self.rows.schema, self._list_shared_names(score_name)
         declared_names = [name for name in names if schema.id and _is_same_name(name, schema.id)]
@@ -65,20 +117,34 @@ class _Pairing:
         if not joins:
             return self._check_order(names, score_name)
         first, *others = joins.values()
-        if not all(np.array_equal(first, other) for other in others):
+        chunks = (chunk for other in others for chunk in iterate_chunks(first, other))
+        if not all(np.array_equal(left, right) for left, right in chunks):
             raise InputError(
                 f"the columns {list(joins)} pair the rows of {self.scores.path} differently with those of "
                 f"{self.rows.path}; name the id with --key"
             )
         return first
 
-    def join_rows(self, name: str) -> Indices:
-        """Join on the column `name`. Its values need not be distinct if they are already in order."""
-        expected, actual = self._read_column(name)
-        positions = self._list_positions()
-        if positions is not None and actual.take(positions).equals(expected):
-            return positions
-        return self._join_values(name, expected, actual)
+    def join_rows(self, name: str) -> StoredVector:
+        """Join on the column `name` in bounded memory. Its values may repeat if they are already in order."""
+
+        def read_ids(batches: Iterator[Batch]) -> Iterator[pa.Array]:
+            return _convert_batches(batches, name, self.rows.schema)
+
+        rows = self.rows
+        row_ids = IdColumn(rows.path, self.row_count, read_ids(rows.read_batches([name])))
+        score_ids = IdColumn(self.scores.path, self.score_count, read_ids(read_batches(self.scores, [name])))
+        try:
+            return join_scores(name, row_ids, score_ids, self.values)
+        except JoinError:
+            if (scores := self._pair_by_position()) is None:
+                raise
+            score_rows = EvaluationRows(
+                self.scores, rows.schema, None if scores is self.values else rows.mask
+            )
+            if len({_digest_texts(read_ids(side.read_batches([name]))) for side in (rows, score_rows)}) > 1:
+                raise
+            return scores
 
     def _identifies_rows(self, name: str) -> bool:
         """Return whether the rows have distinct values in the column `name`, and the scores most of those."""
@@ -88,33 +154,16 @@ class _Pairing:
             return False
         return bool(len(expected.unique()) == len(expected) < 2 * pc.is_in(expected, actual).true_count)
 
-    def _join_values(self, name: str, expected: pa.Array, actual: pa.Array) -> Indices:
-        prefix = f"cannot join {self.scores.path} with {self.rows.path} on the column {name!r}"
-        indices = pc.index_in(expected, actual)
-        if indices.null_count:
-            example = expected.filter(indices.is_null())[0].as_py()
-            raise InputError(
-                f"{prefix}: no score for {format_count(indices.null_count, 'row')}, such as {example!r}"
-            )
-        for path, values in (
-            (self.rows.path, expected),
-            (self.scores.path, actual.filter(pc.is_in(actual, expected))),
-        ):
-            distinct, counts = pc.value_counts(values).flatten()
-            if len(distinct) < len(values):
-                example = distinct[int(counts.to_numpy().argmax())].as_py()
-                raise InputError(f"{prefix}: {path} has {example!r} more than once")
-        return np.asarray(indices, np.intp)
+    def _pair_by_position(self) -> StoredVector | None:
+        if self.score_count == self.row_count:
+            return self.values
+        mask = self.rows.mask
+        return select_rows(self.values, mask) if mask is not None and self.score_count == len(mask) else None
 
-    def _list_positions(self) -> Indices | None:
-        if self.rows.mask is not None and self.score_count == len(self.rows.mask):
-            return np.flatnonzero(self.rows.mask)
-        return np.arange(self.row_count) if self.score_count == self.row_count else None
-
-    def _check_order(self, shared_names: list[str], score_name: str) -> Indices:
+    def _check_order(self, shared_names: list[str], score_name: str) -> StoredVector:
         """Pair by position, unless the two tables have a column with the same values in another order."""
-        rows, positions = self.rows, self._list_positions()
-        if positions is None:
+        rows, paired = self.rows, self._pair_by_position()
+        if paired is None:
             expected_count = f"{self.row_count} (one for each row of {rows.path})"
             if rows.mask is not None:
                 expected_count = (
@@ -131,7 +180,7 @@ class _Pairing:
                         f"{rows.path}; keep the order of the rows, or name an id with --key"
                     )
         self._check_renamed_ids(shared_names, score_name)
-        return positions
+        return paired
 
     def _check_renamed_ids(self, shared_names: list[str], score_name: str) -> None:
         """Raise if a column of the scores has the distinct values of a row column, in another order."""
@@ -174,6 +223,20 @@ class _Pairing:
         return _convert_column(batches, name, schema)
 
 
+def _read_texts(batches: Iterator[Batch], name: str) -> Iterator[pa.Array]:
+    return (get_scalar_column(batch, name).cast(pa.large_string()).fill_null("") for batch in batches)
+
+
+def _digest_texts(parts: Iterator[pa.Array]) -> tuple[bytes, bytes]:
+    """Return digests of the lengths and the bytes of the large strings, whatever the sizes of `parts`."""
+    lengths, contents = blake3(), blake3()
+    for texts in filter(len, parts):
+        offsets = np.frombuffer(texts.buffers()[1], np.int64)[texts.offset :][: len(texts) + 1]
+        lengths.update(np.diff(offsets).tobytes())
+        contents.update(bytes(memoryview(texts.buffers()[2] or b"")[offsets[0] : offsets[-1]]))
+    return lengths.digest(), contents.digest()
+
+
 def _is_reordered(first: pa.Array, second: pa.Array) -> bool:
     return bool(not first.equals(second) and first.sort().equals(second.sort()))
 
@@ -183,12 +246,30 @@ def _is_same_name(first: str, second: str) -> bool:
 
 
 def _convert_column(batches: Iterator[Batch], name: str, schema: Schema) -> pa.Array:
+    return pa.chunked_array(_convert_batches(batches, name, schema), pa.large_string()).combine_chunks()
+
+
+def _convert_batches(batches: Iterator[Batch], name: str, schema: Schema) -> Iterator[pa.Array]:
+    """Yield the column `name` as large strings, in a spelling that no file format changes."""
     is_id = schema.id is not None and _is_same_name(name, schema.id)
-    if not is_id and any(_is_same_name(name, feature) for feature in schema.numeric):
-        numbers = np.concatenate(
-            [np.empty(0, np.float32), *(convert_numbers(batch, name) for batch in batches)]
-        )
-        return pa.array(numbers, from_pandas=True)
-    parts = (encode_categories(batch, name) for batch in batches)
-    texts = [pa.array(values, pa.large_string()).take(indices) for values, indices in parts]
-    return pa.chunked_array(texts, pa.large_string()).combine_chunks()
+    is_numeric = not is_id and any(_is_same_name(name, feature) for feature in schema.numeric)
+    for batch in batches:
+        if is_numeric:
+            # The sum turns -0.0 into 0.0.
+            yield pa.array(convert_numbers(batch, name) + 0).cast(pa.large_string())
+        elif (texts := _find_canonical_texts(batch, name)) is not None:
+            yield texts
+        else:
+            values, indices = encode_categories(batch, name)
+            yield pa.array(values, pa.large_string()).take(indices)
+
+
+def _find_canonical_texts(batch: Batch, name: str) -> pa.Array | None:
+    """Return the column `name` as large strings if `encode_categories` would change none of them."""
+    column = get_scalar_column(batch, name)
+    if pa.types.is_integer(column.type):
+        return column.cast(pa.large_string()).fill_null("")
+    if column.type not in (pa.string(), pa.large_string()):
+        return None
+    texts = column.cast(pa.large_string()).fill_null("")
+    return texts if find_regular_texts(pc.ascii_lower(texts)).all() else None

@@ -11,7 +11,13 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.serving.score_chunks import iterate_chunks, select_largest
+from fallowmere.serving.score_chunks import (
+    StoredVector,
+    iterate_chunks,
+    map_chunks,
+    select_largest,
+    select_rows,
+)
 
 REPLICATE_COUNT = 2000
 # With more frauds, the difference in average precision is nearly normal, and resampling it is slow.
@@ -26,19 +32,23 @@ Metrics = NDArray[np.float64]
 """Average precision, and recall at the chosen false-positive rate."""
 
 
-def compute_metrics(labels: Labels, scores: Scores, false_positive_rate: float) -> Metrics:
+def compute_metrics(labels: Labels, scores: StoredVector, false_positive_rate: float) -> Metrics:
     """Return the metrics of `scores` for `labels`, which contain both classes. Tied rows have no order."""
-    counts = _count_classes(labels, scores, np.unique(scores[labels]))
+    counts = _count_classes(labels, scores, np.unique(select_rows(scores, labels)))
     return np.array([_compute_average_precision(*counts), _compute_recall(false_positive_rate, *counts)])
 
 
 def resample_differences(
-    labels: Labels, first: Scores, second: Scores, false_positive_rate: float, rng: np.random.Generator
+    labels: Labels,
+    first: StoredVector,
+    second: StoredVector,
+    false_positive_rate: float,
+    rng: np.random.Generator,
 ) -> NDArray[np.float64]:
     """Return the metrics of `first` minus those of `second`, in one row for each bootstrap replicate."""
     pair = first, second
-    thresholds = [np.unique(scores[labels]) for scores in pair]
-    if labels.sum() <= MAX_RESAMPLED_FRAUD_COUNT:
+    thresholds = [np.unique(select_rows(scores, labels)) for scores in pair]
+    if np.count_nonzero(labels) <= MAX_RESAMPLED_FRAUD_COUNT:
         cells = _Cells.from_scores(labels, pair, thresholds)
         precisions = cells.resample_differences(_compute_average_precision, rng)
     else:
@@ -58,11 +68,15 @@ class _Cells:
     row_counts: Counts
 
     @classmethod
-    def from_scores(cls, labels: Labels, pair: Sequence[Scores], thresholds: Sequence[Scores]) -> "_Cells":
-        keys, row_counts = np.empty(0, np.int64), np.empty(0, np.int64)
-        for is_fraud, *parts in iterate_chunks(labels, *pair):
+    def from_scores(
+        cls, labels: Labels, pair: Sequence[StoredVector], thresholds: Sequence[Scores]
+    ) -> "_Cells":
+        def count_cells(is_fraud: Labels, *parts: Scores) -> tuple[Counts, Counts]:
             first, second = map(_rank_rows, parts, thresholds)
-            new_keys, new_counts = np.unique(first << 32 | second << 1 | is_fraud, return_counts=True)
+            return np.unique(first << 32 | second << 1 | is_fraud, return_counts=True)
+
+        keys, row_counts = np.empty(0, np.int64), np.empty(0, np.int64)
+        for new_keys, new_counts in map_chunks(count_cells, labels, *pair):
             keys, indices = np.unique(np.concatenate([keys, new_keys]), return_inverse=True)
             row_counts = np.bincount(indices, np.concatenate([row_counts, new_counts])).astype(np.int64)
         return cls(keys & 1 > 0, (keys >> 32, keys >> 1 & 0x7FFFFFFF), row_counts)
@@ -84,17 +98,19 @@ class _Cells:
 
 
 def _draw_normal_precision_differences(
-    labels: Labels, pair: Sequence[Scores], thresholds: Sequence[Scores], rng: np.random.Generator
+    labels: Labels, pair: Sequence[StoredVector], thresholds: Sequence[Scores], rng: np.random.Generator
 ) -> Scores:
     """Replace the bootstrap by its linearization, the infinitesimal jackknife."""
     (first, first_slopes), (second, second_slopes) = (
         _differentiate_precision(*_count_classes(labels, *arguments))
         for arguments in zip(pair, thresholds, strict=True)
     )
-    variance = 0.0
-    for is_fraud, *parts in iterate_chunks(labels, *pair):
+
+    def sum_squares(is_fraud: Labels, *parts: Scores) -> float:
         (first_ranks, second_ranks), classes = map(_rank_rows, parts, thresholds), is_fraud.astype(np.intp)
-        variance += np.sum((first_slopes[classes, first_ranks] - second_slopes[classes, second_ranks]) ** 2)
+        return float(np.sum((first_slopes[classes, first_ranks] - second_slopes[classes, second_ranks]) ** 2))
+
+    variance = sum(map_chunks(sum_squares, labels, *pair))
     return rng.normal(first - second, np.sqrt(variance), REPLICATE_COUNT)
 
 
@@ -110,7 +126,7 @@ def _differentiate_precision(frauds: Scores, legitimate: Scores) -> tuple[float,
     return average, np.stack([legitimate_slopes, fraud_slopes + precisions - average]) / frauds.sum()
 
 
-def _list_operating_thresholds(labels: Labels, scores: Scores, false_positive_rate: float) -> Scores:
+def _list_operating_thresholds(labels: Labels, scores: StoredVector, false_positive_rate: float) -> Scores:
     """Return thresholds at and just above each legitimate row that can be the first one not to be flagged."""
     allowed_count = false_positive_rate * (len(labels) - np.count_nonzero(labels))
     margin = _OPERATING_POINT_DEVIATIONS * (np.sqrt(allowed_count) + 2)
@@ -126,13 +142,17 @@ def _rank_rows(scores: Scores, thresholds: Scores) -> Counts:
     return len(thresholds) - np.searchsorted(thresholds, scores, side="right")
 
 
-def _count_classes(labels: Labels, scores: Scores, thresholds: Scores) -> tuple[Scores, Scores]:
+def _count_classes(labels: Labels, scores: StoredVector, thresholds: Scores) -> tuple[Scores, Scores]:
     """Return the number of frauds and of legitimate rows at each rank."""
     counts = np.zeros((len(thresholds) + 1, 2))
-    for is_fraud, part in iterate_chunks(labels, scores):
-        counts += np.bincount(2 * _rank_rows(part, thresholds) + is_fraud, minlength=counts.size).reshape(
-            -1, 2
-        )
+
+    def list_cells(is_fraud: Labels, part: Scores) -> Counts:
+        # In ascending order, consecutive searches and additions share their cache lines.
+        ranks = (_rank_rows(np.sort(part[mask]), thresholds) for mask in (~is_fraud, is_fraud))
+        return np.concatenate([2 * class_ranks + label for label, class_ranks in enumerate(ranks)])
+
+    for cells in map_chunks(list_cells, labels, scores):
+        np.add.at(counts.ravel(), cells, 1.0)
     return counts[:, 1], counts[:, 0]
 
 

@@ -1,30 +1,37 @@
 """Scores a table with an exported model."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from contextlib import closing
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 
 from fallowmere.bilevel.problem import Vector
-from fallowmere.data.categories import is_uuid_type
-from fallowmere.data.columns import ColumnError, get_scalar_column
-from fallowmere.data.disagreements import find_disagreements
-from fallowmere.data.output_paths import check_output_path
+from fallowmere.data.checking.disagreements import find_disagreements
+from fallowmere.data.checking.reservoir import Reservoir
+from fallowmere.data.files.output_paths import check_output_path
+from fallowmere.data.files.snapshot import TableSnapshot
+from fallowmere.data.files.watcher import read_complete_table, watch_table
+from fallowmere.data.formats.columns import ColumnError, get_scalar_column
+from fallowmere.data.formats.tables import Batch, list_column_names, read_batches
 from fallowmere.data.reader import SCORE_COLUMN, SCORE_FIELD, write_batches
-from fallowmere.data.reservoir import Reservoir
-from fallowmere.data.snapshot import TableSnapshot
-from fallowmere.data.tables import Batch, list_column_names, read_batches
-from fallowmere.data.watcher import read_complete_table, watch_table
+from fallowmere.data.rows import Records
+from fallowmere.data.values.categories import is_uuid_type
 from fallowmere.errors import InputError
 from fallowmere.serving.export import list_export_files, read_export
-from fallowmere.serving.reasons import match_own_names
+from fallowmere.serving.parallel import map_batches
+from fallowmere.serving.progress import track_batches
+from fallowmere.serving.reasons import Reason, match_own_names
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
 
 MAX_REASON_COUNT = 100
+# Reasons are Python objects of about 1 kB a row, so each worker holds only this many rows of them.
+REASON_ROW_COUNT = 2048
 
 
 @dataclass(frozen=True)
@@ -60,23 +67,28 @@ class AlertColumns:
         ]
 
     def compute_columns(
-        self, scorer: Scorer, batch: Batch, scores: Vector, names: Mapping[str, str]
+        self, scorer: Scorer, batch: Batch, records: Records, scores: Vector, names: Mapping[str, str]
     ) -> list[Any]:
         """Return the values of `list_fields` for `batch`."""
         columns: list[Any] = [] if self.threshold is None else [scores >= self.threshold]
-        if self.reason_count:
-            rows = scorer.find_reasons(batch, scores >= self.min_reason_score, names, self.reason_count)
-            for rank in range(self.reason_count):
-                reasons = [row[rank] if rank < len(row) else None for row in rows]
-                columns += [
-                    [reason and reason.column for reason in reasons],
-                    [
-                        None if reason is None or reason.value is None else str(reason.value)
-                        for reason in reasons
-                    ],
-                    [reason and reason.effect for reason in reasons],
-                ]
-        return columns
+        parts = []
+        for start in range(0, len(scores), REASON_ROW_COUNT) if self.reason_count else ():
+            indices = np.arange(start, min(start + REASON_ROW_COUNT, len(scores)))
+            read_column = partial(get_scalar_column, batch.take_rows(indices))
+            is_selected = scores[indices] >= self.min_reason_score
+            rows = scorer.find_reasons(read_column, records[indices], is_selected, names, self.reason_count)
+            parts.append(list(self._convert_reasons(rows)))
+        return columns + [pa.concat_arrays(arrays) for arrays in zip(*parts, strict=True)]
+
+    def _convert_reasons(self, rows: Sequence[Sequence[Reason]]) -> Iterator[pa.Array]:
+        for rank in range(self.reason_count):
+            reasons = [row[rank] if rank < len(row) else None for row in rows]
+            values = [
+                None if reason is None or reason.value is None else str(reason.value) for reason in reasons
+            ]
+            yield pa.array([reason and reason.column for reason in reasons], pa.string())
+            yield pa.array(values, pa.string())
+            yield pa.array([reason and reason.effect for reason in reasons], pa.float32())
 
 
 def predict_export(
@@ -136,21 +148,36 @@ def _write_scores(
     reservoir = Reservoir(schema)
     names = match_own_names(schema, list_column_names(table, schema)) if alerts.reason_count else {}
 
-    def iterate_columns() -> Iterator[list[pa.Array]]:
-        for batch in read_batches(table, column_names, schema=schema):
-            # A key may be the label or the source, which scoring must not validate.
-            features = replace(batch, columns=batch.columns.select(schema.feature_columns))
-            scores = scorer.score_batch(features)
-            reservoir.add_batch(features)
-            yield [
-                *(_convert_key(batch, field) for field in key_fields),
-                scores,
-                *alerts.compute_columns(scorer, features, scores, names),
-            ]
+    output_schema = pa.schema([*key_fields, SCORE_FIELD, *alerts.list_fields()])
+
+    def select_features(batch: Batch) -> Batch:
+        # A key may be the label or the source, which scoring must not validate.
+        return replace(batch, columns=batch.columns.select(schema.feature_columns))
+
+    def iterate_batches() -> Iterator[Batch]:
+        batches = read_batches(table, column_names, schema=schema, keeps_dictionaries=True, uses_threads=True)
+        for batch in track_batches("Scoring", table, batches):
+            yield batch
+            reservoir.add_valid_batch(select_features(batch))
+
+    def compute_columns(batch: Batch, records: Records) -> list[pa.Array]:
+        scores = scorer.score_records(records)
+        keys = [_convert_key(batch, field) for field in key_fields]
+        columns = [*keys, scores, *alerts.compute_columns(scorer, batch, records, scores, names)]
+        return list(pa.record_batch(columns, schema=output_schema).columns)
+
+    def iterate_columns() -> Generator[list[pa.Array]]:
+        yield from map_batches(
+            iterate_batches(),
+            schema,
+            lambda batch: scorer.encode_batch(select_features(batch)),
+            compute_columns,
+            scorer.can_fork,
+        )
 
     output_path.parent.mkdir(parents=True, exist_ok=True)
-    output_schema = pa.schema([*key_fields, SCORE_FIELD, *alerts.list_fields()])
-    row_count = write_batches(output_path, output_schema, iterate_columns())
+    with closing(iterate_columns()) as columns:
+        row_count = write_batches(output_path, output_schema, columns)
     return PredictionReport(row_count, find_disagreements(reservoir.records, schema, model.scaling))
 
 

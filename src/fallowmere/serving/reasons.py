@@ -5,25 +5,26 @@ only scores, so it covers the whole mixture and custom models.
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
-from fallowmere.data.columns import get_scalar_column
+from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.reader import SCORING_ROW_COUNT
 from fallowmere.data.rows import Rows
-from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema, normalize_column_name
-from fallowmere.data.tables import Batch
 
 # A column that raises the odds by less than a tenth is no reason.
 MIN_EFFECT = 0.1
 # Stands for a category that no bank has.
 _UNKNOWN_HASH = 0
 _MIN_SCORE, _MAX_SCORE = np.finfo(np.float32).tiny, 1 - np.finfo(np.float32).epsneg
+
+# Returns a feature column of the rows as `get_scalar_column` does, given its name in the schema.
+ColumnReader: TypeAlias = Callable[[str], pa.Array]
 
 
 class Reason(NamedTuple):
@@ -53,21 +54,21 @@ def compute_effects(
 
 
 def select_reasons(
-    effects: NDArray[np.float32], batch: Batch, names: Mapping[str, str], reason_count: int
+    effects: NDArray[np.float32], read_column: ColumnReader, names: Mapping[str, str], reason_count: int
 ) -> list[list[Reason]]:
-    """Return up to `reason_count` reasons for each row of `batch`, the strongest first.
+    """Return up to `reason_count` reasons for each row of `effects`, the strongest first.
 
-    `names` is the result of `match_own_names`.
+    `names` is the result of `match_own_names`. Only the columns that are reasons are read.
     """
     order = np.argsort(-effects, axis=1, stable=True)[:, :reason_count]
     strongest = np.take_along_axis(effects, order, axis=1)
-    reasons = np.full(order.shape, None, object)
-    for column_index, (name, own_name) in enumerate(names.items()):
-        row_indices, ranks = np.nonzero((order == column_index) & (strongest >= MIN_EFFECT))
-        if len(row_indices):
-            values = _list_values(get_scalar_column(batch, name).take(row_indices))
-            for row_index, rank, value in zip(row_indices, ranks, values, strict=True):
-                reasons[row_index, rank] = Reason(own_name, value, float(strongest[row_index, rank]))
+    order[~(strongest >= MIN_EFFECT)] = -1
+    reasons, name_pairs = np.full(order.shape, None, object), list(names.items())
+    for column_index in np.unique(order[order >= 0]).tolist():
+        (name, own_name), (row_indices, ranks) = name_pairs[column_index], np.nonzero(order == column_index)
+        values = _list_values(read_column(name).take(row_indices))
+        for row_index, rank, value in zip(row_indices, ranks, values, strict=True):
+            reasons[row_index, rank] = Reason(own_name, value, float(strongest[row_index, rank]))
     return [list(filter(None, row)) for row in reasons.tolist()]
 
 
@@ -83,6 +84,8 @@ def match_own_names(schema: Schema, available: Sequence[str]) -> dict[str, str]:
 def _list_values(column: pa.Array) -> list[Any]:
     """Return Python values. A time that Python cannot hold, such as one in nanoseconds, is its text."""
     values: list[Any]
+    if column.type == pa.float32():  # 0.1 would otherwise become 0.10000000149011612.
+        column = column.cast(pa.string()).cast(pa.float64())
     try:
         values = column.to_pylist()
     except (OverflowError, ValueError, KeyError):

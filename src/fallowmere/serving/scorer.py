@@ -1,17 +1,21 @@
 """Scores the batches of a table with a stored model."""
 
 import logging
-from collections.abc import Iterator, Mapping
+import threading
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import Vector
-from fallowmere.data.columns import encode_categories
+from fallowmere.bilevel.problem import Arrays, Vector
+from fallowmere.data.formats.columns import encode_categories
+from fallowmere.data.formats.tables import Batch
 from fallowmere.data.reader import encode_batch, split_records
-from fallowmere.data.rows import Rows, Spelling
-from fallowmere.data.tables import Batch
-from fallowmere.serving.reasons import Reason, compute_effects, select_reasons
+from fallowmere.data.rows import Records, Rows, Spelling
+from fallowmere.models.fraud import FraudModel
+from fallowmere.models.model import Model
+from fallowmere.serving.parallel import map_batches
+from fallowmere.serving.reasons import ColumnReader, Reason, compute_effects, select_reasons
 from fallowmere.training.blobs import SharedModel
 
 _KEPT_SPELLING = (
@@ -24,50 +28,76 @@ _CHANGED_SPELLING = (
 )
 
 _logger = logging.getLogger(__name__)
+# PyTorch's `functional_call` replaces the parameters of a module while it runs.
+_custom_model_lock = threading.Lock()
+
+
+def prepare_scorer(architecture: Model, parameters: Arrays) -> Callable[[Rows], Vector]:
+    """Return `architecture.score` for `parameters` as a function that threads may share."""
+    if isinstance(architecture, FraudModel):
+        return architecture.prepare_scorer(parameters)
+
+    def score_rows(rows: Rows) -> Vector:
+        with _custom_model_lock:
+            return architecture.score(parameters, rows)
+
+    return score_rows
 
 
 class Scorer:
-    """Raises `InputError` unless the parameters of `model` fit its architecture."""
+    """Raises `InputError` unless the parameters of `model` fit its architecture. Threads may share it.
+
+    Attributes:
+        can_fork: False for a custom model, whose libraries may not survive a fork, and for one that warns.
+    """
 
     def __init__(self, model: SharedModel) -> None:
-        self._model = model
-        self._architecture = model.restore_architecture()
+        self._schema, self._scaling = model.header.schema, model.scaling
+        self._score_rows = prepare_scorer(architecture := model.restore_architecture(), model.parameters)
         is_version_one = model.scaling.vocabulary is None
-        self._unreported_names = set(model.header.schema.categorical if is_version_one else ())
+        self._unreported_names = set(self._schema.categorical if is_version_one else ())
+        self.can_fork = isinstance(architecture, FraudModel) and not is_version_one
+        self._report_lock = threading.Lock()
 
-    def score_batch(self, batch: Batch) -> Vector:
-        """Return the score of each row of the nonempty `batch`."""
-        parts = self._encode_rows(batch)
-        for name in sorted(self._unreported_names):
-            self._report_changed_spelling(batch, name)
+    def encode_batch(self, batch: Batch) -> Records:
+        """Return the records of the nonempty `batch`, in the spelling of the model."""
+        records = encode_batch(batch, self._schema, self._scaling.has_version_one_spellings)
+        with self._report_lock:
+            for name in sorted(self._unreported_names):
+                self._report_changed_spelling(batch, name)
+        return records
+
+    def score_records(self, records: Records) -> Vector:
+        """Return the score of each of the nonempty `records`."""
+        parts = split_records(records, self._schema, self._scaling)
         return np.concatenate(list(map(self._score_rows, parts)), dtype=np.float32)
 
+    def score_batches(self, batches: Iterable[Batch]) -> Iterator[Vector]:
+        """Yield the scores of consecutive parts of `batches`, which all cores compute."""
+        return map_batches(
+            batches, self._schema, self.encode_batch, lambda _, part: self.score_records(part), self.can_fork
+        )
+
     def find_reasons(
-        self, batch: Batch, is_selected: NDArray[np.bool_], names: Mapping[str, str], reason_count: int
+        self,
+        read_column: ColumnReader,
+        records: Records,
+        is_selected: NDArray[np.bool_],
+        names: Mapping[str, str],
+        reason_count: int,
     ) -> list[list[Reason]]:
-        """Return `select_reasons` for each row of `batch` that `is_selected`, and none for the others."""
+        """Return `select_reasons` for each of `records` that `is_selected`, and none for the others."""
         reasons: list[list[Reason]] = [[] for _ in is_selected]
         if len(indices := np.flatnonzero(is_selected)):
-            selected, schema, scaling = (
-                batch.take_rows(indices),
-                self._model.header.schema,
-                self._model.scaling,
-            )
             parts = (
-                compute_effects(rows, schema, scaling, self._score_rows)
-                for rows in self._encode_rows(selected)
+                compute_effects(rows, self._schema, self._scaling, self._score_rows)
+                for rows in split_records(records[indices], self._schema, self._scaling)
             )
-            found = select_reasons(np.concatenate(list(parts)), selected, names, reason_count)
+            effects = np.concatenate(list(parts))
+            found = select_reasons(effects, lambda name: read_column(name).take(indices), names, reason_count)
             for index, row_reasons in zip(indices.tolist(), found, strict=True):
                 reasons[index] = row_reasons
         return reasons
-
-    def _encode_rows(self, batch: Batch) -> Iterator[Rows]:
-        schema, scaling = self._model.header.schema, self._model.scaling
-        return split_records(encode_batch(batch, schema, scaling.has_version_one_spellings), schema, scaling)
-
-    def _score_rows(self, rows: Rows) -> Vector:
-        return self._architecture.score(self._model.parameters, rows)
 
     def _report_changed_spelling(self, batch: Batch, name: str) -> None:
         """Warn if format version 1 gave a value of the column `name` another text than later versions."""
@@ -77,6 +107,6 @@ class Scorer:
             stored, text = stored_texts[stored_indices[row_index]], texts[indices[row_index]]
             if stored != text:
                 self._unreported_names.remove(name)
-                is_kept = self._model.scaling.has_version_one_spellings
+                is_kept = self._scaling.has_version_one_spellings
                 _logger.warning(_KEPT_SPELLING if is_kept else _CHANGED_SPELLING, name, stored, text)
                 return

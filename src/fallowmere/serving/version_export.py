@@ -4,24 +4,30 @@ In a process of its own, the fit takes neither the client's interpreter lock nor
 crashes or leaks memory ends no run.
 """
 
+import importlib
 import logging
 import sys
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from fallowmere.client.approvals import Approvals
 from fallowmere.client.bank_run import require_run
+from fallowmere.client.export_server import ExportServer, export_server
 from fallowmere.client.held_out_quality import write_held_out_quality
 from fallowmere.client.own_run import decrypt_bank_model
 from fallowmere.client.versions import ExportRequest
 from fallowmere.config import load_node
-from fallowmere.data.index_loader import open_offline_index
+from fallowmere.data.indexing.index_loader import open_offline_index
 from fallowmere.errors import FallowmereError, InputError
+from fallowmere.memory import tune_client_memory
 from fallowmere.serving.export import export_model
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.blobs import read_model_blob, read_model_header
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.warmup import load_model_kernels
 
 
 def export_version(request: ExportRequest, model_blob: bytes) -> None:
@@ -43,7 +49,19 @@ def export_version(request: ExportRequest, model_blob: bytes) -> None:
     write_held_out_quality(run.directory, index, model, bank.personalize_model(model))
 
 
+def start_export_server(settings: TrainingSettings) -> None:
+    """Make `follow_runs` fork its exports. This process must have no thread and no event loop yet."""
+    export_server.set(ExportServer(_run_program, partial(_preload_kernels, settings)))
+
+
+def _preload_kernels(settings: TrainingSettings) -> None:
+    importlib.import_module("numpy.ma")
+    load_model_kernels(settings)
+
+
 def _run_program(encoded_request: str) -> int:
+    """Export the model on standard input, and return an exit code. An error goes to standard output."""
+    tune_client_memory()
     logging.basicConfig(format="%(message)s")
     try:
         export_version(msgspec.json.decode(encoded_request, type=ExportRequest), sys.stdin.buffer.read())

@@ -12,7 +12,7 @@ import numpy as np
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.problem import Arrays, HeadMode, Vector
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import FraudModel, restore_fraud_model

@@ -16,7 +16,7 @@ from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import Dense, SparseRows
 from fallowmere.codec.layout import Segment
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.events import log_event
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.model import Model

@@ -7,7 +7,7 @@ import numpy as np
 from fallowmere.bilevel.algorithm import Algorithm, Segments, VersionOneConversions
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import Segment
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.stages.encoding import start_encoding
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView

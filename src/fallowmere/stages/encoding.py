@@ -13,20 +13,19 @@ from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.layout import BFLOAT_BITS, Segment
-from fallowmere.data.added_columns import fit_added_columns
 from fallowmere.data.bank import compute_index_histograms
-from fallowmere.data.rows import Spelling, get_hashes
-from fallowmere.data.scaling import (
+from fallowmere.data.encoding.added_columns import fit_added_columns
+from fallowmere.data.encoding.scaling import (
     ADDED_COLUMN_COUNT,
     ENCODING_VERSION,
     POSITIVE_SHARES,
     Scaling,
     create_identity_scaling,
-    fit_scaling,
-    upgrade_scaling,
 )
+from fallowmere.data.encoding.scaling_fit import fit_scaling, upgrade_scaling
+from fallowmere.data.encoding.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
+from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.privacy.base_tables import decrypt_base, list_parent_hashes
@@ -69,6 +68,8 @@ def start_encoding(
     stage = EncodingState(
         needs_histograms, choose_token_capacity(budget_bytes), is_key_optional, fits_signs=True
     )
+    if not is_key_optional:
+        stage = replace(stage, adopts_common_key=True)
     if has_encrypted_vocabulary(scaling):
         return stage, scaling
     salt = compute_digest(job.encode(), *(scaling[name].tobytes() for name in sorted(scaling)))
@@ -117,7 +118,13 @@ class EncodingServer:
         tables = {name: rows for name, rows in sums.items() if isinstance(rows, RowValues)}
         if self.stage.is_key_optional and round(float(tables[FINGERPRINT_SEGMENT].values.sum())) < bank_count:
             tables = create_empty_census()
-        vocabulary = extend_vocabulary(_get_vocabulary(scaling), tables, bank_count, self.key_fingerprint)
+        vocabulary = extend_vocabulary(
+            _get_vocabulary(scaling),
+            tables,
+            bank_count,
+            self.key_fingerprint,
+            self.stage.adopts_common_key is True,
+        )
         if vocabulary.key_fingerprint is None and len(fingerprints := tables[FINGERPRINT_SEGMENT].indices):
             stage = replace(self.stage, tied_fingerprints=tuple(fingerprints.tolist()))
             if MOMENTS not in sums:

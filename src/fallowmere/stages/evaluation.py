@@ -35,7 +35,7 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.bilevel.segments import Dense
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.errors import InputError
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.fraud import FraudModel
@@ -68,7 +68,7 @@ from fallowmere.stages.candidates import (
     unpack_candidate,
 )
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
-from fallowmere.stages.states import TREE_WEIGHTS, EvaluationState, EvaluationStep, TrainingState
+from fallowmere.stages.states import EvaluationState, EvaluationStep, TrainingState
 from fallowmere.stages.warnings import warn_once
 
 MIN_FRAUD_COUNT = 20  # With fewer held-out fraud labels, the reference is delivered.
@@ -81,10 +81,17 @@ MAX_AVERAGING_LOSS = 2.0
 _MEDIAN_DISAGREEMENT = "median_disagreement"
 
 
-def list_steps(model: Model) -> tuple[EvaluationStep, ...]:
+def keeps_checkpoints(model: Model) -> bool:
+    """Return whether earlier models are candidates. A large consortium's network improves until its end."""
+    return not (isinstance(model, FraudModel) and model.network.dimensions.is_large)
+
+
+def list_steps(model: Model, has_parent: bool = True) -> tuple[EvaluationStep, ...]:
     """Return the steps of a complete evaluation. Only the built-in model has a trusted correction."""
     corrections: tuple[EvaluationStep, ...] = ("correction",) * 2 if isinstance(model, FraudModel) else ()
-    return "weighting", "comparison", *corrections
+    if keeps_checkpoints(model):
+        return "weighting", "comparison", *corrections
+    return ("comparison", *corrections) if has_parent else corrections
 
 
 @dataclass(frozen=True)
@@ -127,22 +134,17 @@ class EvaluationServer:
             "mixture": self._weigh_members,
             "baseline": self._compare_baseline,
         }[self.stage.steps[0]]
-        changes, figures = merge_step(state, total.decode())
-        figures = self.stage.figures | figures
-        if steps := self.stage.steps[1:]:
-            return StageResult(replace(self.stage, steps=steps, figures=figures), changes, metrics=figures)
-        training = replace(
-            self.stage.training,
-            evaluated_round=state.round + 1,
-            has_evaluated_convergence=bool(get_scalar(state.arrays, CONVERGED)),
-        )
-        return StageResult(training, changes, metrics=figures)
+        return complete_step(self.stage, state, *merge_step(state, total.decode()))
 
     def _list_candidates(self, state: RunState) -> list[Vector]:
         """Return the checkpoints and the last model; or the reference and the proposal; or the choice."""
         arrays, step = state.arrays, self.stage.steps[0]
         if step == "correction":
-            return [arrays[DELIVERED]]
+            return [
+                arrays[DELIVERED]
+                if has_array(arrays, DELIVERED)
+                else pack_current_model(self.algorithm, arrays)
+            ]
         if step == "mixture":
             return [self._pack_model(state, read_delivered_model(arrays))]
         if step == "baseline":
@@ -157,13 +159,18 @@ class EvaluationServer:
         if not self.stage.has_parent:
             return [pack_current_model(self.algorithm, arrays), arrays[DELIVERED]]
         parent = read_delivered_model(arrays)
-        if restart.is_frozen(arrays) and EFFECTS in parent:
+        if restart.is_fine_tuned(arrays):  # New fraudulent merchants do not depend on the choice.
+            parent = restart.adopt_large_changes(parent, arrays)
+            tuned = restart.adopt_dense_matrices(parent, unpack_candidate(self._get_proposal(arrays)))
+            proposal = self._pack_model(state, tuned)
+        elif restart.is_frozen(arrays) and EFFECTS in parent:
             proposal = self._pack_model(state, restart.adopt_large_changes(parent, arrays))
-        elif has_array(arrays, PROPOSAL):
-            proposal = arrays[PROPOSAL]
         else:
-            proposal = pack_current_model(self.algorithm, arrays)
+            proposal = self._get_proposal(arrays)
         return [self._pack_model(state, parent), proposal]
+
+    def _get_proposal(self, arrays: Arrays) -> Vector:
+        return arrays[PROPOSAL] if has_array(arrays, PROPOSAL) else pack_current_model(self.algorithm, arrays)
 
     def _pack_model(self, state: RunState, model: Arrays) -> Vector:
         return pack_candidate(model, list_table_widths(self.algorithm, state.arrays))
@@ -209,25 +216,27 @@ class EvaluationServer:
         if losses.fraud_count < MIN_FRAUD_COUNT:
             return last_index, _has_new_rows(arrays, self.stage.training)
         quantile = ACCEPTANCE_QUANTILE * float(np.interp(ratio, (1, REVERSING_BANK_RATIO), (1, -1)))
-        if restart.is_frozen(arrays):  # Its few changes are significant, and few held-out rows can show them.
+        has_only_effects = restart.is_frozen(arrays) and not restart.is_fine_tuned(arrays)
+        if has_only_effects:  # Its few changes are significant, and few held-out rows can show them.
             quantile = -ACCEPTANCE_QUANTILE
         bounds = losses.differences + quantile * losses.standard_errors
         # A restarted network does not lie on its parent's trajectory, so the two are not averaged.
         is_restarted = restart.is_restarted(arrays) and not self.stage.training.evaluated_round
-        if is_restarted or restart.is_frozen(arrays):
+        if is_restarted or has_only_effects:
             return last_index, bool(bounds[last_index] < 0)
         return int(losses.differences.argmin()), bool(bounds.min() < 0)
 
     def _weigh_members(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
-        losses = paired_losses.summarize_losses(sums, len(TREE_WEIGHTS))
+        weights = self.stage.get_tree_weights()
+        losses = paired_losses.summarize_losses(sums, len(weights))
         if not has_array(state.arrays, NEW_FOREST):
             return {}, {}
         has_frauds = losses.fraud_count >= MIN_FRAUD_COUNT
-        weight = mixture.choose_tree_weight(losses, self.stage.bank_ratio) if has_frauds else 0.0
+        weight = mixture.choose_tree_weight(losses, weights, self.stage.bank_ratio) if has_frauds else 0.0
         figures = self._describe_gain(
-            state, losses, mixture.interpolate_loss(losses, weight), "evaluation_tree_gain"
+            state, losses, mixture.interpolate_loss(losses, weights, weight), mixture.TREE_GAIN_METRICS[0]
         )
-        return mixture.deliver_forest(state.arrays, weight), figures | {"evaluation_tree_weight": weight}
+        return mixture.deliver_forest(state.arrays, weight), figures | {mixture.TREE_WEIGHT_METRIC: weight}
 
     def _compare_baseline(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
         losses = paired_losses.summarize_losses(sums, 1)
@@ -248,14 +257,32 @@ class EvaluationServer:
 
     def _fit_correction(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
         assert isinstance(self.model, FraudModel)
-        model = unpack_candidate(state.arrays[DELIVERED])
+        [packed] = self._list_candidates(state)
+        model = unpack_candidate(packed)
         change = trusted_correction.fit_change(
             sums,
             state.arrays[CHANGE] if has_array(state.arrays, CHANGE) else np.zeros_like(model[CORRECTION]),
             get_head_coefficients(self.model.network, model),
             min(_compute_bank_ratio(self.algorithm, state.arrays, model), 1),
         )
-        return {CHANGE: change}, {"evaluation_is_corrected": float(change.any())}
+        chosen = {} if has_array(state.arrays, DELIVERED) else {DELIVERED: packed}
+        return chosen | {CHANGE: change}, {"evaluation_is_corrected": float(change.any())}
+
+
+def complete_step(
+    stage: EvaluationState, state: RunState, changes: Arrays, figures: dict[str, float]
+) -> StageResult:
+    """Return the result of the round after `state`, which ends the first step of `stage`."""
+    figures = stage.figures | figures
+    if steps := stage.steps[1:]:
+        return StageResult(replace(stage, steps=steps, figures=figures), changes, metrics=figures)
+    training = replace(
+        stage.training,
+        evaluated_round=state.round + 1,
+        has_evaluated_convergence=bool(get_scalar(state.arrays, CONVERGED)),
+        is_further_cycle=False,
+    )
+    return StageResult(training, changes, metrics=figures)
 
 
 def start_evaluation(
@@ -344,7 +371,9 @@ class EvaluationBank:
                 for share in (0.0, *self.stage.shares):
                     yield average_candidates([first, arrays[_get_view_name(1)]], [1 - share, share])
             case "mixture":
-                yield from mixture.iterate_mixtures(unpack_candidate(first), arrays)
+                yield from mixture.iterate_mixtures(
+                    unpack_candidate(first), arrays, self.stage.get_tree_weights()
+                )
             case "correction" | "baseline":
                 yield read_delivered_model(arrays | {DELIVERED: first})
 

@@ -11,8 +11,8 @@ from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import Changes, Dense, SparseRows
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.data.bank import BankData
-from fallowmere.data.index import BankIndex
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.indexing.index import BankIndex
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.privacy.keys import CategoryKey
@@ -52,6 +52,7 @@ class StageResult:
         limits: Replaces `RunState.limits`, even if the other values are rejected as not finite.
         is_applied: Whether the uploads were used, so that their banks adopt their new private states.
         dimensions: Those of the built-in model, if `changes` gives it new ones.
+        resets_estimates: Whether earlier sums say nothing about the size of the next masked one.
     """
 
     next_stage: StageState
@@ -62,6 +63,7 @@ class StageResult:
     is_applied: bool = True
     replaces_arrays: bool = False
     dimensions: Dimensions | None = None
+    resets_estimates: bool = False
 
 
 class ServerStage(Protocol):

@@ -6,7 +6,7 @@ import numpy as np
 
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
-from fallowmere.data.histograms import (
+from fallowmere.data.encoding.histograms import (
     BIN_COUNT,
     BIN_WIDTH,
     MOMENT_COUNT,

@@ -8,11 +8,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from fallowmere.bilevel.default.restart import find_rising_rows
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, HEAD, Arrays, Vector
 from fallowmere.bilevel.segments import Changes
 from fallowmere.codec.layout import UploadLayout
+from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.rows import HASH_BUCKET_COUNT
-from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.masking.masked_sum import MaskedSum, create_empty_sum
 from fallowmere.masking.planning import PlanSettings, plan_layout, update_estimates
@@ -86,6 +87,8 @@ def mask_layout(
     """Return the masked form of `layout`, that of the round after `state`."""
     usage = _list_table_usage(layout, state.scaling, schema)
     scores = {name: _get_row_scores(state.arrays, item) for name, item in usage.items()}
+    if EFFECTS in scores:
+        scores[EFFECTS] = _promote_rising_rows(scores[EFFECTS], state.arrays)
     settings = PlanSettings(
         contributor_count=masking.contributor_count or masking.cohort_size, cohort_size=masking.cohort_size
     )
@@ -126,6 +129,15 @@ def _add_row_scores(arrays: Arrays, total: MaskedSum, usage: Mapping[str, _Table
             scores = update_row_scores(_get_row_scores(arrays, item), rows)
             changes[key] = RowValues(rows.indices, scores[rows.indices, None]) if key in arrays else scores
     return changes
+
+
+def _promote_rising_rows(scores: Vector, arrays: Arrays) -> Vector:
+    """Return `scores` with the `find_rising_rows` first. The rotation would give them too few steps."""
+    if not len(indices := find_rising_rows(arrays, len(scores))):
+        return scores
+    promoted = scores.copy()
+    promoted[indices] = scores.max() * (1 + arrays[EFFECTS][indices])
+    return promoted
 
 
 def _get_row_scores(arrays: Arrays, usage: _TableUsage) -> Vector:

@@ -1,6 +1,6 @@
 """The evaluation's step that gives new shared trees their weight in the delivered model."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -9,9 +9,10 @@ from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.problem import FOREST, TREE_WEIGHT, Arrays
 from fallowmere.stages.candidates import DELIVERED_FOREST, DELIVERED_TREE_WEIGHT, EMPTY, NEW_FOREST, has_array
 from fallowmere.stages.paired_losses import PairedLosses
-from fallowmere.stages.states import TREE_WEIGHTS
 
-PRIOR_PROBABILITIES = np.array([0.15, 0.3, 0.3, 0.17, 0.08])  # Of no trees, and of each of TREE_WEIGHTS.
+PRIOR_PROBABILITIES = np.array([0.15, 0.3, 0.3, 0.17, 0.08])  # Of no trees, and of each compared weight.
+TREE_WEIGHT_METRIC = "evaluation_tree_weight"
+TREE_GAIN_METRICS = "evaluation_tree_gain", "evaluation_tree_gain_low", "evaluation_tree_gain_high"
 TEMPERATURE_SHARE, REJECTION_QUANTILE = 0.5, 0.5
 
 
@@ -21,31 +22,33 @@ def needs_new_forest(arrays: Arrays, figures: Mapping[str, float]) -> bool:
     return not restart.is_frozen(arrays) and not (keeps_parent and has_array(arrays, DELIVERED_FOREST))
 
 
-def iterate_mixtures(network: Arrays, view: Arrays) -> Iterator[Arrays]:
-    """Yield `network`, and its mixture with the view's NEW_FOREST under each of TREE_WEIGHTS."""
+def iterate_mixtures(network: Arrays, view: Arrays, tree_weights: Sequence[float]) -> Iterator[Arrays]:
+    """Yield `network`, and its mixture with the view's NEW_FOREST under each of `tree_weights`."""
     yield network
-    for weight in TREE_WEIGHTS:
+    for weight in tree_weights:
         members = {FOREST: view[NEW_FOREST], TREE_WEIGHT: create_scalar(weight)} if NEW_FOREST in view else {}
         yield network | members
 
 
-def choose_tree_weight(losses: PairedLosses, present_share: float) -> float:
+def choose_tree_weight(losses: PairedLosses, tree_weights: Sequence[float], present_share: float) -> float:
     """Return the posterior mean of the trees' weight, or 0 if the network alone is probably better.
 
     The lowest loss is not the best ranking: trees also gain by fitting false labels (journal/mixture.md).
     Banks that are absent cannot report what they would lose, so `present_share` scales the weight.
     """
-    weights, totals = np.append(0, TREE_WEIGHTS), np.append(0, losses.differences)
+    weights, totals = np.append(0, tree_weights), np.append(0, losses.differences)
     likelihoods = np.exp((totals.min() - totals) / (TEMPERATURE_SHARE * losses.temperature))
     weight = float(np.average(weights, weights=PRIOR_PROBABILITIES * likelihoods)) * min(present_share, 1)
-    difference, standard_error = interpolate_loss(losses, weight)
+    difference, standard_error = interpolate_loss(losses, tree_weights, weight)
     return weight if difference < REJECTION_QUANTILE * standard_error else 0.0
 
 
-def interpolate_loss(losses: PairedLosses, weight: float) -> tuple[float, float]:
+def interpolate_loss(
+    losses: PairedLosses, tree_weights: Sequence[float], weight: float
+) -> tuple[float, float]:
     """Return the difference from the network's loss at `weight`, and its standard error."""
     difference, standard_error = (
-        float(np.interp(weight, (0, *TREE_WEIGHTS), (0, *values)))
+        float(np.interp(weight, (0, *tree_weights), (0, *values)))
         for values in (losses.differences, losses.standard_errors)
     )
     return difference, standard_error

@@ -8,6 +8,7 @@ from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.segments import Changes
 from fallowmere.codec.layout import Segment
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.model import Model
@@ -22,8 +23,9 @@ from fallowmere.stages.candidates import (
     read_delivered_model,
     select_members,
 )
-from fallowmere.stages.evaluation import list_steps, start_evaluation
+from fallowmere.stages.evaluation import keeps_checkpoints, list_steps, start_evaluation
 from fallowmere.stages.interface import RunState, StageResult, StageView
+from fallowmere.stages.revision import is_first_revision
 from fallowmere.stages.states import EvaluationState, EvaluationStep, StageState, TrainingState
 
 # The shares of the algorithm's horizon at which a model is kept. Their number bounds the evaluation's cost.
@@ -56,10 +58,14 @@ class EvaluatedTrainingServer:
         result, stage = self.training.merge_sum(state, total), self.stage
         if changes := self._restart_training(state, result):
             metrics = result.metrics | {CONVERGED: 0.0, RESTART_METRIC: 1.0}
-            return replace(result, changes={**result.changes, **changes}, metrics=metrics)
+            result = replace(result, changes={**result.changes, **changes}, metrics=metrics)
+            if is_first_revision(state.arrays):
+                return result
+            # Under an untrained network the banks' directions are larger, and they agree.
+            return replace(result, limits=state.limits._replace(norm_limits={}), resets_estimates=True)
         step_count, horizon, _ = self.algorithm.get_progress(state.arrays)
         passed_count = sum(0 < share * horizon <= step_count for share in CHECKPOINT_PROGRESS)
-        if passed_count > stage.passed_checkpoint_count:
+        if passed_count > stage.passed_checkpoint_count and keeps_checkpoints(self.model):
             checkpoint = {get_checkpoint_name(state.round): pack_current_model(self.algorithm, state.arrays)}
             result = replace(result, changes={**result.changes, **checkpoint})
             stage = msgspec.structs.replace(
@@ -71,7 +77,7 @@ class EvaluatedTrainingServer:
             return replace(result, next_stage=start_evaluation(stage, steps, self.algorithm, state))
         return replace(result, next_stage=stage)
 
-    def _restart_training(self, state: RunState, result: StageResult) -> Arrays:
+    def _restart_training(self, state: RunState, result: StageResult) -> Changes:
         """Return the changes of a warm start that restarts after the step `result`, or none."""
         if self.stage.evaluated_round:
             return {}
@@ -79,13 +85,16 @@ class EvaluatedTrainingServer:
         step_count = remaining_count - len(list_steps(self.model)) - (BASELINE in state.arrays)
         if step_count < MIN_STEP_COUNT:
             return {}
-        return self.algorithm.restart_training(state.arrays, result.changes, step_count)
+        return self.algorithm.restart_training(
+            state.arrays, result.changes, step_count, is_first_revision=is_first_revision(state.arrays)
+        )
 
     def _plan_steps(
         self, state: RunState, result: StageResult, step_count: int
     ) -> tuple[EvaluationStep, ...]:
         """Return the steps that begin after this round: none, or as many as the run has rounds left."""
-        steps, has_parent = list_steps(self.model), has_array(state.arrays, DELIVERED)
+        has_parent = has_array(state.arrays, DELIVERED)
+        steps = list_steps(self.model, has_parent)
         last_steps: tuple[EvaluationStep, ...] = ("baseline",) if BASELINE in state.arrays else ()
         remaining_count = (self.round_count or MAX_AUTOMATIC_ROUND_COUNT) - state.round - 1 - len(last_steps)
         has_converged = result.metrics.get(CONVERGED, state.arrays[CONVERGED][0])
@@ -102,13 +111,13 @@ def find_delivered_model(stage: StageState, round_count: int | None, state: RunS
     """Return the model of `state`, or None if that is the algorithm's latest.
 
     No evaluation has checked the latest model, so it does not replace the parent at the end of a run, nor
-    while a restarted network is still being trained.
+    while a restarted network or a further cycle is still being trained.
     """
     is_chosen = isinstance(stage, EvaluationState) or state.round >= (
         round_count or MAX_AUTOMATIC_ROUND_COUNT
     )
     if isinstance(stage, TrainingState):
-        is_chosen |= stage.evaluated_round == state.round
+        is_chosen |= stage.evaluated_round == state.round or stage.is_further_cycle
         is_chosen |= round_count is None and stage.has_evaluated_convergence
         is_chosen |= restart.is_restarted(state.arrays) and stage.evaluated_round is None
     if not (is_chosen and has_array(state.arrays, DELIVERED)):

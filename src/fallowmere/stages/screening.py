@@ -15,12 +15,14 @@ from numpy.typing import NDArray
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
+from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.rows import Rows
-from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.dimensions import ColumnSelection, Dimensions
+from fallowmere.stages import redundancy
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
+from fallowmere.stages.revision import is_first_revision
 from fallowmere.stages.states import ScreeningState, TrainingState
 
 MAX_UNSCREENED_COLUMN_COUNT = 128
@@ -37,6 +39,7 @@ _NUMERIC, _CATEGORICAL = "screening/numeric", "screening/categorical"
 _EDGES = np.array([-2.3, -1.6, -1, -0.5, -0.1, 0.1, 0.5, 1, 1.6, 2.3, 3.2], np.float32)
 _NUMERIC_CELL_COUNT, _CATEGORICAL_CELL_COUNT = len(_EDGES) + 2, 256
 _MIN_CELL_VARIANCE = 3.0
+_MAX_BUDGET_SHARE = 0.25  # Of the second round's upload.
 
 
 def is_wide_schema(schema: Schema) -> bool:
@@ -48,11 +51,14 @@ def is_wide_schema(schema: Schema) -> bool:
 class ScreeningServer:
     """Implements `ServerStage`. `initialize_network` returns the state of a network for some columns."""
 
+    stage: ScreeningState
     schema: Schema
     initialize_network: Callable[[ColumnSelection], tuple[Dimensions, Arrays]]
 
     def create_segments(self, state: RunState) -> tuple[Segment, ...]:
-        """Return the segments of the two kinds of columns."""
+        """Return the segments of the two kinds of columns, or those of the second round."""
+        if self.stage.candidates:
+            return redundancy.create_redundancy_segments(len(self.stage.candidates.numeric), MAX_FRAUD_COUNT)
         kinds = (
             (_NUMERIC, len(self.schema.numeric), _NUMERIC_CELL_COUNT),
             (_CATEGORICAL, len(self.schema.categorical), _CATEGORICAL_CELL_COUNT),
@@ -70,8 +76,16 @@ class ScreeningServer:
     def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Replace the initial network with one for the selected columns."""
         if not total.payload_count:
-            return StageResult(ScreeningState(), is_applied=False)
-        selection = select_columns(total.decode(), self.schema)
+            return StageResult(self.stage, is_applied=False)
+        if selection := self.stage.candidates:
+            redundant = redundancy.find_redundant_columns(total.decode(), NUMERIC_QUANTILE)
+            del redundant[len(selection.numeric) - MIN_NUMERIC_COUNT :]
+            numeric = tuple(
+                column for index, column in enumerate(selection.numeric) if index not in redundant
+            )
+            selection = ColumnSelection(numeric, selection.categorical)
+        elif _needs_redundancy_test(state, selection := select_columns(total.decode(), self.schema)):
+            return StageResult(ScreeningState(selection))
         dimensions, arrays = self.initialize_network(selection)
         column_count = len(selection.numeric) + len(selection.categorical)
         return StageResult(
@@ -84,8 +98,19 @@ class ScreeningServer:
         )
 
 
+def _needs_redundancy_test(state: RunState, selection: ColumnSelection) -> bool:
+    count = len(selection.numeric)
+    byte_count = 4 * sum(item.size for item in redundancy.create_redundancy_segments(count, MAX_FRAUD_COUNT))
+    is_affordable = byte_count <= _MAX_BUDGET_SHARE * state.limits.budget_bytes
+    has_many = MIN_NUMERIC_COUNT < count <= redundancy.MAX_TESTED_COLUMN_COUNT
+    return has_many and is_affordable and not is_first_revision(state.arrays)
+
+
+@dataclass(frozen=True)
 class ScreeningBank:
     """Implements `BankStage`."""
+
+    stage: ScreeningState
 
     def compute_upload(self, bank: Bank, task: BankTask) -> tuple[Segments, Arrays]:
         """Return the sums of a secret sample of the noisy rows."""
@@ -94,7 +119,10 @@ class ScreeningBank:
         fraud_count = min(available_counts[0], MAX_FRAUD_COUNT)
         counts = fraud_count, min(available_counts[1], LEGITIMATE_RATIO * fraud_count)
         records = train.cache.sample_classes(task.rng, *counts)
-        return sum_cells(train.transform_records(records[records["is_stopping_row"] == 0])), task.private
+        rows = train.transform_records(records[records["is_stopping_row"] == 0])
+        if self.stage.candidates:
+            return redundancy.sum_redundancy_terms(rows, self.stage.candidates.numeric), task.private
+        return sum_cells(rows), task.private
 
 
 def sum_cells(rows: Rows) -> Segments:

@@ -4,6 +4,8 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
+from fallowmere.models.dimensions import ColumnSelection
+
 # Reported while an evaluation is next: its remaining rounds. docs/stages.md lists its other metrics.
 EVALUATION_ROUNDS_METRIC = "evaluation_rounds_left"
 SCREENING_STAGE, TREE_STAGE = "screening", "trees"
@@ -24,6 +26,8 @@ class EncodingState(msgspec.Struct, frozen=True, tag="encoding"):
         tied_fingerprints: The keys of the previous census, if it is repeated because none had the most banks.
         fits_signs: Whether the scaling gets `positive_shares`. Earlier releases' rounds replay without them.
         precedes_screening: Whether the run is a cold start whose columns are screened next.
+        adopts_common_key: Whether two thirds of a census suffice for a key that the spec does not expect.
+            Earlier releases' rounds replay with unanimity.
     """
 
     needs_histograms: bool
@@ -32,10 +36,17 @@ class EncodingState(msgspec.Struct, frozen=True, tag="encoding"):
     tied_fingerprints: tuple[int, ...] = ()
     fits_signs: bool | msgspec.UnsetType = msgspec.UNSET
     precedes_screening: bool | msgspec.UnsetType = msgspec.UNSET
+    adopts_common_key: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class ScreeningState(msgspec.Struct, frozen=True, tag=SCREENING_STAGE):
-    """The next round selects the columns of a wide table that the network reads."""
+    """The next round selects the columns of a wide table that the network reads.
+
+    Attributes:
+        candidates: The result of the first round, if a second one tests which of them are redundant.
+    """
+
+    candidates: ColumnSelection | msgspec.UnsetType = msgspec.UNSET
 
 
 class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=True):
@@ -46,15 +57,18 @@ class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=T
         passed_checkpoint_count: How many of `stages.schedule.CHECKPOINT_PROGRESS` the run has passed.
         evaluated_round: The last round of the latest evaluation.
         has_evaluated_convergence: Whether the algorithm had converged by then.
+        is_further_cycle: Whether training went on by itself after that evaluation, whose model is published.
     """
 
     checkpoint_rounds: tuple[int, ...] = ()
     passed_checkpoint_count: int = 0
     evaluated_round: int | None = None
     has_evaluated_convergence: bool = False
+    is_further_cycle: bool = False
 
 
-TREE_WEIGHTS = (0.15, 0.3, 0.5, 0.75)  # The shares of a new forest in the logit that an evaluation compares.
+# The shares of a new forest in the logit that an evaluation compares, and those of the first revision.
+TREE_WEIGHTS, FIRST_TREE_WEIGHTS = (0.15, 0.3, 0.55, 0.85), (0.15, 0.3, 0.5, 0.75)
 EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction", "mixture", "baseline"]
 
 
@@ -67,6 +81,7 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
         has_parent: Whether the reference is a warm start's export or the choice of an earlier evaluation.
         bank_ratio: The run's number of banks over the parent's.
         figures: The metrics of the completed steps.
+        tree_weights: Those that the step `mixture` compares, unless they are FIRST_TREE_WEIGHTS.
     """
 
     steps: tuple[EvaluationStep, ...]
@@ -75,6 +90,11 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
     has_parent: bool
     bank_ratio: float = 1.0
     figures: dict[str, float] = {}
+    tree_weights: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    def get_tree_weights(self) -> tuple[float, ...]:
+        """Return the trees' shares in the mixtures that are compared with the network."""
+        return self.tree_weights or FIRST_TREE_WEIGHTS
 
     @property
     def shares(self) -> tuple[float, ...]:
@@ -92,10 +112,26 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
             "weighting": len(self.training.checkpoint_rounds),
             "comparison": len(self.shares),
             "correction": 0,
-            "mixture": len(TREE_WEIGHTS),
+            "mixture": len(self.get_tree_weights()),
             "baseline": 1,
         }
         return 1 + other_counts[self.steps[0]]
+
+
+class GainTest(msgspec.Struct, frozen=True):
+    """How the held-out gain of the trees so far changes their number of rounds; see `stages.tree_schedule`.
+
+    Attributes:
+        bank_count: The size of the consortium.
+        max_round_count: The rounds of boosting if the gain is large, or 0 once they have been granted.
+    """
+
+    bank_count: int
+    max_round_count: int
+
+
+# The numbers of completed rounds of boosting after which the gain is tested. Ten complete the first trees.
+GAIN_TEST_ROUND_COUNTS = range(12, 61, 4)
 
 
 class TreeState(msgspec.Struct, frozen=True, tag=TREE_STAGE):
@@ -108,6 +144,7 @@ class TreeState(msgspec.Struct, frozen=True, tag=TREE_STAGE):
         entity: The categorical column from which each bank derives private statistics, if any.
         norm_limit: That of the next round's histograms.
         free_bytes: What a bank in all remaining rounds of boosting may upload. `round_count` falls to fit it.
+        gain_test: A run of the first revision has none.
     """
 
     evaluation: EvaluationState
@@ -118,6 +155,12 @@ class TreeState(msgspec.Struct, frozen=True, tag=TREE_STAGE):
     entity: int | None = None
     norm_limit: float = 1.0
     free_bytes: int | None = None
+    gain_test: GainTest | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def has_gain_test(self) -> bool:
+        """Whether the next round also tests if the complete trees would lower the held-out loss."""
+        return self.gain_test is not msgspec.UNSET and self.completed_round_count in GAIN_TEST_ROUND_COUNTS
 
     @property
     def remaining_round_count(self) -> int:

@@ -17,9 +17,7 @@ from fallowmere.trees.tree import Tree
 CATEGORY_RANKS, BIN_MASSES = "trees/category_ranks", "trees/bin_masses"
 GROWTH, QUERIES = "trees/growth", "trees/queries"
 CATEGORY_COUNTS, ENTITY_GAINS = "trees/category_counts", "trees/entity_gains"
-HESSIAN, HISTOGRAMS = "trees/hessian", "trees/histograms"
-MAX_FRAUD_MASS = 1500.0
-"""A bank with more frauds counts as one with this many. The rows of one upload say no more than that."""
+HESSIAN, HISTOGRAMS, GAIN_TERMS = "trees/hessian", "trees/histograms", "trees/gain_terms"
 
 # Complete trees are stored in blocks, so that a round stores and sends only the last.
 _BLOCK_PREFIX, _BLOCK_SIZE = "trees/block-", 8

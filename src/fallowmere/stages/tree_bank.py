@@ -1,7 +1,7 @@
 """A bank's side of the shared boosted trees; see `stages.trees`."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -10,11 +10,11 @@ from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.default.outliers import report_disagreement
 from fallowmere.bilevel.problem import Arrays
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.fraud import FraudModel
-from fallowmere.models.fraud.tree_rows import LabelledRows, bin_bank_rows
+from fallowmere.models.fraud.tree_inputs import BinnedInputs, TreeInputs, bin_tree_inputs, create_tree_inputs
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.stages import tree_arrays
 from fallowmere.stages.candidates import read_delivered_model
@@ -25,14 +25,16 @@ from fallowmere.stages.tree_arrays import (
     CATEGORY_COUNTS,
     CATEGORY_RANKS,
     ENTITY_GAINS,
+    GAIN_TERMS,
     HESSIAN,
     HISTOGRAMS,
-    MAX_FRAUD_MASS,
     QUERIES,
 )
-from fallowmere.trees.bank import BankState, TrainingRows, advance_bank, compute_upload, initialize_bank
+from fallowmere.trees.bank import BankState, advance_bank, compute_upload, initialize_bank
 from fallowmere.trees.binning import count_bins, count_categories
-from fallowmere.trees.statistics import measure_entity_gains
+from fallowmere.trees.gain_test import compute_gain_terms
+from fallowmere.trees.statistics import compute_gain_shares, measure_entity_gains
+from fallowmere.trees.tree import compute_logits
 
 UPLOAD_ROW_COUNT = 2000
 # A bank's Hessians add up to about its fraud count in every round. Without a new secret weight in each, the
@@ -50,9 +52,9 @@ class TreeCache:
     """
 
     last_round: int
-    labelled: LabelledRows | None = None
+    inputs: TreeInputs | None = None
     weight: float = 1.0
-    rows: TrainingRows | None = None
+    binned: BinnedInputs | None = None
     state: BankState | None = None
 
 
@@ -72,14 +74,16 @@ class TreeBank:
             raise InputError("the histograms of shared trees are never sent without masks")
         cache = self.cache
         if self.stage.step == "categories":
-            labelled = self._get_labelled_rows(bank, task)
+            labelled = self._get_inputs(bank, task).labelled
             # Private statistics belong to a private head.
             weight = cache.weight * (self.algorithm.head_mode == "local")
+            shares = compute_gain_shares(labelled.ids, labelled.weights * labelled.targets)
             return {
                 CATEGORY_COUNTS: count_categories(labelled.ids).ravel(),
-                ENTITY_GAINS: weight * measure_entity_gains(labelled.history),
+                ENTITY_GAINS: weight * shares * measure_entity_gains(labelled.create_history()),
             }, task.private
-        rows = self._get_training_rows(bank, task)
+        binned = self._get_binned_inputs(bank, task)
+        rows = binned.training
         weight = cache.weight * math.exp(_LOG_WEIGHT_DEVIATION * task.rng.normal())
         if self.stage.step == "bins":
             fraud_mass, mass = float(rows.weights @ rows.targets), float(rows.weights.sum())
@@ -87,30 +91,32 @@ class TreeBank:
                 BIN_MASSES: count_bins(rows.bins, rows.compute_balanced_weights()).ravel(),
                 HESSIAN: create_scalar(weight * fraud_mass * (1 - fraud_mass / max(mass, 1e-9))),
             }, task.private
-        state = cache.state or initialize_bank(rows)
-        cache.state = advance_bank(state, rows, tree_arrays.read_trees(task.arrays))
+        trees = tree_arrays.read_trees(task.arrays)
+        cache.state = advance_bank(cache.state or initialize_bank(rows), rows, trees)
         binning = tree_arrays.read_binning(task.arrays, self.schema)
         plan = tree_arrays.unpack_plan(task.arrays[QUERIES], binning)
-        upload = compute_upload(cache.state, rows, plan, UPLOAD_ROW_COUNT, task.rng)
-        return {HISTOGRAMS: upload * np.float32(weight) / plan.list_scales()}, task.private
+        histograms = compute_upload(cache.state, rows, plan, UPLOAD_ROW_COUNT, task.rng)
+        upload = {HISTOGRAMS: histograms * np.float32(weight) / plan.list_scales()}
+        if self.stage.has_gain_test:
+            logits = compute_logits(trees, binned.held_out)
+            upload[GAIN_TERMS] = compute_gain_terms(binned.residuals, logits, weight)
+        return upload, task.private
 
-    def _get_labelled_rows(self, bank: Bank, task: BankTask) -> LabelledRows:
-        if self.cache.labelled is None:
+    def _get_inputs(self, bank: Bank, task: BankTask) -> TreeInputs:
+        if self.cache.inputs is None:
             scaling = Scaling.from_arrays(task.scaling)
             model = decrypt_model(read_delivered_model(task.arrays), scaling, bank.category_key)[0]
             problem = self.model.create_problem(bank.open_data(scaling))
-            self.cache.labelled = problem.label_rows(*self.algorithm.create_fit_inputs(model), task.rng)
+            point, context = self.algorithm.create_fit_inputs(model)
+            bank_count = self.stage.gain_test.bank_count if self.stage.gain_test else 1
+            self.cache.inputs = create_tree_inputs(problem, point, context, bank_count, task.rng)
             median = get_scalar(task.arrays, "median_disagreement")
-            self.cache.weight = report_disagreement(self.cache.labelled.disagreement, median)[1]
-        return self.cache.labelled
+            self.cache.weight = report_disagreement(self.cache.inputs.labelled.disagreement, median)[1]
+        return self.cache.inputs
 
-    def _get_training_rows(self, bank: Bank, task: BankTask) -> TrainingRows:
-        if self.cache.rows is None:
+    def _get_binned_inputs(self, bank: Bank, task: BankTask) -> BinnedInputs:
+        if self.cache.binned is None:
             ranks = np.asarray(task.arrays[CATEGORY_RANKS], np.uint8)
-            rows = bin_bank_rows(self._get_labelled_rows(bank, task), ranks, self.stage.entity)
-            scale = MAX_FRAUD_MASS / max(float(rows.weights @ rows.targets), MAX_FRAUD_MASS)
-            self.cache.rows, self.cache.labelled = (
-                replace(rows, weights=rows.weights * np.float32(scale)),
-                None,
-            )
-        return self.cache.rows
+            self.cache.binned = bin_tree_inputs(self._get_inputs(bank, task), ranks, self.stage.entity)
+            self.cache.inputs = None
+        return self.cache.binned

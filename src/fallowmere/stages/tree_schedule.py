@@ -1,26 +1,40 @@
 """Whether shared trees follow the evaluation of the network, and for how many rounds."""
 
 import dataclasses
+import math
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import replace
 
+from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
 from fallowmere.codec.layout import Segment
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.protocol.settings import MAX_AUTOMATIC_ROUND_COUNT
 from fallowmere.stages.evaluation import EvaluationServer
 from fallowmere.stages.interface import RunState, StageResult, StageView
 from fallowmere.stages.mixture import needs_new_forest
-from fallowmere.stages.states import TreeState
+from fallowmere.stages.revision import is_first_revision
+from fallowmere.stages.states import TREE_WEIGHTS, GainTest, TreeState
+from fallowmere.trees.gain_test import GainEstimate
 
 ROUNDS_PER_BUDGET_HOUR, MIN_ROUND_COUNT, MAX_ROUND_COUNT = 100, 30, 400
-# With fewer fraud labels in the consortium, the trees do not improve on the network.
-MIN_FRAUD_COUNT = 2000
+# With fewer fraud labels in the consortium, too few are held out to weight the trees.
+MIN_FRAUD_COUNT, _FIRST_MIN_FRAUD_COUNT = 250, 2000
+# With fewer, the rounds fall with the root of their number.
+FULL_FRAUD_COUNT = 2500
 # An upload with its envelope and the protocol's messages; and the first two rounds, for each column.
 _ROUND_BYTES, _FIXED_BYTES, _COLUMN_BYTES = 75_000, 100_000, 1024
 # The protocol keeps a reserve of the budget, and a bank may be selected more often than the average.
 _USABLE_BUDGET_SHARE = 0.8
 _SPARE_ROUND_SHARE = 0.2
+# The trees end if their gain, in nats for each fraud label, is surely below that of their number of banks. In
+# a large consortium they help less often, and every round waits for banks that prepare their rows. A smaller
+# one holds out too few frauds for that test, and its rounds are cheap.
+_MIN_GAINS, _BANK_COUNTS = (0.001, 0.005), (50, 300)
+_FULL_GAIN_ROUND_COUNT = 24  # Earlier, the required gain is lower in proportion.
+# Trees that surely gain this much get that many times their rounds (journal/tree-gain-test.md).
+LARGE_GAIN, _EXTENSION_FACTOR = 0.02, 2
 
 
 @dataclass(frozen=True)
@@ -44,10 +58,11 @@ class TreeBudget:
         free_bytes = _USABLE_BUDGET_SHARE * self.hours * self.window_bytes / share - self.spent_bytes
         return int(free_bytes - _FIXED_BYTES - _COLUMN_BYTES * self.column_count)
 
-    def count_rounds(self, bank_count: float) -> int:
-        """Return the most rounds of boosting of the usual size that fit."""
+    def count_rounds(self, bank_count: float, factor: int = 1) -> int:
+        """Return the most rounds of boosting of the usual size that fit, up to `factor` times the usual."""
         affordable_count = self.count_free_bytes(bank_count) / _ROUND_BYTES
-        return int(min(affordable_count, ROUNDS_PER_BUDGET_HOUR * max(self.hours, 1), MAX_ROUND_COUNT))
+        usual_count = ROUNDS_PER_BUDGET_HOUR * max(self.hours, 1)
+        return int(min(affordable_count, factor * usual_count, MAX_ROUND_COUNT))
 
 
 @dataclass(frozen=True)
@@ -75,11 +90,27 @@ class TreePlanningServer:
             return result
         census = self.evaluation.algorithm.get_progress(state.arrays)[2]
         remaining_count = MAX_AUTOMATIC_ROUND_COUNT - state.round - len(stage.steps) - 3
-        round_count = min(
-            self.budget.count_rounds(census.bank_count), int(remaining_count / (1 + _SPARE_ROUND_SHARE))
+        round_count, max_round_count = (
+            min(
+                self.budget.count_rounds(census.bank_count, factor),
+                int(remaining_count / (1 + _SPARE_ROUND_SHARE)),
+            )
+            for factor in (1, _EXTENSION_FACTOR)
         )
-        if round_count < MIN_ROUND_COUNT or census.example_count < MIN_FRAUD_COUNT:
+        is_first = is_first_revision(state.arrays)
+        min_fraud_count = _FIRST_MIN_FRAUD_COUNT if is_first else MIN_FRAUD_COUNT
+        if round_count < MIN_ROUND_COUNT or census.example_count < min_fraud_count:
             return result
+        if not is_first:
+            if (
+                result.metrics.get("evaluation_min_fraud_count", math.inf)
+                < VALIDATION_SHARE * MIN_FRAUD_COUNT
+            ):
+                return result
+            share = math.sqrt(min(census.example_count / FULL_FRAUD_COUNT, 1))
+            round_count, max_round_count = (
+                max(int(share * count), MIN_ROUND_COUNT) for count in (round_count, max_round_count)
+            )
         following = replace(stage, steps=("mixture", *later_steps), figures=result.metrics)
         trees = TreeState(
             following,
@@ -87,4 +118,28 @@ class TreePlanningServer:
             int(_SPARE_ROUND_SHARE * round_count),
             free_bytes=self.budget.count_free_bytes(census.bank_count),
         )
+        if not is_first:
+            trees = replace(
+                trees,
+                evaluation=replace(following, tree_weights=TREE_WEIGHTS),
+                gain_test=GainTest(round(census.bank_count), max_round_count),
+            )
         return dataclasses.replace(result, next_stage=trees)
+
+
+def revise_rounds(stage: TreeState, estimate: GainEstimate) -> TreeState | None:
+    """Return `stage` after a test of its gain, or None if the trees would get no useful weight."""
+    assert stage.gain_test
+    progress = min(stage.completed_round_count / _FULL_GAIN_ROUND_COUNT, 1)
+    min_gain = np.interp(stage.gain_test.bank_count, _BANK_COUNTS, _MIN_GAINS, left=0)
+    if estimate.upper_bound < progress * min_gain:
+        return None
+    if estimate.lower_bound < LARGE_GAIN or stage.gain_test.max_round_count <= stage.round_count:
+        return stage
+    added_count = stage.gain_test.max_round_count - stage.round_count
+    return replace(
+        stage,
+        round_count=stage.round_count + added_count,
+        spare_round_count=stage.spare_round_count + int(_SPARE_ROUND_SHARE * added_count),
+        gain_test=replace(stage.gain_test, max_round_count=0),
+    )

@@ -4,7 +4,8 @@
     bins         They count the rows in each bin of each column.
     boosting     They sum the derivatives of their loss in the cells that the round's queries name.
 
-The trees learn the posterior labels of the delivered network. An evaluation step then weights the two.
+The trees learn the posterior labels of the delivered network. Some rounds of boosting also test their gain on
+held-out rows, which can end the stage or extend it. An evaluation step then weights the two members.
 """
 
 import dataclasses
@@ -26,19 +27,24 @@ from fallowmere.models.dimensions import ColumnSelection
 from fallowmere.stages import tree_arrays
 from fallowmere.stages.bilevel import list_download_segments
 from fallowmere.stages.candidates import CHANGE, DELIVERED, EMPTY, NEW_FOREST, has_array
+from fallowmere.stages.evaluation import complete_step
 from fallowmere.stages.interface import RunState, StageResult, StageView
+from fallowmere.stages.mixture import TREE_GAIN_METRICS, TREE_WEIGHT_METRIC, deliver_forest
 from fallowmere.stages.states import TreeState
 from fallowmere.stages.tree_arrays import (
     BIN_MASSES,
     CATEGORY_COUNTS,
     CATEGORY_RANKS,
     ENTITY_GAINS,
+    GAIN_TERMS,
     GROWTH,
     HESSIAN,
     HISTOGRAMS,
-    MAX_FRAUD_MASS,
     QUERIES,
 )
+from fallowmere.stages.tree_schedule import revise_rounds
+from fallowmere.trees import gain_test
+from fallowmere.trees.bank import MAX_FRAUD_MASS
 from fallowmere.trees.binning import BIN_COUNT, COUNTED_ID_COUNT, rank_categories
 from fallowmere.trees.forest import Forest, pack_forest
 from fallowmere.trees.plan import Plan
@@ -50,6 +56,8 @@ _MAX_ENTITY_GAIN = 500.0  # In nats.
 # scales its gradients and Hessians alike, which only lowers its weight.
 _LIMIT_FACTOR, _IGNORED_SHARE = 2.0, 0.1
 _MAX_LEARNING_RATE = 0.3
+_TOTAL_RATE_EXPONENT = 0.25  # The sum of all rounds' learning rates grows with this power of their number.
+_FIRST_OPTIONS = TreeOptions(penalty=20.0, min_gain=3.0)  # Those of the stages' first revision.
 _OVERHEAD_BYTES = 4000  # An upload's envelope and the protocol's messages.
 
 
@@ -81,7 +89,9 @@ class TreeServer:
                 )
             case "boosting":
                 size = self._read_plan(state.arrays).size
-                return (Segment(HISTOGRAMS, size, BFLOAT_BITS, self.stage.norm_limit),)
+                histograms = Segment(HISTOGRAMS, size, BFLOAT_BITS, self.stage.norm_limit)
+                terms = Segment(GAIN_TERMS, gain_test.TERM_COUNT, UNCOMPRESSED_BITS, gain_test.MAX_TERM_NORM)
+                return (histograms, terms) if self.stage.has_gain_test else (histograms,)
 
     def create_view(self, state: RunState) -> StageView:
         """Return the network that labels the rows, and the trees so far. The algorithm's view stays."""
@@ -119,13 +129,33 @@ class TreeServer:
                 stage = replace(stage, step="boosting", norm_limit=min(1.0, 4 / total.payload_count))
                 return StageResult(stage, {BIN_MASSES: sums[BIN_MASSES]} | self._pack_growth(forest))
             case "boosting":
-                return self._grow_trees(state.arrays, total)
+                if not stage.has_gain_test:
+                    return self._grow_trees(state.arrays, total)
+                return self._test_gain(state, total, gain_test.estimate_gain(sums[GAIN_TERMS]))
+
+    def _test_gain(self, state: RunState, total: UploadSum, estimate: gain_test.GainEstimate) -> StageResult:
+        """Grow the trees further, or discard them together with the evaluation's step that weights them."""
+        figures = dict(zip(TREE_GAIN_METRICS, estimate, strict=True))
+        if stage := revise_rounds(self.stage, estimate):
+            result = dataclasses.replace(self, stage=stage)._grow_trees(state.arrays, total)
+            return dataclasses.replace(result, metrics=figures)
+        changes = _clear_arrays(state.arrays) | deliver_forest(state.arrays, 0)
+        return complete_step(self.stage.evaluation, state, changes, figures | {TREE_WEIGHT_METRIC: 0.0})
 
     @property
     def _options(self) -> TreeOptions:
         default, round_count = TreeOptions(), self.stage.round_count
-        rate = min(default.learning_rate * default.round_count / round_count, _MAX_LEARNING_RATE)
-        return TreeOptions(round_count=round_count, learning_rate=rate, seed=self.seed)
+        rate = default.learning_rate * default.round_count / round_count
+        if self.stage.gain_test:
+            rate = min(
+                rate * (round_count / default.round_count) ** _TOTAL_RATE_EXPONENT, default.learning_rate
+            )
+        return replace(
+            default if self.stage.gain_test else _FIRST_OPTIONS,
+            round_count=round_count,
+            learning_rate=min(rate, _MAX_LEARNING_RATE),
+            seed=self.seed,
+        )
 
     def _list_ignored_columns(self, column_count: int) -> list[int]:
         if self.columns is None:
@@ -163,9 +193,14 @@ class TreeServer:
     def _finish_forest(self, arrays: Arrays, changes: Arrays) -> StageResult:
         """Hand the complete trees to the evaluation, and clear this stage's arrays."""
         arrays = arrays | changes
-        names = CATEGORY_RANKS, BIN_MASSES, GROWTH, QUERIES, *tree_arrays.list_blocks(arrays)
-        result: Arrays = dict.fromkeys(names, EMPTY)
+        result = _clear_arrays(arrays)
         if trees := tree_arrays.read_trees(arrays):
             ranks = np.asarray(arrays[CATEGORY_RANKS], np.uint8)
             result[NEW_FOREST] = cast(Vector, pack_forest(Forest(ranks, self.stage.entity, trees)))
         return StageResult(self.stage.evaluation, result)
+
+
+def _clear_arrays(arrays: Arrays) -> Arrays:
+    return dict.fromkeys(
+        (CATEGORY_RANKS, BIN_MASSES, GROWTH, QUERIES, *tree_arrays.list_blocks(arrays)), EMPTY
+    )

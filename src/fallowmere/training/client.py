@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -15,19 +16,22 @@ from fallowmere.codec.layout import PayloadError
 from fallowmere.codec.payload import encode_abstention, encode_payload
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.data.bank import BankData
-from fallowmere.data.index import BankIndex, open_index
-from fallowmere.data.layout import TEST
-from fallowmere.data.scaling import Scaling
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.files.layout import TEST
+from fallowmere.data.files.snapshot import TableSnapshot
+from fallowmere.data.files.watcher import take_bank_snapshot
+from fallowmere.data.indexing.index import BankIndex, open_index
+from fallowmere.data.indexing.row_cursor import RowCursor
 from fallowmere.data.schema import Schema
-from fallowmere.data.snapshot import TableSnapshot
-from fallowmere.data.watcher import take_bank_snapshot
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
-from fallowmere.hashing import Buffer
+from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.masking.fixed_point import EncodedUpload, encode_upload
 from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.streams import KeyStream, generate_seed, hash_fields
 from fallowmere.models.fraud import FraudModel
+from fallowmere.models.fraud.objective import prepare_objectives
+from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.census import FINGERPRINT_SEGMENT, PARENT_SEGMENT, TOKEN_SEGMENT, decrypt_scaling
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.privacy.migration import ALIAS_SEGMENT
@@ -36,6 +40,7 @@ from fallowmere.stages.conversion import ConversionBank
 from fallowmere.stages.encoding import EncodingBank
 from fallowmere.stages.evaluation import EvaluationBank
 from fallowmere.stages.interface import NUMERICAL_ERRORS, Bank, BankStage, BankTask
+from fallowmere.stages.row_sketch import get_unreported_sketch
 from fallowmere.stages.screening import ScreeningBank
 from fallowmere.stages.states import (
     ConversionState,
@@ -46,22 +51,20 @@ from fallowmere.stages.states import (
     TreeState,
 )
 from fallowmere.stages.tree_bank import TreeBank, TreeCache
-from fallowmere.training.blobs import (
-    JobDigests,
-    ModelHeader,
-    SharedModel,
-    is_finite,
-    pack_model,
+from fallowmere.training.blobs import ModelHeader, SharedModel, is_finite, pack_model
+from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
+from fallowmere.training.job_digests import JobDigests
+from fallowmere.training.migration.heads import personalize_default_model
+from fallowmere.training.migration.rows import restore_problem
+from fallowmere.training.model_probe import ModelProbe
+from fallowmere.training.private_blobs import (
     pack_private_state,
     read_private_state,
     read_version_one_private_state,
 )
-from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
-from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.settings import TrainingSettings
-from fallowmere.training.version_one_heads import personalize_default_model
-from fallowmere.training.version_one_rows import restore_problem
 from fallowmere.training.views import View
+from fallowmere.training.warmup import load_model_kernels
 
 _logger = logging.getLogger(__name__)
 _Encoded = TypeVar("_Encoded")
@@ -69,7 +72,7 @@ _PUBLIC_SEGMENTS = {TOKEN_SEGMENT, FINGERPRINT_SEGMENT, PARENT_SEGMENT, ALIAS_SE
 
 
 class ClientTrainer:
-    """One bank's side of training. Between calls it holds only the rows on which shared trees grow."""
+    """One bank's side of training. Between calls it holds only `row_cursor` and what it can compute again."""
 
     def __init__(
         self,
@@ -97,6 +100,8 @@ class ClientTrainer:
         self._learner = learner or create_learner(settings, schema)
         self._probe = ModelProbe(settings.model, self._learner.model, schema)
         self._tree_cache: TreeCache | None = None
+        self.row_cursor = RowCursor()
+        self._opened_bank: tuple[object, BankData] | None = None
 
     def train_on_view(
         self,
@@ -137,6 +142,7 @@ class ClientTrainer:
 
         That is None if the update is not finite. Each call draws its batches and its rounding from a new
         secret, so no server can predict them. Only the simulator passes a `secret`, to be reproducible.
+        Each call also advances `row_cursor`, so that the batches have rows that earlier ones lacked.
         """
         header = view.header
         public_names = {segment.name for segment in header.layout.segments if segment.is_public}
@@ -148,6 +154,39 @@ class ClientTrainer:
             encode_upload, MaskedLayout(header.layout), stream=KeyStream(seed, "rounding")
         )
         return self._run_task(view, private_state, rng, work_share, has_lost_state, encode_segments)
+
+    def prepare_rounds(self, view: View, private_state: bytes | None) -> None:
+        """Compile and compute now what the rounds from `view` on would wait for. It changes no upload."""
+        load_model_kernels(self._settings, is_scoring=False)
+        is_default = isinstance(self._learner.algorithm, Fallowmere) and isinstance(
+            self._learner.model, FraudModel
+        )
+        if is_default and isinstance(view.stage, TrainingState):
+            bank = self._create_bank(view)
+            with self._learner.limit_threads(), np.errstate(all="ignore"):
+                prepare_objectives(bank.open_data(Scaling.from_arrays(view.scaling)))
+                get_unreported_sketch(bank, self.read_private_arrays(private_state))
+
+    def prepare_batches(self, view: View, private_state: bytes | None, secret: bytes | None = None) -> None:
+        """Choose rows by their scores under the committed `view`, for one later `train_masked`.
+
+        `private_state` may be that of a pending payload. Only tests and benchmarks pass a `secret`.
+        """
+        if not (isinstance(view.stage, TrainingState) and view.header.layout.is_masked):
+            return
+        learner = self._learner.resize(view.header.dimensions)
+        if not (
+            isinstance(learner.algorithm, Fallowmere) and learner.dimensions and learner.dimensions.is_large
+        ):
+            return
+        self._job.check_digest("view", view.header.job)
+        arrays, scaling = decrypt_model(view.arrays, Scaling.from_arrays(view.scaling), self._category_key)
+        problem = learner.model.create_problem(self.open_bank(scaling, self.row_cursor))
+        seed = hash_fields("prepared batches", secret or generate_seed(), self._bank_id, view.header.round)
+        private, rng = self.read_private_arrays(private_state), np.random.default_rng(int.from_bytes(seed))
+        # The round then chooses its rows itself, and reports the error if that fails too.
+        with learner.limit_threads(), np.errstate(all="ignore"), suppress(*NUMERICAL_ERRORS):
+            learner.algorithm.prepare_client(arrays, private, problem, rng)
 
     def read_private_arrays(self, private_state: bytes | None) -> Arrays:
         """Return the parameters that only this bank has."""
@@ -210,9 +249,18 @@ class ClientTrainer:
         with learner.limit_threads():
             write_scores(output_path, (learner.model.score(parameters, rows) for rows in batches))
 
-    def open_bank(self, scaling: Scaling) -> BankData:
-        """Return the bank's labelled rows under `scaling`."""
-        return BankData.from_index(self._get_index(), decrypt_scaling(scaling, self._category_key))
+    def open_bank(self, scaling: Scaling, cursor: RowCursor | None = None) -> BankData:
+        """Return the bank's labelled rows under `scaling`.
+
+        It is the same object while the index and `scaling` stay equal, so the results of
+        `fallowmere.models.bank_cache` last from round to round.
+        """
+        index, scaling = self._get_index(), decrypt_scaling(scaling, self._category_key)
+        digests = {name: compute_digest(array.tobytes()) for name, array in scaling.to_arrays().items()}
+        key = index, index.pages, cursor, digests
+        if (opened := self._opened_bank) is None or opened[0] != key:
+            self._opened_bank = opened = key, BankData.from_index(index, scaling, cursor)
+        return opened[1]
 
     def _run_task(
         self,
@@ -229,7 +277,7 @@ class ClientTrainer:
         private = self.read_private_arrays(private_state)
         task = BankTask(header.layout, view.arrays, view.scaling, private, rng, work_share, has_lost_state)
         try:
-            stage, bank = self._create_stage(view), Bank(self._get_index, self.open_bank, self._category_key)
+            stage, bank = self._create_stage(view), self._create_bank(view)
             with self._learner.limit_threads(), np.errstate(all="ignore"):
                 upload, next_private = stage.compute_upload(bank, task)
                 if not is_finite(next_private):
@@ -241,6 +289,10 @@ class ClientTrainer:
             log_event("update_not_finite", base_round=header.round, cause=repr(error))
             return None, pack_private_state(self._job, private)
 
+    def _create_bank(self, view: View) -> Bank:
+        cursor = self.row_cursor if view.header.layout.is_masked else None
+        return Bank(self._get_index, partial(self.open_bank, cursor=cursor), self._category_key)
+
     def _create_stage(self, view: View) -> BankStage:
         if not isinstance(view.stage, TreeState):
             self._tree_cache = None
@@ -250,7 +302,7 @@ class ClientTrainer:
             case EncodingState():
                 return EncodingBank(stage)
             case ScreeningState():
-                return ScreeningBank()
+                return ScreeningBank(stage)
             case TrainingState():
                 learner = self._get_checked_learner(view)
                 return BilevelBank(learner.model, learner.algorithm)

@@ -35,7 +35,7 @@ def describe_settings(settings: TrainingSettings, schema: Schema) -> dict[str, s
 
 def compute_tensor_digest(tensors: Mapping[str, NDArray[Any]]) -> str:
     """Return the digest by which a run names its parent. Two exports of one model may differ in metadata."""
-    return compute_digest(*(tensor.tobytes() for _, tensor in sorted(tensors.items())))
+    return compute_digest(*(tensor.ravel().view("u1").data for _, tensor in sorted(tensors.items())))
 
 
 def compute_warm_start_digest(path: str) -> str:

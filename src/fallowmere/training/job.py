@@ -21,9 +21,13 @@ from fallowmere.errors import InputError
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import FraudModel, ModelSize, create_fraud_model, restore_fraud_model
 from fallowmere.models.model import Model
+from fallowmere.protocol.settings import FULL_BUDGET_BYTES
 from fallowmere.training.blas_threads import limit_blas_threads
 from fallowmere.training.noop import NoopAlgorithm
 from fallowmere.training.settings import TrainingSettings
+
+MIN_LARGE_BANK_COUNT = 200
+LARGE_RUN_BYTES = 90_000_000  # About 1.4 times the uploads of a bank in all 150 rounds of that network.
 
 
 @dataclass(frozen=True)
@@ -54,12 +58,17 @@ class Learner:
         return limit_blas_threads(self._thread_pools)
 
 
-def create_model(settings: TrainingSettings, schema: Schema) -> Model:
+def is_large_consortium(bank_count: int, cohort_size: int, budget_bytes: int = FULL_BUDGET_BYTES) -> bool:
+    """Return whether so many banks take turns that each can afford the uploads of the large network."""
+    return bank_count >= MIN_LARGE_BANK_COUNT and budget_bytes * bank_count >= LARGE_RUN_BYTES * cohort_size
+
+
+def create_model(settings: TrainingSettings, schema: Schema, is_large: bool = False) -> Model:
     """Return the built-in model of that size, or the result of `factory(schema)` for `module:factory`."""
     if settings.model in get_args(ModelSize):
         if settings.algorithm != "default":  # First-order methods do better on the shallower network.
             return restore_model(settings, schema, None)
-        return create_fraud_model(cast(ModelSize, settings.model), schema)
+        return create_fraud_model(cast(ModelSize, settings.model), schema, is_large=is_large)
     if ":" not in settings.model:
         raise InputError(f"model must be small, full or module:factory, not {settings.model!r}")
     try:
@@ -90,8 +99,8 @@ def check_block_sizes(settings: TrainingSettings, model: Model, parameters: Arra
             )
 
 
-def create_learner(settings: TrainingSettings, schema: Schema) -> Learner:
-    """Return the model and the algorithm that `settings` names."""
+def create_learner(settings: TrainingSettings, schema: Schema, is_large: bool = False) -> Learner:
+    """Return the model and the algorithm that `settings` names. See `is_large_consortium`."""
 
     @cache
     def restore_learner(dimensions: Dimensions | None) -> Learner:
@@ -100,7 +109,7 @@ def create_learner(settings: TrainingSettings, schema: Schema) -> Learner:
 
     if ignored := list_ignored_options(settings.algorithm, settings.options):
         warnings.warn(f"training.options {ignored} were removed and have no effect", stacklevel=1)
-    model = create_model(settings, schema)
+    model = create_model(settings, schema, is_large)
     return Learner(model, _create_algorithm(settings, model), restore_learner)
 
 

@@ -16,7 +16,7 @@ from fallowmere.bilevel.arrays import name_group
 from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.bilevel.segments import Dense, SparseRows
 from fallowmere.codec.container import NamedArrays
-from fallowmere.codec.downloads import CompressedRows, compress_array, compress_rows, decompress_rows
+from fallowmere.codec.downloads import CompressedRows, compress_rows, compress_view_array, decompress_rows
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, choose_bits
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.codec.row_indices import Indices
@@ -66,6 +66,7 @@ class ViewPublisher:
     def __init__(self) -> None:
         self._cache = ViewCache()
         self._parts: list[_Part] = []
+        self._row_parts: list[_Part] | None = None
 
     @property
     def part_digests(self) -> frozenset[str]:
@@ -81,6 +82,7 @@ class ViewPublisher:
         blobs = {**parts, **self.get_part_blobs()}
         known = {part.reference: part for part in self._parts}
         self._cache.update(view_blob, blobs)
+        self._row_parts = None
         assert self._cache.delta is not None
         self._parts = [
             known.get(reference)
@@ -91,6 +93,16 @@ class ViewPublisher:
     def get_view(self) -> View:
         """Return the committed view."""
         return self._cache.get_view()
+
+    def prepare_row_parts(self) -> None:
+        """Merge the published rows into the parts of the next view, which does not depend on its content."""
+        previous = self._cache.delta
+        if previous is None or self._row_parts is not None:
+            return
+        parts = [part for part in self._parts if part.changes.tables]
+        if previous.changes.tables:
+            parts.append(_create_part(previous.header.round, ViewChanges({}, previous.changes.tables, 1)))
+        self._row_parts = _merge_one_pair(parts)
 
     def create_publication(
         self,
@@ -132,7 +144,7 @@ class ViewPublisher:
         widths = _choose_array_bits(view.arrays, declarations, bits)
         seed = derive_seed(view.header.layout.rotation_seed, "view")
         arrays = {
-            key: compress_array(array, widths.get(key, UNCOMPRESSED_BITS), derive_seed(seed, key))
+            key: compress_view_array(array, widths.get(key, UNCOMPRESSED_BITS), derive_seed(seed, key))
             for key, array in dense.items()
             if key not in unchanged
         }
@@ -155,7 +167,8 @@ class ViewPublisher:
             raise ValueError(f"view array {key!r} has {table.size} values, but is declared as {declaration}")
         if not self._cache.has_table(key):
             indices = find_nonzero_rows(table, width)
-            return compress_rows(read_rows(table, indices, width), declaration.row_count), indices[:0]
+            rows = read_rows(table, indices, width)
+            return compress_rows(rows, declaration.row_count, is_deflated=True), indices[:0]
         published = self._cache.get_table(key)
         if indices is None:
             indices = find_nonzero_rows(round_to_bfloat16(table) - published, width)
@@ -163,9 +176,8 @@ class ViewPublisher:
         errors = compute_row_norms(targets - read_rows(published, indices, width).values)
         pending = select_largest(errors, (1 + _BACKLOG_FACTOR) * capacity)
         indices, sent = indices[pending], select_largest(errors[pending], capacity)
-        return compress_rows(read_rows(table, indices[sent], width), declaration.row_count), np.delete(
-            indices, sent
-        )
+        rows = read_rows(table, indices[sent], width)
+        return compress_rows(rows, declaration.row_count, is_deflated=True), np.delete(indices, sent)
 
     def _create_parts(self, unchanged: set[str]) -> list[_Part]:
         """Return the parts of the next view, which keeps the arrays `unchanged` and all published rows."""
@@ -182,10 +194,8 @@ class ViewPublisher:
         for round_number, changes in (*sources, (previous.header.round, previous.changes)):
             if arrays := {key: array for key, array in changes.arrays.items() if key in unchanged}:
                 parts.append(_create_part(round_number, ViewChanges(arrays)))
-        row_parts = [part for part in self._parts if part.changes.tables]
-        if previous.changes.tables:
-            row_parts.append(_create_part(previous.header.round, ViewChanges({}, previous.changes.tables, 1)))
-        return parts + _merge_one_pair(row_parts)
+        self.prepare_row_parts()
+        return parts + (self._row_parts or [])
 
 
 def _choose_array_bits(
@@ -212,6 +222,6 @@ def _merge_one_pair(parts: list[_Part]) -> list[_Part]:
     tables = older | newer
     for key in older.keys() & newer.keys():
         rows = overlay_rows([decompress_rows(older[key]), decompress_rows(newer[key])])
-        tables[key] = compress_rows(rows, newer[key].row_count)
+        tables[key] = compress_rows(rows, newer[key].row_count, is_deflated=True)
     merged = _create_part(parts[index + 1].reference.round, ViewChanges({}, tables, 2 * count))
     return [*parts[:index], merged, *parts[index + 2 :]]

@@ -8,7 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.checked_files import DamagedFileError
-from fallowmere.data.layout import TEST, find_table, list_banks
+from fallowmere.concurrency import map_in_threads
+from fallowmere.data.files.layout import TEST, find_table, list_banks
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.errors import InputError
 
@@ -102,17 +103,17 @@ def evaluate_predictions(data_directory: Path, predictions_directory: Path) -> Q
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    from fallowmere.data.columns import convert_labels
+    from fallowmere.data.formats.columns import convert_labels
+    from fallowmere.data.formats.tables import read_batches
     from fallowmere.data.reader import SCORE_COLUMN, has_labels
-    from fallowmere.data.tables import read_batches
 
     schema = load_schema(data_directory / SCHEMA_FILE_NAME)
-    banks = {}
-    for bank_id in list_banks(data_directory):
+
+    def evaluate_bank(bank_id: str) -> BankQuality | None:
         test_path = find_table(data_directory / bank_id, TEST)
         scores_path = predictions_directory / f"{bank_id}.parquet"
         if test_path is None or not scores_path.exists() or not has_labels(test_path, schema):
-            continue
+            return None
         batches = read_batches(test_path, [schema.label], schema=schema)
         labels = np.concatenate([convert_labels(batch, schema.label) for batch in batches]) > 0
         # Arrow would take a path with a colon for a URI.
@@ -123,6 +124,8 @@ def evaluate_predictions(data_directory: Path, predictions_directory: Path) -> Q
                 raise DamagedFileError(scores_path, f"{error}; start that bank's client again") from error
         if len(scores) != len(labels):
             raise InputError(f"{scores_path} has {len(scores)} rows, but {test_path} has {len(labels)}")
-        if has_both_classes(labels):
-            banks[bank_id] = compute_bank_quality(labels, scores)
-    return summarize_quality(banks)
+        return compute_bank_quality(labels, scores) if has_both_classes(labels) else None
+
+    bank_ids = list_banks(data_directory)
+    qualities = zip(bank_ids, map_in_threads(evaluate_bank, bank_ids), strict=True)
+    return summarize_quality({bank_id: quality for bank_id, quality in qualities if quality})

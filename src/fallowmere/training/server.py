@@ -2,6 +2,8 @@
 
 import dataclasses
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from functools import partial
 from typing import cast
 
 import numpy as np
@@ -28,9 +30,11 @@ from fallowmere.stages.candidates import list_table_widths
 from fallowmere.stages.conversion import ConversionServer, convert_arrays
 from fallowmere.stages.encoding import EncodingServer, complete_scaling, start_encoding
 from fallowmere.stages.evaluation import EvaluationServer
-from fallowmere.stages.interface import RunState, ServerStage, StageResult
+from fallowmere.stages.extension import ExtendingServer
+from fallowmere.stages.interface import NUMERICAL_ERRORS, RunState, ServerStage, StageResult
 from fallowmere.stages.masked_histograms import subtract_histogram_bytes
 from fallowmere.stages.masked_rounds import MaskingState, mask_layout, merge_masked_sum
+from fallowmere.stages.revision import create_revision_arrays
 from fallowmere.stages.schedule import EvaluatedTrainingServer, find_delivered_model
 from fallowmere.stages.screening import MIN_SCREENED_ROUND_COUNT, ScreeningServer
 from fallowmere.stages.states import (
@@ -47,8 +51,9 @@ from fallowmere.stages.states import (
 from fallowmere.stages.tree_schedule import TreeBudget, TreePlanningServer
 from fallowmere.stages.trees import TreeServer
 from fallowmere.stages.upload_layouts import UploadBits
-from fallowmere.training.blobs import JobDigests, ModelHeader, pack_model
+from fallowmere.training.blobs import ModelHeader, pack_model
 from fallowmere.training.job import Learner, check_block_sizes, create_learner, create_rng
+from fallowmere.training.job_digests import JobDigests
 from fallowmere.training.model_probe import ModelProbe
 from fallowmere.training.round_metrics import describe_next_round, report_repeated_sum
 from fallowmere.training.settings import TrainingSettings
@@ -151,6 +156,8 @@ class ServerTrainer:
                 masking=MaskingState(self._masked_stages, self.cohort_size) if self._masked_stages else UNSET,
             )
             arrays = learner.algorithm.initialize(parameters)
+            if isinstance(learner.algorithm, Fallowmere):
+                arrays |= create_revision_arrays()
             if export is not None and isinstance(learner.algorithm, Fallowmere):
                 arrays |= create_parent_arrays(export, learner.algorithm, arrays)
             if baseline is not None:
@@ -172,6 +179,16 @@ class ServerTrainer:
             check_block_sizes(self._settings, self._learner.model, self._learner.algorithm.get_model(arrays))
             self._probe.check_scores(state.header.probe_scores)
         return state
+
+    def prepare_merge(self, state: ServerState) -> None:
+        """Do the part of the next `merge_round` that needs no sum, while the banks compute."""
+        with state.lock, self._learner.limit_threads(), np.errstate(all="ignore"):
+            state.publisher.prepare_row_parts()
+            algorithm = self._get_algorithm(state.header)
+            if isinstance(state.stage, TrainingState) and isinstance(algorithm, Fallowmere):
+                # The merge meets the same error, and handles it.
+                with suppress(*NUMERICAL_ERRORS):
+                    algorithm.prepare_server(state.get_arrays())
 
     def merge_round(
         self,
@@ -249,35 +266,45 @@ class ServerTrainer:
             case EncodingState():
                 return EncodingServer(stage, self._schema, self.key_fingerprint, _is_masked(header, stage))
             case ScreeningState():
-                return ScreeningServer(self._schema, self._initialize_network)
+                return ScreeningServer(stage, self._schema, partial(self._initialize_network, header))
             case TrainingState():
                 bits = UploadBits(self._settings.upload_bits, self._settings.small_upload_bits)
                 training = BilevelServer(algorithm, bits)
                 # The baselines train on the held-out rows. A header without a stage predates the evaluation.
                 if not isinstance(algorithm, Fallowmere) or header.stage is UNSET:
                     return training
-                return EvaluatedTrainingServer(training, stage, model, algorithm, header.round_count or None)
+                server = EvaluatedTrainingServer(
+                    training, stage, model, algorithm, header.round_count or None
+                )
+                budget = self._create_budget(header)
+                return ExtendingServer(server, stage, algorithm, budget) if budget else server
             case EvaluationState():
                 assert isinstance(algorithm, Fallowmere)
-                evaluation, masking = EvaluationServer(stage, model, algorithm), header.masking
-                if not masking or TREE_STAGE not in masking.stages or header.round_count:
+                evaluation = EvaluationServer(stage, model, algorithm)
+                if not (budget := self._create_budget(header)):
                     return evaluation
-                column_count = len(self._schema.numeric) + 2 * len(self._schema.categorical)
-                budget = TreeBudget(
-                    header.budget_bytes,
-                    self._settings.budget_hours,
-                    masking.spent_bytes,
-                    masking.cohort_size,
-                    column_count,
-                )
-                return TreePlanningServer(evaluation, budget)
+                return ExtendingServer(TreePlanningServer(evaluation, budget), stage, algorithm, budget)
             case TreeState():
                 assert isinstance(algorithm, Fallowmere)
                 columns = header.dimensions and header.dimensions.columns
                 return TreeServer(stage, algorithm, self._schema, self._settings.seed, columns or None)
 
-    def _initialize_network(self, columns: ColumnSelection) -> tuple[Dimensions, Arrays]:
-        model = create_fraud_model(cast(ModelSize, self._settings.model), self._schema, columns)
+    def _create_budget(self, header: StateHeader) -> TreeBudget | None:
+        """Return the bytes for a further cycle and for trees, or None if the run has neither."""
+        if not (masking := header.masking) or TREE_STAGE not in masking.stages or header.round_count:
+            return None
+        column_count = len(self._schema.numeric) + 2 * len(self._schema.categorical)
+        return TreeBudget(
+            header.budget_bytes,
+            self._settings.budget_hours,
+            masking.spent_bytes,
+            masking.cohort_size,
+            column_count,
+        )
+
+    def _initialize_network(self, header: StateHeader, columns: ColumnSelection) -> tuple[Dimensions, Arrays]:
+        is_large = bool(header.dimensions and header.dimensions.is_large)
+        model = create_fraud_model(cast(ModelSize, self._settings.model), self._schema, columns, is_large)
         parameters = model.initialize(create_rng(self._settings.seed, "initialize"))
         dimensions = model.network.dimensions
         return dimensions, self._learner.resize(dimensions).algorithm.initialize(parameters)

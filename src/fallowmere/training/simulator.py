@@ -17,10 +17,10 @@ import numpy as np
 from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.codec.payload import is_abstention
 from fallowmere.codec.view_parts import select_parts
-from fallowmere.data.layout import TEST, find_table, list_banks
+from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.files.layout import TEST, find_table, list_banks
 from fallowmere.data.reader import has_labels, iterate_rows
 from fallowmere.data.rows import Rows
-from fallowmere.data.scaling import Scaling
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.hashing import Buffer
 from fallowmere.masking.fixed_point import EncodedUpload
@@ -32,13 +32,13 @@ from fallowmere.protocol.settings import get_default_cohort_size
 from fallowmere.training.aggregations import choose_aggregations
 from fallowmere.training.blobs import SharedModel, read_model_blob
 from fallowmere.training.client import ClientTrainer
-from fallowmere.training.job import Learner, create_learner, create_rng
+from fallowmere.training.job import Learner, create_learner, create_rng, is_large_consortium
 from fallowmere.training.quality import Quality, compute_bank_quality, has_both_classes, summarize_quality
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.state import ServerState
 from fallowmere.training.views import View
-from fallowmere.training.warmup import load_codec_kernels
+from fallowmere.training.warmup import load_codec_kernels, load_model_kernels
 
 BankResult: TypeAlias = tuple[bytes | EncodedUpload | None, bytes]
 
@@ -80,9 +80,14 @@ class Simulator:
         The masks themselves are left out, because they cancel exactly. `has_trees` needs `is_masked`.
         """
         load_codec_kernels(settings)
+        load_model_kernels(settings)
         self.schema = load_schema(data_directory / SCHEMA_FILE_NAME)
         self.bank_ids = list_banks(data_directory)
-        self.learner = learner or create_learner(settings, self.schema)
+        bank_count = len(self.bank_ids)
+        cohort_size = cohort_size or min(get_default_cohort_size(bank_count), bank_count)
+        self.learner = learner or create_learner(
+            settings, self.schema, is_large_consortium(bank_count, cohort_size)
+        )
         aggregations = choose_aggregations(settings, self.schema, has_trees=has_trees) if is_masked else {}
         self.server = ServerTrainer(
             settings,
@@ -90,7 +95,7 @@ class Simulator:
             self.learner,
             round_count=round_count,
             masked_stages=[name for name, aggregation in aggregations.items() if aggregation == "masked"],
-            cohort_size=cohort_size or min(get_default_cohort_size(len(self.bank_ids)), len(self.bank_ids)),
+            cohort_size=cohort_size,
         )
         self._secret = hash_fields("simulator", settings.seed)
         self.category_key = category_key or CategoryKey.from_seed(settings.seed)

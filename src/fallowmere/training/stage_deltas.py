@@ -38,6 +38,8 @@ def create_stage_delta(header: StateHeader, state: RunState, result: StageResult
         header = replace(header, dimensions=result.dimensions)
     if result.limits:
         header = replace(header, **result.limits._asdict())
+    if result.resets_estimates and header.masking:
+        header = replace(header, masking=replace(header.masking, estimates={}))
     if result.replaces_arrays:
         return create_snapshot(header, cast(Arrays, result.changes), result.scaling)
     if not is_finite(result.scaling):

@@ -61,13 +61,16 @@ class ViewChanges(msgspec.Struct, frozen=True):
 
 
 class ViewDelta(msgspec.Struct, frozen=True):
-    """A view blob. The view has the arrays `names`, after `parts` in their order and then `changes`."""
+    """A view blob. The view has the arrays `names`, after `parts` in their order and then `changes`.
+
+    Format version 3 has added deflated bfloat16 values.
+    """
 
     header: ViewHeader
     names: tuple[str, ...]
     parts: tuple[ViewPart, ...]
     changes: ViewChanges
-    format_version: Literal[2] = 2
+    format_version: Literal[2, 3] = 3
 
 
 @dataclass(frozen=True)
@@ -139,6 +142,8 @@ class ViewCache:
         self.delta: ViewDelta | None = None
         self._arrays: dict[str, CompressedArray] = {}
         self._tables: dict[str, _Table] = {}
+        # Most arrays, such as the vocabulary, stay the same for many rounds.
+        self._decompressed: dict[str, Vector] = {}
 
     def update(self, view_blob: Buffer, parts: Mapping[str, Buffer]) -> None:
         """Advance to the view of `view_blob`, in a time proportional to the changes.
@@ -156,12 +161,15 @@ class ViewCache:
         missed = [read_part(parts, digest) for digest in select_parts(delta.parts, self.round)]
         for changes in (*missed, delta.changes):
             self._arrays |= changes.arrays
+            for name in changes.arrays:
+                self._decompressed.pop(name, None)
             for name, rows in changes.tables.items():
                 if name in self._tables:
                     self._tables[name].write_rows(rows)
                 else:
                     self._tables[name] = _Table(rows)
         self._arrays = {name: self._arrays[name] for name in delta.names if name in self._arrays}
+        self._decompressed = {name: item for name, item in self._decompressed.items() if name in self._arrays}
         self.delta, self.round = delta, delta.header.round
 
     def get_view(self) -> View:
@@ -169,7 +177,7 @@ class ViewCache:
         if self.delta is None:
             raise ValueError("get_view requires an update")
         arrays = {
-            name: self.get_table(name) if name in self._tables else decompress_array(self._arrays[name])
+            name: self.get_table(name) if name in self._tables else self._get_array(name)
             for name in self.delta.names
         }
         widths = {
@@ -190,9 +198,16 @@ class ViewCache:
         return table
 
     def release(self) -> None:
-        """Free the expanded tables until they are next used."""
+        """Free the expanded tables and arrays until they are next used."""
+        self._decompressed = {}
         for table in self._tables.values():
             table.release_values()
+
+    def _get_array(self, name: str) -> Vector:
+        if name not in self._decompressed:
+            self._decompressed[name] = decompress_array(self._arrays[name])
+            self._decompressed[name].flags.writeable = False
+        return self._decompressed[name]
 
 
 def has_all_parts(view_blob: Buffer, parts: Mapping[str, Buffer]) -> bool:

@@ -28,15 +28,15 @@ from fallowmere.bilevel.problem import (
     WARM_START,
     Arrays,
 )
-from fallowmere.data.scaling import (
+from fallowmere.data.encoding.scaling import (
     FITTED_HELD_OUT_ROWS,
     SPLIT_BY_FEATURES,
     VERSION_ONE_SPELLINGS,
     Scaling,
     create_identity_scaling,
 )
+from fallowmere.data.encoding.vocabulary import ALIASES, HASHES, TOKENS, Vocabulary
 from fallowmere.data.schema import Schema
-from fallowmere.data.vocabulary import ALIASES, HASHES, TOKENS, Vocabulary
 from fallowmere.errors import InputError
 from fallowmere.hashing import Buffer
 from fallowmere.models.dimensions import Dimensions

@@ -13,6 +13,21 @@ def load_codec_kernels(settings: TrainingSettings) -> None:
         importlib.import_module(COMPILED_KERNELS_MODULE)
 
 
+def load_model_kernels(settings: TrainingSettings, is_scoring: bool = True) -> None:
+    """Compile the kernels with which a bank trains a built-in model and, with `is_scoring`, scores."""
+    # Imported here because an aggregator needs no model.
+    from fallowmere.models.kernels.dense import load_kernels
+    from fallowmere.models.kernels.loader import load_kernel
+    from fallowmere.models.kernels.target import detect_target
+
+    if settings.model in ("small", "full"):
+        load_kernels(is_exact=settings.algorithm != "default").compile_all(has_backward_pass=True)
+        for name in ("likelihood", "table_sums"):
+            load_kernel("row_code", name, detect_target(is_exact=True))
+        if is_scoring:
+            load_kernels(is_exact=True).compile_all(has_backward_pass=False)
+
+
 def compile_kernels(settings: TrainingSettings, schema: Schema) -> None:
     """Load the model, the algorithm and their kernels before this process forks. Starts no thread."""
     # Imported here because an aggregator needs no model.

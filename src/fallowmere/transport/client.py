@@ -66,6 +66,7 @@ def create_session(
     on_receive: Callable[[int], None] | None = None,
     timeout: aiohttp.ClientTimeout = DEFAULT_TIMEOUT,
     raises_refusals: bool = False,
+    context: ssl.SSLContext | None = None,
 ) -> aiohttp.ClientSession:
     """Return a session that talks only to servers with `server_role`.
 
@@ -75,6 +76,7 @@ def create_session(
             `FallowmereError` to prevent the write, which fails the request with a connection error.
         on_receive: With `on_bytes_sent`, is called with the size of each read.
         raises_refusals: Apply `raise_for_refusal` to every response, such as that to a WebSocket handshake.
+        context: The result of `create_client_context`, if several sessions share it.
     """
 
     def create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
@@ -88,7 +90,7 @@ def create_session(
 
     proxy_url = None if proxy is None else parse_proxy(proxy)
     connector = _Connector(
-        ssl=create_client_context(credentials, server_role),
+        ssl=context or create_client_context(credentials, server_role),
         socket_factory=create_socket,
         # The client must close first: a request on a connection that the server just closed would fail.
         keepalive_timeout=0.9 * IDLE_TIMEOUT_SECONDS,

@@ -5,22 +5,20 @@ import socket
 import ssl
 from collections import Counter
 from collections.abc import Callable
-from functools import cached_property
 from itertools import count
-from typing import Any
 
 from aiohttp import web
 
 from fallowmere.concurrency import open_task_group
 from fallowmere.events import log_event
-from fallowmere.transport.handshake_queue import HandshakeQueue
+from fallowmere.transport.handshake_queue import HandshakeQueue, HandshakeThreads
 from fallowmere.transport.identity import Identity, Role, parse_identity
 from fallowmere.transport.metering import ReceiveMeteredSocket
 from fallowmere.transport.revocations import Revocations
+from fallowmere.transport.tls_transport import TlsTransport, create_read_buffer
 from fallowmere.transport.wire import limit_write_stall
 
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
-SHUTDOWN_TIMEOUT_SECONDS = 2.0
 ACCEPT_RETRY_SECONDS = 0.5
 ACCEPT_BATCH_SIZE = 32
 MAX_CONNECTIONS_PER_CLIENT = 16
@@ -30,7 +28,13 @@ ByteObserver = Callable[[Identity, int], bool]
 
 
 class Connection:
-    """One accepted connection."""
+    """One accepted connection.
+
+    Attributes:
+        identity: The peer, once the handshake is complete.
+    """
+
+    identity: Identity
 
     def __init__(self, protocol: web.RequestHandler, on_bytes_received: ByteObserver) -> None:
         self.protocol = protocol
@@ -39,16 +43,14 @@ class Connection:
         self.handshake_byte_count = 0
         self._remaining_byte_count: int | None = None
 
-    @cached_property
-    def identity(self) -> Identity:
-        """The peer; available once the handshake is complete."""
-        if self.protocol.transport is None:
-            raise ConnectionResetError("the peer closed the connection")
-        return parse_identity(self.protocol.transport.get_extra_info("peercert"))
+    @property
+    def is_reporting(self) -> bool:
+        """Whether the handshake is complete."""
+        return self._transport is not None
 
-    def start_reporting(self, transport: asyncio.Transport) -> None:
+    def start_reporting(self, transport: asyncio.Transport, identity: Identity) -> None:
         """Report the bytes of the completed handshake, and all further bytes as they arrive."""
-        self._transport = transport
+        self._transport, self.identity = transport, identity
         self.count_bytes(self.handshake_byte_count)
 
     def count_bytes(self, byte_count: int) -> None:
@@ -94,7 +96,8 @@ class Listener:
         self._on_bytes_received = on_bytes_received
         self._deferred_byte_counts: Counter[Identity] = Counter()
         self._client_connections: dict[str, list[Connection]] = {}
-        self._read_buffer: bytearray | None = None
+        self._read_buffer = create_read_buffer()
+        self._threads = HandshakeThreads()
         self._handshakes: set[asyncio.Task[None]] = set()
 
     async def accept_connections(self, server: web.Server) -> None:
@@ -105,7 +108,10 @@ class Listener:
             self._handshakes.add(handshake)
             handshake.add_done_callback(self._handshakes.discard)
 
-        loop, queue = asyncio.get_running_loop(), HandshakeQueue(start_handshake)
+        loop, queue = (
+            asyncio.get_running_loop(),
+            HandshakeQueue(start_handshake, self._threads.wait_for_capacity),
+        )
         async with open_task_group() as group:
             group.create_task(queue.start_handshakes())
             for accepted_count in count(1):
@@ -135,6 +141,7 @@ class Listener:
         # One iteration aborts the transports, and the next closes their sockets.
         for _ in range(2):
             await asyncio.sleep(0)
+        self._threads.close()
 
     async def _open_connection(self, server: web.Server, accepted_socket: socket.socket, host: str) -> None:
         connection = Connection(server(), self._report_bytes)
@@ -144,33 +151,21 @@ class Listener:
         )
         metered_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         limit_write_stall(metered_socket)
-        transport = None
+        transport = TlsTransport(
+            self._context, connection.protocol, self._read_buffer, self._threads.run_step
+        )
         try:
-            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: connection.protocol,
-                metered_socket,
-                ssl=self._context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
-                ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
-            )
-            peer = connection.identity
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: transport, metered_socket)
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                peer = parse_identity(await transport.open_connection())
         except OSError as error:
             log_event("handshake_failed", host=host, error=repr(error))
-            if transport is not None:
-                transport.abort()
+            transport.abort()
             return
-        self._share_read_buffer(transport)
         self._revocations.record_peer(peer.name, peer.serial)
-        connection.start_reporting(transport)
+        connection.start_reporting(transport, peer)
         if peer.role is Role.CLIENT:
             self._limit_connections(connection)
-
-    def _share_read_buffer(self, transport: Any) -> None:
-        """Free the 256 KiB that asyncio gives each TLS connection. It copies each read out at once."""
-        protocol = transport._ssl_protocol
-        if protocol is not None:
-            self._read_buffer = protocol._ssl_buffer = self._read_buffer or protocol._ssl_buffer
-            protocol._ssl_buffer_view = memoryview(protocol._ssl_buffer)
 
     def _limit_connections(self, connection: Connection) -> None:
         """Abort a client's oldest connection, which is the likeliest to be dead, when it has too many."""
@@ -197,3 +192,7 @@ class Listener:
 
     def _forget_connection(self, connection: Connection) -> None:
         del self.connections[connection.protocol]
+        if connection.is_reporting and connection in (
+            connections := self._client_connections.get(connection.identity.name, [])
+        ):
+            connections.remove(connection)

@@ -19,9 +19,10 @@ from fallowmere.protocol.messages import Hello
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, Reason, RefusalError
 from fallowmere.transport.guard import MAX_DISCARD_SECONDS, PEER_KEY, Guard
 from fallowmere.transport.identity import Credentials, Identity, Role
-from fallowmere.transport.listener import SHUTDOWN_TIMEOUT_SECONDS, ByteObserver, Listener
+from fallowmere.transport.listener import ByteObserver, Listener
 from fallowmere.transport.routes import HELLO_PATH
 from fallowmere.transport.tls import create_server_context
+from fallowmere.transport.tls_transport import SHUTDOWN_TIMEOUT_SECONDS
 from fallowmere.transport.transfer_queue import TransferQueue
 from fallowmere.transport.wire import IDLE_TIMEOUT_SECONDS, WRITE_CHUNK_BYTES
 

@@ -7,10 +7,13 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 MAX_SMALL_TRANSFER_BYTES = 400_000
+# Each this many waiting transfers add a turn to an iteration, which other work may have made long.
+WAITERS_PER_TURN = 32
+MAX_TURN_COUNT = 8
 
 
 class TransferQueue:
-    """Gives one turn in each iteration of the event loop, to the oldest transfer that asks for one.
+    """Gives a turn in each iteration of the event loop, or a few, to the oldest transfers that ask for one.
 
     The TLS work for a chunk of every bank in one iteration would block the loop, and interleaving the
     transfers would make them all end last. A transfer that waits for its socket does not ask, so it delays no
@@ -35,9 +38,10 @@ class TransferQueue:
         await waiter
 
     def _release_waiter(self) -> None:
-        _, waiter = heapq.heappop(self._waiters)
-        if not waiter.cancelled():
-            waiter.set_result(None)
+        for _ in range(min(1 + len(self._waiters) // WAITERS_PER_TURN, MAX_TURN_COUNT)):
+            _, waiter = heapq.heappop(self._waiters)
+            if not waiter.cancelled():
+                waiter.set_result(None)
         if self._waiters:
             # This runs after the released transfer, which by then has asked again if it can.
             asyncio.get_running_loop().call_soon(self._release_waiter)

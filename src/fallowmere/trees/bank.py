@@ -15,6 +15,8 @@ from fallowmere.trees.kernels import Bins, Floats, load_kernels
 from fallowmere.trees.plan import Plan
 from fallowmere.trees.tree import Tree, compute_logits
 
+MAX_FRAUD_MASS = 1500.0
+"""A bank with more frauds counts as one with this many. The rows of one upload say no more than that."""
 _MAX_LOGIT = 20.0
 _INTERCEPT_TOLERANCE, _MAX_INTERCEPT_STEP_COUNT = 0.02, 30
 _SAMPLING_STEP_COUNT = 3
@@ -27,7 +29,7 @@ class TrainingRows:
     Attributes:
         targets: The probability that the row has a fraud label which is true.
         miss_rates: m; 0 for a trusted row and for one with a fraud label.
-        weights: The number of the table's rows that each row stands for.
+        weights: The number of the table's rows that each row stands for, or more for a recent row.
     """
 
     bins: Bins
@@ -80,14 +82,15 @@ def compute_upload(
     gradients, hessians = _compute_derivatives(rows, state.logits, state.intercept)
     probabilities = _compute_inclusion_probabilities(np.sqrt(gradients**2 + hessians**2), max_row_count)
     indices = np.flatnonzero(rng.random(len(probabilities), np.float32) < probabilities)
-    bins = rows.bins[indices]
-    derivatives = np.column_stack([gradients[indices], hessians[indices]]) / probabilities[indices, None]
+    bins = rows.bins.take(indices, axis=0)
+    derivatives = (gradients[indices] + np.complex64(1j) * hessians[indices]) / probabilities[indices]
     upload = np.zeros(plan.size, np.float32)
     for query, histograms in zip(plan.queries, plan.split_upload(upload), strict=True):
         slots = np.full(len(query.tree.columns), -1, np.int32)
         slots[query.leaves] = np.arange(len(query.leaves))
         row_slots = slots.take(query.tree.find_leaves(bins))
-        load_kernels().add_to_histograms(histograms, bins, row_slots, derivatives, query.columns, query.cells)
+        sums = histograms.view(np.complex64)[:, :, 0]
+        load_kernels().add_to_histograms(sums, bins, row_slots, derivatives, query.columns, query.cells)
     return upload
 
 

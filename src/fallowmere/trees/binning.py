@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.trees.kernels import Bins, Flags, Floats, Integers
+from fallowmere.trees.kernels import Bins, Flags, Floats, Integers, load_kernels
 
 BIN_COUNT = 256
 NULL_BIN = 0  # Also holds the categories without a rank.
@@ -52,7 +52,8 @@ def bin_rows(numbers: Floats, ids: Words, category_ranks: Bins) -> Bins:
 def bin_numbers(numbers: Floats) -> Bins:
     """Return the bin of each of the scaled `numbers`."""
     positions = np.arcsinh(numbers.clip(-MAX_VALUE, MAX_VALUE)) / np.float32(np.arcsinh(MAX_VALUE))
-    grid = np.nan_to_num(np.rint(BIN_COUNT // 2 + (BIN_COUNT // 2 - 1) * positions), nan=NULL_BIN)
+    # Every number has a higher bin, so this replaces only NaN.
+    grid = np.fmax(np.rint(BIN_COUNT // 2 + (BIN_COUNT // 2 - 1) * positions), NULL_BIN)
     return np.asarray(grid, np.uint8)
 
 
@@ -92,13 +93,8 @@ class Binning:
         A numeric column has at most `cell_count` cells, whose edges move with its shift in [0, 1). Other
         shifts in later rounds therefore reach the other thresholds. A column's first cell is NULL_BIN alone.
         """
-        ranks = self.ranks[columns]
-        coarse = np.floor(self.positions[columns] * (cell_count - 2) + shifts[:, None])
-        has_mass = np.diff(ranks, prepend=0) > 0
-        # A bin without mass joins the preceding bin.
-        coarse = np.maximum.accumulate(np.where(has_mass, coarse, -1), axis=1)
-        is_exact = self.is_categorical[columns] | (ranks[:, -1] < cell_count)
-        cells = np.where(is_exact[:, None], ranks, (np.diff(coarse, prepend=-1) > 0).cumsum(axis=1)).clip(1)
-        cells[:, NULL_BIN] = 0
-        starts = np.concatenate([[0], np.cumsum(cells[:, -1] + 1)]).astype(np.int32)
-        return (cells + starts[:-1, None]).astype(np.int32), starts
+        cells, starts = np.empty((len(columns), BIN_COUNT), np.int32), np.empty(len(columns) + 1, np.int32)
+        load_kernels().assign_cells(
+            cells, starts, self.positions, self.ranks, self.is_categorical, columns, shifts, cell_count
+        )
+        return cells, starts

@@ -33,20 +33,52 @@ def find_leaves(bins: Bins, columns: Integers, children: Integers, is_right: Fla
 
 
 @_compile_kernel
-def add_to_histograms(
-    histograms: Floats, bins: Bins, slots: Integers, derivatives: Floats, columns: Integers, cells: Integers
+def assign_cells(
+    cells: Integers,
+    starts: Integers,
+    positions: Floats,
+    ranks: Integers,
+    is_categorical: Flags,
+    columns: Integers,
+    shifts: Floats,
+    cell_count: int,
 ) -> None:
-    """Add each row's two `derivatives` to `histograms[slot, cell]` for each of `columns`.
+    """Write the results of `Binning.assign_cells` to `cells` and `starts`."""
+    scale = np.float32(cell_count - 2)
+    starts[0] = 0
+    for index in range(len(columns)):
+        column, start = columns[index], starts[index]
+        is_exact = is_categorical[column] or ranks[column, -1] < cell_count
+        cells[index, 0], cell, last_interval = start, 0, -1
+        for bin_index in range(1, ranks.shape[1]):
+            # A bin without mass joins the preceding bin.
+            if ranks[column, bin_index] > ranks[column, bin_index - 1]:
+                interval = int(positions[column, bin_index] * scale + shifts[index])
+                if is_exact or interval > last_interval:
+                    cell, last_interval = cell + 1, interval
+            cells[index, bin_index] = start + (cell if cell else 1)
+        starts[index + 1] = cells[index, -1] + 1
 
-    `cells` maps [index in `columns`, bin] to a cell. A row with a negative slot is left out.
+
+@_compile_kernel
+def add_to_histograms(
+    histograms: NDArray[np.complex64],
+    bins: Bins,
+    slots: Integers,
+    derivatives: NDArray[np.complex64],
+    columns: Integers,
+    cells: Integers,
+) -> None:
+    """Add each row's `derivatives` to `histograms[slot, cell]` for each of `columns`.
+
+    A gradient and its Hessian are one complex number. `cells` maps [index in `columns`, bin] to a cell. A row
+    with a negative slot is left out.
     """
     for row in range(len(bins)):
         if slots[row] >= 0:
-            histogram, gradient, hessian = histograms[slots[row]], derivatives[row, 0], derivatives[row, 1]
+            slot, value = np.uint32(slots[row]), derivatives[row]
             for index in range(len(columns)):
-                cell = np.uint32(cells[index, bins[row, np.uint32(columns[index])]])
-                histogram[cell, 0] += gradient
-                histogram[cell, 1] += hessian
+                histograms[slot, np.uint32(cells[index, bins[row, np.uint32(columns[index])]])] += value
 
 
 @_compile_kernel

@@ -23,13 +23,6 @@ class BinTable:
     bins: Bins
     unseen_bin: int
 
-    def get_bins(self, keys: Keys) -> Bins:
-        """Return the bin of each of `keys`."""
-        if not len(self.keys):
-            return np.full(len(keys), self.unseen_bin, np.uint8)
-        indices = np.searchsorted(self.keys, keys).clip(max=len(self.keys) - 1)
-        return np.where(self.keys[indices] == keys, self.bins[indices], np.uint8(self.unseen_bin))
-
 
 def pack_entity_bins(statistics: EntityStatistics, hashes: Words) -> NDArray[Any]:
     """Return the bytes of one table for each of `statistics.compute_columns`. `hashes` are the history's."""

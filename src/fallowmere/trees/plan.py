@@ -1,5 +1,6 @@
 """What one round asks of the banks, and the layout of their answers."""
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -60,7 +61,7 @@ class Plan:
     @property
     def size(self) -> int:
         """The number of values in an upload."""
-        return sum(int(np.prod(query.shape)) for query in self.queries)
+        return sum(math.prod(query.shape) for query in self.queries)
 
     def list_scales(self) -> Floats:
         """Return a divisor for each value of an upload, after which the sum has a norm of about 1 or less.
@@ -73,6 +74,6 @@ class Plan:
 
     def split_upload(self, values: Floats) -> list[Floats]:
         """Return a view of each query's part of an upload, or of a sum of uploads."""
-        ends = list(accumulate(int(np.prod(query.shape)) for query in self.queries))
+        ends = list(accumulate(math.prod(query.shape) for query in self.queries))
         parts = np.split(values, ends[:-1])
         return [part.reshape(query.shape) for part, query in zip(parts, self.queries, strict=True)]

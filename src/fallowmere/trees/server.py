@@ -48,9 +48,9 @@ class TreeOptions(msgspec.Struct, frozen=True, kw_only=True):
     column_count: int = 16
     cell_count: int = 8
     learning_rate: float = 0.2
-    penalty: float = 20.0
+    penalty: float = 5.0
     category_penalty: float = 200.0
-    min_gain: float = 3.0
+    min_gain: float = 0.5
     seed: int = 0
 
 

@@ -16,6 +16,7 @@ FOLD_COUNT = 3
 _PRIOR_FRAUD_COUNT = 1.0
 # With fewer rows outside its most frequent values, the trees read a column well enough as a category.
 _MIN_TAIL_SHARE = 0.1
+_MIN_GAIN_SHARE = 0.02  # A column of shared values is still better than no entity.
 LOG_COUNT_OFFSET = 3.0  # Moves typical counts to the middle of the numeric grid.
 
 Keys = NDArray[np.uint64]
@@ -98,6 +99,15 @@ def measure_entity_gains(history: History) -> Floats:
             effects = _compute_log_ratios(table.get_sums(column, history.folds), fraud_rate) / 2
             gains[index] = history.frauds @ effects - fraud_rate * history.weights @ np.expm1(effects)
     return gains
+
+
+def compute_gain_shares(ids: Words, fraud_masses: Floats) -> Floats:
+    """Return the share of each column's entity gain that the network lacks, given the vocabulary `ids`.
+
+    The network has a term for each value in the vocabulary, such as a merchant that many banks share.
+    """
+    private_shares = fraud_masses @ (ids < ids.shape[1]) / max(float(fraud_masses.sum()), 1e-9)
+    return np.asarray(np.maximum(private_shares, _MIN_GAIN_SHARE), np.float32)
 
 
 def choose_entity(gains: Floats) -> int | None:

@@ -10,6 +10,7 @@ from fallowmere.bilevel.algorithm import CONVERGED, IS_MASKED, LOST_STATE, WORK_
 from fallowmere.bilevel.arrays import create_scalar, get_scalar, select_blocks
 from fallowmere.bilevel.default import (
     census,
+    extension,
     monitor,
     outliers,
     restart,
@@ -19,7 +20,7 @@ from fallowmere.bilevel.default import (
     tables,
 )
 from fallowmere.bilevel.default.bounds import ENCODER_BOUNDS, EncoderBounds
-from fallowmere.bilevel.default.client import run_local_steps
+from fallowmere.bilevel.default.client import create_round_context, run_local_steps
 from fallowmere.bilevel.default.curvature import (
     DIRECTION,
     declare_segments,
@@ -29,6 +30,7 @@ from fallowmere.bilevel.default.objective import (
     CURRENT_REVISION,
     FIRST_REVISION,
     THIRD_REVISION,
+    BatchPreparation,
     ObjectiveSource,
     RoundContext,
 )
@@ -43,6 +45,7 @@ from fallowmere.bilevel.default.state import (
     RESTART_POINT,
     REVISION,
     ROW_OVERLAP,
+    TRAINS_WHILE_FROZEN,
     VALIDATION,
     WEIGHTING_DIRECTION,
     WEIGHTING_PRIOR_SCALE,
@@ -90,7 +93,8 @@ class Fallowmere:
     def __init__(
         self, head: HeadMode, local_steps: int, options: FallowmereOptions, structure: Structure | None = None
     ) -> None:
-        self._settings = Settings(head, local_steps, options, structure or Structure())
+        settings = Settings(head, local_steps, options, structure or Structure())
+        self._settings = settings.scale_rows(settings.structure.row_factor)
 
     @property
     def head_mode(self) -> HeadMode:
@@ -123,6 +127,8 @@ class Fallowmere:
             arrays[restart.COLD_POINT] = layout.join_blocks(parameters | initial_blocks)
             arrays[restart.PARENT_BANK_COUNT] = parameters[BANK_COUNT]
             arrays[restart.PARENT_SKETCH] = parameters.get(ROW_SKETCH, arrays[ROW_SKETCH])
+            if EFFECTS in parameters:
+                arrays[TRAINS_WHILE_FROZEN] = create_scalar(1)
         for name, values in self._settings.select_tables(parameters).items():
             arrays[name] = values
             arrays[f"{HISTORY}/{name}"] = tables.initialize_history(
@@ -199,21 +205,29 @@ class Fallowmere:
             upload[ROW_SKETCH] = row_sketch.create_empty_sketch()
         return upload, pack_state(private)
 
+    def prepare_client(
+        self, view: Arrays, private_state: Arrays, problem: BilevelProblem, rng: np.random.Generator
+    ) -> None:
+        """Let `problem` choose rows for an `update_client` on a later view."""
+        if isinstance(problem, BatchPreparation):
+            current, settings = self._unpack_view(view), self._settings
+            private = unpack_state(PrivateState, private_state) if private_state else PrivateState()
+            is_fresh = private.round >= current.round - 1 and private.direction.size == current.point.size
+            inner, view_tables = private.inner if is_fresh else {}, settings.select_tables(view)
+            context = create_round_context(settings, current, view_tables, inner, _get_revision(view))
+            point = settings.get_layout(current.block_sizes).split_blocks(current.point)
+            problem.prepare_batches(point, context, current.round, rng)
+
+    def prepare_server(self, state: Arrays) -> None:
+        """Shorten the next `update_server`, whose result stays the same, before its sums exist."""
+        server.prepare_transforms(unpack_state(ServerState, state), self._create_round(state, {}, 0))
+
     def update_server(
         self, state: Arrays, sums: Segments, contributor_count: int
     ) -> tuple[Changes, dict[str, float]]:
         """Apply the transforms of `fallowmere.bilevel.default.server`."""
         settings, result = self._get_settings(state), unpack_state(ServerState, state)
-        current = server.Round(
-            settings,
-            sums,
-            contributor_count,
-            get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0),
-            _get_revision(state),
-            EncoderBounds.from_arrays(state),
-            get_scalar(state, ROW_OVERLAP, 0.0),
-            restart.is_restarted(state),
-        )
+        current = self._create_round(state, sums, contributor_count)
         others: Arrays = {}
         if RESTART_POINT in state and state[RESTART_POINT].size:
             others[RESTART_POINT] = np.zeros(0, np.float32)
@@ -223,14 +237,17 @@ class Fallowmere:
                 return {**pack_state(initial), **others}, {CONVERGED: 0.0, "horizon": horizon}
         if ROW_SKETCH in state:
             others[ROW_SKETCH] = state[ROW_SKETCH] + cast(Vector, sums[ROW_SKETCH])
+        transforms = server.TRANSFORMS
         if restart.has_parent_sketch(state):
             novelty = row_sketch.measure_novelty(others[ROW_SKETCH], state[restart.PARENT_SKETCH])
-            is_frozen = restart.is_frozen(state | {ROW_OVERLAP: create_scalar(novelty.overlap)})
-            current = replace(current, row_overlap=novelty.overlap, is_frozen=is_frozen)
+            measured = state | {ROW_OVERLAP: create_scalar(novelty.overlap)}
+            current = replace(current, row_overlap=novelty.overlap, is_frozen=restart.is_frozen(measured))
+            if current.is_frozen and not restart.is_fine_tuned(measured):
+                transforms = server.FROZEN_TRANSFORMS
         elif ROW_OVERLAP in state and result.round == 0 and not current.is_restarted:
             current = replace(current, row_overlap=server.estimate_row_overlap(result, current))
         monitor_state, metrics = monitor.update_monitor(result.monitor, sums)
-        for transform in server.FROZEN_TRANSFORMS if current.is_frozen else server.TRANSFORMS:
+        for transform in transforms:
             result = transform(result, current)
         table_changes = server.compute_table_changes(result, state, current)
         result = replace(result, round=result.round + 1, monitor=monitor_state)
@@ -249,9 +266,15 @@ class Fallowmere:
             arrays[ROW_OVERLAP] = create_scalar(current.row_overlap)
         return {**arrays, **others, **table_changes}, metrics
 
-    def restart_training(self, previous: Arrays, step: Changes, max_step_count: float) -> Arrays:
+    def restart_training(
+        self, previous: Arrays, step: Changes, max_step_count: float, is_first_revision: bool
+    ) -> Changes:
         """See `fallowmere.bilevel.default.restart`."""
-        return restart.restart_training(self._settings, previous, step, max_step_count)
+        return restart.restart_training(self._settings, previous, step, max_step_count, is_first_revision)
+
+    def extend_training(self, state: Arrays, max_step_count: float) -> Arrays:
+        """See `fallowmere.bilevel.default.extension`."""
+        return extension.extend_training(self._get_settings(state), state, max_step_count)
 
     def describe_training(self, state: Arrays) -> Arrays:
         """Return the blocks that tell a later warm start which banks and rows `state` has learned."""
@@ -330,9 +353,21 @@ class Fallowmere:
         prior = pack_state(PrivatePrior(arrays[OFFSETS], INITIAL_HEAD_PRECISION))
         return prior | self._settings.structure.create_optional_blocks() | arrays
 
+    def _create_round(self, state: Arrays, sums: Segments, contributor_count: int) -> server.Round:
+        return server.Round(
+            self._get_settings(state),
+            sums,
+            contributor_count,
+            get_scalar(state, WEIGHTING_PRIOR_SCALE, 1.0),
+            _get_revision(state),
+            EncoderBounds.from_arrays(state),
+            get_scalar(state, ROW_OVERLAP, 0.0),
+            restart.is_restarted(state),
+        )
+
     def _get_settings(self, state: Arrays) -> Settings:
         share = restart.FROZEN_HORIZON_SHARE if restart.is_frozen(state) else 1.0
-        return replace(self._settings, horizon_share=share)
+        return replace(self._settings, horizon_share=share, extension=extension.get_extension(state))
 
     def _select_copied(self, arrays: Arrays) -> Arrays:
         """Return the arrays that a view and a model take over unchanged."""

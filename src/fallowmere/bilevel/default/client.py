@@ -45,6 +45,23 @@ from fallowmere.bilevel.optimizers import clip_in_place
 from fallowmere.bilevel.problem import Arrays
 
 
+def create_round_context(
+    settings: Settings, view: View, tables: Arrays, inner: Arrays, revision: int
+) -> RoundContext:
+    """Return the context of a round on `view`. `inner` is `RoundContext.private`."""
+    return RoundContext(
+        settings.head,
+        settings.local_steps,
+        settings.options,
+        tables,
+        view.weighting,
+        view.private_prior.offset_means,
+        view.private_prior.head_precision,
+        inner,
+        revision,
+    )
+
+
 def run_local_steps(
     settings: Settings,
     view: View,
@@ -65,17 +82,7 @@ def run_local_steps(
     is_fresh = private.round == view.round - 1 and private.direction.size == view.point.size
     point = view.point.copy()
     blocks = layout.split_blocks(point)
-    context = RoundContext(
-        settings.head,
-        step_count,
-        options,
-        tables,
-        view.weighting,
-        view.private_prior.offset_means,
-        view.private_prior.head_precision,
-        private.inner if is_fresh else {},
-        revision,
-    )
+    context = create_round_context(settings, view, tables, private.inner if is_fresh else {}, revision)
     objective = source.create_objective(blocks, context, rng)
     upload: Segments = report_scores(objective.score_held_out(blocks), rng)
     reported_loss = (
@@ -84,26 +91,28 @@ def run_local_steps(
     upload[VALIDATION], loss = report_loss(objective.compute_validation_loss(blocks), reported_loss)
 
     whitening = Basis.unpack(layout, view.whiteners)
-    preconditioning = whitening.transpose()
-    correction = np.zeros_like(point)
-    if is_fresh:
-        correction += options.correction * (view.direction - whitening.multiply(private.direction))
-    total, whitened, steps = np.zeros_like(point), [], []
+    # The correction, whitened, is `consortium_part - whitening.multiply(own_part)`.
+    share = np.float32(options.correction * is_fresh)
+    consortium_part, own_part = (
+        share * view.direction,
+        share * private.direction if is_fresh else np.float32(0),
+    )
+    preconditioning, consortium_step = whitening.square(), whitening.transpose().multiply(consortium_part)
+    directions, steps = [], []
     for batch_index in range(step_count):
         steps.append(objective.compute_directions(blocks, batch_index))
-        direction = layout.join_blocks(steps[-1].dense)
-        total += direction
-        whitened.append(whitening.multiply(direction))
-        local_step = np.float32(view.local_step / step_count) * preconditioning.multiply(
-            whitened[-1] + correction
-        )
-        point -= clip_in_place(local_step, view.local_radius / math.sqrt(step_count))
-        point[:] = bounds.project_point(layout, point)
+        directions.append(layout.join_blocks(steps[-1].dense))
+        if batch_index < step_count - 1:  # No batch reads the last point.
+            local_step = preconditioning.multiply(directions[-1] - own_part) + consortium_step
+            local_step *= np.float32(view.local_step / step_count)
+            point -= clip_in_place(local_step, view.local_radius / math.sqrt(step_count))
+            point[:] = bounds.project_point(layout, point)
         for name, step in steps[-1].private_steps.items():
             objective.private[name] -= step
 
     vote, weight = report_disagreement(objective.disagreement, view.median_disagreement)
-    direction = np.mean(whitened, axis=0) + options.direction_momentum * correction
+    mean, momentum = np.mean(directions, axis=0), np.float32(options.direction_momentum)
+    direction = whitening.multiply(mean - momentum * own_part) + momentum * consortium_part
     upload |= {
         **create_segments(layout, weight * direction),
         **_summarize_tables(settings, objective, steps, weight, revision),
@@ -116,10 +125,8 @@ def run_local_steps(
         VALIDATION: weight * upload[VALIDATION],
     }
     if is_refresh_round(view.round):
-        upload |= measure_moments(layout, whitened, view.norms, weight)
-    return upload, PrivateState(
-        view.round, objective.data_version, loss, total / np.float32(step_count), objective.private
-    )
+        upload |= measure_moments(layout, list(map(whitening.multiply, directions)), view.norms, weight)
+    return upload, PrivateState(view.round, objective.data_version, loss, mean, objective.private)
 
 
 def _summarize_tables(

@@ -18,6 +18,7 @@ from functools import partial
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.default.decompositions import invert_factor
 from fallowmere.bilevel.default.kronecker import (
     Factors,
     compute_second_moments,
@@ -76,9 +77,15 @@ class Basis:
         """Return the transposed map. That of the whiteners turns a whitened direction into a Newton step."""
         return Basis(self.layout, [factors.transpose() for factors in self.factors])
 
+    def square(self) -> "Basis":
+        """Return this map followed by its transpose. That of the whiteners is the inverse curvature."""
+        return Basis(
+            self.layout, [factors.transform(lambda side: side.mT @ side) for factors in self.factors]
+        )
+
     def invert(self) -> "Basis":
         """Return the inverse map."""
-        return Basis(self.layout, [factors.transform(np.linalg.inv) for factors in self.factors])
+        return Basis(self.layout, [factors.transform(invert_factor) for factors in self.factors])
 
 
 def is_refresh_round(round_index: int) -> bool:

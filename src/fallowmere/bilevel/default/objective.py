@@ -103,3 +103,13 @@ class ObjectiveSource(Protocol):
 
     def fit_head(self, point: Arrays, context: RoundContext, rng: np.random.Generator) -> Arrays:
         """Return the dense part of the HEAD with which the bank scores, and optionally POSITIVE_RATIO."""
+
+
+@runtime_checkable
+class BatchPreparation(Protocol):
+    """Optional for an `ObjectiveSource` that chooses its rows by their scores."""
+
+    def prepare_batches(
+        self, point: Arrays, context: RoundContext, step_count: int, rng: np.random.Generator
+    ) -> None:
+        """Choose rows for the next `create_objective`, whose point may be later than `step_count`."""

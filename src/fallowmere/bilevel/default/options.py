@@ -6,6 +6,8 @@ import msgspec
 
 from fallowmere.bilevel.option_types import Decay, Positive, PositiveCount, StepSize
 
+DEFAULT_MAX_ROUNDS = 150
+
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
@@ -14,6 +16,8 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
 
     Attributes:
         max_rounds: The limit on the horizon: the round until which the steps shrink, and the run ends.
+            By default it is the model's `Structure.max_rounds`.
+        max_extension_rounds: The limit on the further training of a large consortium; 0 turns it off.
         server_step: The server's step on the dense matrices, as a multiple of the Newton step.
         max_change: The limit on the root mean square singular value of that step on a matrix.
         momentum: The decay of the server's Nesterov momentum.
@@ -30,7 +34,8 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
             the built-in model.
     """
 
-    max_rounds: PositiveCount = 150
+    max_rounds: PositiveCount | None = None
+    max_extension_rounds: Annotated[int, msgspec.Meta(ge=0)] = 200
     server_step: StepSize = 0.3
     max_change: Positive = 0.3
     momentum: Decay = 0.5

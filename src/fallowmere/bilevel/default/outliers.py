@@ -20,16 +20,21 @@ MEDIAN_SHARE, MARGIN, TRANSITION_WIDTH = 0.5, 0.2, 0.02
 RIDGE = 1e-3
 
 
-def measure_disagreement(features: Matrix, logits: Vector, labels: Vector) -> float | None:
+def measure_disagreement(
+    features: Matrix, logits: Vector, labels: Vector, row_weights: Vector | None = None
+) -> float | None:
     """Return the adjusted R^2 of class-balanced `labels` on `features`, minus that on `logits`.
 
     Return None if a class has too few rows. Such a bank does not vote, and is never an outlier.
+    `row_weights` undo a selection of the rows within each class.
     """
-    counts = np.bincount(labels.astype(np.intp), minlength=2)
-    chance_share = len(features) * float(np.sum(0.25 / (counts + 1e-9)))
+    classes, masses = labels.astype(np.intp), np.ones(len(labels)) if row_weights is None else row_weights
+    totals = np.bincount(classes, masses, 2)
+    effective_counts = totals**2 / np.maximum(np.bincount(classes, masses**2, 2), 1e-30)
+    chance_share = len(features) * float(np.sum(0.25 / (effective_counts + 1e-9)))
     if chance_share > MAX_CHANCE_SHARE:
         return None
-    weights = (0.5 / counts).astype(np.float32)[labels.astype(np.intp)]
+    weights = ((0.5 / totals)[classes] * masses).astype(np.float32)
     # The tanh keeps a few extreme logits from hiding a good ranking.
     columns = np.vstack([features, np.tanh((logits - np.median(logits)) / 4), 2 * labels - 1])
     columns -= (columns @ weights)[:, None]

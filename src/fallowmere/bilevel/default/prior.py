@@ -16,6 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.default.curvature import add_damping
+from fallowmere.bilevel.default.decompositions import decompose_factor
 from fallowmere.bilevel.default.kronecker import Factors, group_rows, unpack_symmetric
 from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
 from fallowmere.bilevel.problem import AUXILIARY, CORRECTION, HEAD, Matrix, Vector
@@ -39,9 +40,9 @@ class _Spectrum(NamedTuple):
 
 def _decompose(factors: Factors, variances: Vector) -> _Spectrum:
     scales = group_rows(np.sqrt(variances)[:, None], *factors.left.shape[:2])
-    left, right = np.linalg.eigh(scales * factors.left * scales.mT), np.linalg.eigh(factors.right)
-    values = np.outer(np.abs(left.eigenvalues), np.abs(right.eigenvalues))
-    return _Spectrum(Factors(left.eigenvectors, right.eigenvectors), values)
+    left_values, left_vectors = decompose_factor(scales * factors.left * scales.mT)
+    right_values, right_vectors = decompose_factor(factors.right)
+    return _Spectrum(Factors(left_vectors, right_vectors), np.outer(left_values, right_values))
 
 
 def initialize_precisions(layout: DenseLayout) -> Vector:
@@ -55,24 +56,42 @@ def compute_prior_gradient(layout: DenseLayout, penalties: Vector, point: Vector
     return join_arrays([penalty[:, None] * weights for penalty, weights in pairs])
 
 
+def decompose_curvature(
+    layout: DenseLayout, factors: Vector, precisions: Vector, damping: float
+) -> list[_Spectrum]:
+    """Return the damped `factors` of each matrix in units of `precisions`. No sum of a round is needed."""
+    pairs = zip(unpack_symmetric(factors, layout.shapes), layout.split_rows(precisions), strict=True)
+    return [
+        _decompose(pair.transform(lambda factor: add_damping(factor, damping)), np.reciprocal(rows))
+        for pair, rows in pairs
+    ]
+
+
 def solve_newton_step(
-    layout: DenseLayout, factors: Vector, penalties: Vector, gradient: Vector, damping: float
+    layout: DenseLayout,
+    factors: Vector,
+    penalties: Vector,
+    gradient: Vector,
+    damping: float,
+    precisions: Vector | None = None,
 ) -> Vector:
-    """Return `inverse(H / N) gradient` for the damped `factors`."""
-    steps = []
-    for pair, penalty, direction in zip(
-        unpack_symmetric(factors, layout.shapes),
+    """Return `inverse(H / N) gradient` for the damped `factors`.
+
+    Within each matrix, `penalties` must be a multiple of `precisions`. Those change in fewer rounds, so their
+    decomposition is usually cached.
+    """
+    precisions, steps = penalties if precisions is None else precisions, []
+    for (vectors, values), rows, penalty, direction in zip(
+        decompose_curvature(layout, factors, precisions, damping),
+        layout.split_rows(precisions),
         layout.split_rows(penalties),
         layout.split_matrices(gradient),
         strict=True,
     ):
-        vectors, values = _decompose(
-            pair.transform(lambda factor: add_damping(factor, damping)), np.reciprocal(penalty)
-        )
-        roots, (row_count, column_count) = np.sqrt(penalty)[:, None], direction.shape
+        roots, (row_count, column_count) = np.sqrt(rows)[:, None], direction.shape
         scaled = np.zeros_like(values)
         scaled[:row_count, :column_count] = direction / roots
-        solution = vectors.multiply(vectors.transpose().multiply(scaled) / (values + 1))
+        solution = vectors.multiply(vectors.transpose().multiply(scaled) / (values + penalty[0] / rows[0]))
         steps.append(np.divide(solution[:row_count, :column_count], roots))
     return join_arrays(steps)
 

@@ -1,6 +1,7 @@
 """The server's round: a chain of transforms, each of which maps a state and the round's sums to a state."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
 
@@ -24,14 +25,17 @@ from fallowmere.bilevel.default.outliers import DISAGREEMENT
 from fallowmere.bilevel.default.prior import (
     INITIAL_PRECISION,
     compute_prior_gradient,
+    decompose_curvature,
     solve_newton_step,
     update_precisions,
 )
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import (
+    CATCH_UP_ROUND,
     HISTORY,
     NEW_ROWS,
     PRIOR_DIRECTION,
+    TRAINS_WHILE_FROZEN,
     VALIDATION,
     WEIGHTING_DIRECTION,
     PrivatePrior,
@@ -55,7 +59,8 @@ HORIZON_SCALE, HORIZON_POWER = 2.4, 0.34
 FINAL_STEP_SHARE = 0.1
 AVERAGE_POWER = 8  # An iterate's weight in the moving average grows with about this power of its round.
 PRECISION_STEP, OFFSET_STEP = 0.5, 0.7
-MIN_HEAD_PRECISION, MAX_HEAD_PRECISION = 40.0, 1e5
+MAX_HEAD_PRECISION = 1e5
+EXTENSION_WARMUP_ROUNDS = 10
 
 
 @dataclass(frozen=True)
@@ -84,17 +89,26 @@ class Round:
         return compute_means(dense, self.contributor_count)
 
 
-def compute_horizon(settings: Settings, state: ServerState) -> float:
+def count_useful_rounds(state: ServerState) -> float:
     """Return the number of rounds after which more training would mostly fit the examples' noise."""
-    return settings.horizon_share * min(
-        HORIZON_SCALE * math.pow(state.census.example_count, HORIZON_POWER), settings.options.max_rounds
-    )
+    return HORIZON_SCALE * math.pow(state.census.example_count, HORIZON_POWER)
+
+
+def compute_horizon(settings: Settings, state: ServerState) -> float:
+    """Return the number of steps after which the current cycle of training ends."""
+    if settings.extension:
+        return settings.extension[1]
+    max_rounds = settings.options.max_rounds or settings.structure.max_rounds
+    return settings.horizon_share * min(count_useful_rounds(state), max_rounds)
 
 
 def compute_schedule(settings: Settings, state: ServerState) -> float:
     """Return the factor on all dense steps. It falls linearly until the horizon, and has a finite sum."""
-    progress = state.round / compute_horizon(settings, state)
+    start = settings.extension[0] if settings.extension else 0
+    progress = (state.round - start) / (compute_horizon(settings, state) - start)
     schedule = max(1 - progress, FINAL_STEP_SHARE / max(progress, 1) ** 2)
+    if settings.extension:
+        return schedule * min((state.round - start + 1) / EXTENSION_WARMUP_ROUNDS, 1)
     return schedule * min(0.5 + (state.round + 1) / (state.warm_rounds + 1), 1)
 
 
@@ -174,12 +188,12 @@ def adapt_private_prior(state: ServerState, current: Round) -> ServerState:
     # Few banks cannot tell frauds from false positives that resemble them.
     decay = state.census.bank_count / (state.census.bank_count + INITIAL_OFFSET_BANKS)
     means[FREE_OFFSET_COUNT:] = update_average(means, state.initial_offset_means, decay)[FREE_OFFSET_COUNT:]
-    precision = min(max(precision, MIN_HEAD_PRECISION), MAX_HEAD_PRECISION)
+    precision = min(max(precision, current.settings.structure.min_head_precision), MAX_HEAD_PRECISION)
     return replace(state, private_prior=PrivatePrior(means, precision))
 
 
 def adapt_shared_prior(state: ServerState, current: Round) -> ServerState:
-    """Do the same for the dense matrices, one round after each refresh so that no round pays for both."""
+    """Do the same for the dense matrices after each refresh. It reads no sum: see `prepare_transforms`."""
     if state.round == 0 or not is_refresh_round(state.round - 1):
         return state
     layout = current.settings.get_layout(state.block_sizes)
@@ -200,7 +214,9 @@ def take_newton_step(state: ServerState, current: Round) -> ServerState:
     gradient = state.direction / np.float32(compute_mean_weight(settings, state))
     gradient += compute_prior_gradient(layout, penalties, state.point)
     gradient = current.bounds.project_gradient(layout, state.point, gradient)
-    step = solve_newton_step(layout, state.curvature.factors, penalties, gradient, options.damping)
+    step = solve_newton_step(
+        layout, state.curvature.factors, penalties, gradient, options.damping, state.precisions
+    )
     newton_norm = float(np.linalg.norm(step))
     for name, matrix in zip(layout.block_names, layout.split_matrices(step), strict=True):
         matrix *= options.server_step
@@ -248,18 +264,27 @@ def move_source_weights(state: ServerState, current: Round) -> ServerState:
     return replace(state, weighting=update_weighting(state.weighting, direction, step, penalty))
 
 
-TRANSFORMS = (
+TRANSFORMS: tuple[Callable[[ServerState, Round], ServerState], ...] = (
+    adapt_shared_prior,
     count_examples,
     track_disagreement,
     track_curvature,
     adapt_private_prior,
-    adapt_shared_prior,
     take_newton_step,
     keep_best_average,
     whiten_direction,
     move_source_weights,
 )
 FROZEN_TRANSFORMS = (count_examples, track_disagreement, track_curvature, keep_best_average, whiten_direction)
+
+
+def prepare_transforms(state: ServerState, current: Round) -> None:
+    """Cache the decompositions of the next `TRANSFORMS` that do not depend on `current.sums`."""
+    layout, state = current.settings.get_layout(state.block_sizes), adapt_shared_prior(state, current)
+    Basis.unpack(layout, state.curvature.whiteners).invert()
+    if not is_refresh_round(state.round):
+        damping = current.settings.options.damping
+        decompose_curvature(layout, state.curvature.factors, state.precisions, damping)
 
 
 def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) -> dict[str, RowValues]:
@@ -271,15 +296,17 @@ def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) ->
     example_count = census.example_count if current.revision == FIRST_REVISION else census.lower_example_count
     # A private head learns its bank's region without them, and they help it to fit false labels.
     has_codes = current.revision > THIRD_REVISION and settings.head == "global" and EFFECTS in arrays
+    has_new_rows = state.round >= get_scalar(arrays, CATCH_UP_ROUND, 0.0)
     changes = {}
     for name, values in settings.select_tables(arrays).items():
         table, total, history = settings.structure.tables[name], current.sums[name], f"{HISTORY}/{name}"
         if has_codes and name == EMBEDDING:
             table = replace(table, tail_weight=category_codes.TAIL_WEIGHT)
+        is_fixed = current.is_frozen and not (name == EFFECTS and TRAINS_WHILE_FROZEN in arrays)
         changes[name], changes[history] = update_table(
             replace(
                 table,
-                step=0 if current.is_frozen else options.table_step * table.step,
+                step=0 if is_fixed else options.table_step * table.step,
                 precision=options.prior_scale * table.precision,
                 tail_weight=table.tail_weight * (current.revision > SECOND_REVISION),
                 catch_up_gain=table.catch_up_gain * (current.revision > THIRD_REVISION),
@@ -288,8 +315,11 @@ def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) ->
             arrays[history],
             RowValues(total.indices, np.float32(weight) * total.values),
             round_index=state.warm_rounds + state.round,
-            round_passes=current.contributor_count * weight**2 / example_count,
-            is_new=arrays.get(f"{NEW_ROWS}/{name}"),
+            round_passes=settings.structure.member_count
+            * current.contributor_count
+            * weight**2
+            / example_count,
+            is_new=arrays.get(f"{NEW_ROWS}/{name}") if has_new_rows else None,
         )
     if has_codes and state.round == 1 and (current.is_restarted or not state.warm_rounds):
         changes[EMBEDDING] = category_codes.add_codes(

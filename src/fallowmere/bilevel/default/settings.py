@@ -15,7 +15,8 @@ from fallowmere.bilevel.problem import AUXILIARY, ENCODER, HEAD, NOISE, Arrays, 
 class Settings:
     """The head mode, the number of local steps, the options and the model's structure.
 
-    `horizon_share` is below 1 in a warm start that continues from a trained network.
+    `horizon_share` is below 1 in a warm start that continues from a trained network. `extension` has
+    the steps at which the current cycle of training began and ends, unless it is the run's first.
     """
 
     head: HeadMode
@@ -23,6 +24,7 @@ class Settings:
     options: FallowmereOptions
     structure: Structure
     horizon_share: float = 1.0
+    extension: tuple[float, float] | None = None
 
     @property
     def max_example_count(self) -> int:

@@ -21,6 +21,9 @@ PRIOR_DIRECTION, VALIDATION = "prior_direction", "validation"
 INITIAL_HEAD_PRECISION = 200.0
 HISTORY = "history"  # The group of the state that has the history of each table.
 NEW_ROWS = "new_rows"  # The group of a warm start's state that has `find_new_rows` of some tables.
+CATCH_UP_ROUND = "catch_up_round"  # Set by a restart: NEW_ROWS has no effect before this step.
+# Marks a warm start of the built-in model. Frozen runs of 8324d74 lack it, and take only catch-up steps.
+TRAINS_WHILE_FROZEN = "trains_while_frozen"
 WEIGHTING_PRIOR_SCALE = "weighting_prior_scale"  # Constant in a state. Those of 9d71605 lack it: 1.
 ROW_OVERLAP = "row_overlap"  # Set by a warm start's first step. Cold starts and earlier releases lack it: 0.
 RESTART_POINT = "restart_point"  # Until the first step of a warm start of the third revision.

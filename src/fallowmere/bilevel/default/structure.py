@@ -8,9 +8,12 @@ from typing import TypeAlias
 
 import numpy as np
 
+from fallowmere.bilevel.default.options import DEFAULT_MAX_ROUNDS
 from fallowmere.bilevel.problem import EMBEDDING, WEIGHTING, Arrays, Matrix, Vector
 
 Shape: TypeAlias = tuple[int, int]
+
+MIN_HEAD_PRECISION = 40.0
 
 
 @dataclass(frozen=True)
@@ -52,6 +55,11 @@ class Structure:
         offset_priors: For some indices of OFFSET_MEANS, the prior mean, and the sum of the banks' directions
             that balances a distance of 1 from it.
         create_optional_blocks: Returns the initial values of the blocks that format version 1 lacks.
+        min_head_precision: The least prior precision of a private head's difference from the shared one.
+        max_rounds: The default of that option.
+        is_extensible: Whether a run with enough examples trains on after its first evaluation.
+        member_count: The members that read the tables in a round, each with its own examples.
+        row_factor: Multiplies the options `fraud_rows` and `legitimate_rows`.
     """
 
     matrices: Mapping[str, Sequence[Shape]] = field(default_factory=dict)
@@ -60,6 +68,11 @@ class Structure:
     weighting_prior_scale: float = 1.0
     offset_priors: Mapping[int, tuple[float, float]] = field(default_factory=dict)
     create_optional_blocks: Callable[[], Arrays] = dict
+    min_head_precision: float = MIN_HEAD_PRECISION
+    max_rounds: int = DEFAULT_MAX_ROUNDS
+    is_extensible: bool = False
+    member_count: int = 1
+    row_factor: int = 1
 
 
 def split_vector(vector: Vector, sizes: Sequence[int]) -> list[Vector]:

@@ -49,7 +49,7 @@ def find_new_rows(table: Table, values: Vector) -> Vector:
 def find_moved_rows(values: Vector, width: int) -> Vector:
     """Return 1 for each row that is larger than one ordinary step can make a new row, and else 0.
 
-    Only these stay new after a restart. Under an untrained network, many more have a significant gradient.
+    Only these stay new after a restart in a run of 8324d74.
     """
     return np.asarray(np.abs(values.reshape(-1, width)).max(axis=1) > MAX_NEW_VALUE + MAX_CHANGE, np.float32)
 

@@ -245,7 +245,7 @@ class FaultInjector:
             get_witness_path(node.state_directory).unlink(missing_ok=True)
         if isinstance(fault, Wipe | RollBack):
             async with self._disk_locks[name]:
-                self._history.forget_log(name)
+                self._history.discard_log(name)
                 if isinstance(fault, Wipe):
                     erase_state(node.state_directory)
                     erase_state(get_bundle_directory(self._directory.path, name) / COPY_DIRECTORY_NAME)

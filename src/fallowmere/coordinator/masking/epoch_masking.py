@@ -11,7 +11,7 @@ from fallowmere.concurrency import open_task_group
 from fallowmere.coordinator.masking import store
 from fallowmere.coordinator.masking.directory import HolderDirectory, HolderKeyVerifier
 from fallowmere.coordinator.masking.masked_round import AnswerHandler, MaskedRound
-from fallowmere.coordinator.masking.messages import HolderApi
+from fallowmere.coordinator.masking.messages import ForwardedOpenings, HolderApi
 from fallowmere.masking.envelopes import hash_challenge
 from fallowmere.masking.keys import RoundMasking, create_context, decode_masking, encode_masking
 from fallowmere.masking.sealing import Started
@@ -40,6 +40,7 @@ class EpochMasking:
         self._entries = entries
         # By run, the latest prepared round and its entries. The caller may never commit it.
         self._prepared: dict[str, tuple[int, Entries]] = {}
+        self._open_rounds: dict[str, MaskedRound] = {}
 
     async def prepare_commit(self, record: CommitRecord) -> PreparedCommit:
         """Prepare `record`, masked or not. Its commit deletes the secret and the envelopes of its round."""
@@ -58,6 +59,7 @@ class EpochMasking:
 
     def discard_run(self, run_id: str) -> list[str]:
         """Forget a run that has ended, and return the keys to delete."""
+        self._open_rounds.pop(run_id, None)
         keys = {*self._list_keys(run_id), *self._prepared.pop(run_id, (0, {}))[1]}
         self._entries = {key: value for key, value in self._entries.items() if key not in keys}
         return sorted(keys)
@@ -73,7 +75,16 @@ class EpochMasking:
             raise ValueError(f"round {context.round} of run {run} has no stored secret")
         started = Started(self._leadership.history_id, store.decode_seal(self._entries, head.run_id))
         holders, write_seal = decode_masking(head.masking).holders, partial(self._write_seal, head.run_id)
-        return MaskedRound(run, secret, holders, started, quorum, self._directory, write_seal, on_answer)
+        masked_round = MaskedRound(
+            run, secret, holders, started, quorum, self._directory, write_seal, on_answer
+        )
+        self._open_rounds[head.run_id] = masked_round
+        return masked_round
+
+    def receive_openings(self, forwarded: ForwardedOpenings) -> None:
+        """Pass `forwarded` to its round, if that is open."""
+        for masked_round in list(self._open_rounds.values()):
+            masked_round.receive_openings(forwarded)
 
     def _list_keys(self, run_id: str) -> list[str]:
         return [key for key in self._entries if key.startswith(store.get_run_prefix(run_id))]

@@ -2,25 +2,34 @@
 
 import asyncio
 from collections.abc import Callable
-from typing import Protocol, TypeVar
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple, Protocol, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from msgspec.structs import replace
 
 from fallowmere.coordinator.masking.messages import (
+    ForwardedOpenings,
     HolderKeys,
     MaskRequest,
     OpeningAnswer,
     OpeningRequest,
     RoundReference,
+    SealNotice,
 )
 from fallowmere.coordinator.masking.store import decode_seal, decode_secret
+from fallowmere.coordinator.masking.worker import MaskWorker
 from fallowmere.events import log_event
 from fallowmere.masking.envelopes import EnvelopeError
 from fallowmere.masking.keys import AnnouncedKey, CertifiedEnvelope, decode_envelope
+from fallowmere.masking.mask_opener import OpeningTask
 from fallowmere.masking.release import CaughtUp, ReleaseRule, RoundStored
 from fallowmere.masking.seals import Release, ReleaseRefusal, ReleaseRequest, RoundSecret, Seal
-from fallowmere.masking.verification import Rejection
+from fallowmere.masking.seeds import list_requested_seeds
+from fallowmere.masking.verification import KeyHolder, Opening, Rejection, create_openings
+from fallowmere.protocol.messages import ForwardedEnvelopes
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.replication.replica import Replica
 from fallowmere.replication.writes import Entries
@@ -30,6 +39,11 @@ from fallowmere.transport.masking_keys import NodeKey
 STORAGE_TIMEOUT_SECONDS = 2.0
 # Twice the number of runs that can be running.
 MAX_HELD_ROUND_COUNT = 8
+# The masks of smaller payloads are opened in the event loop, because a thread would wait for the GIL after
+# each of its many short calls. An iteration opens one: closing a round takes several iterations.
+MAX_INLINE_PAYLOAD_BYTES = 1_000_000
+# From this quorum on, a round's openings take long enough to be worth a worker process.
+MIN_WORKER_QUORUM = 10
 
 _Value = TypeVar("_Value")
 
@@ -41,37 +55,67 @@ class BankKeyVerifier(Protocol):
         """Return the key of the bank of `certified`, or raise `EnvelopeError`."""
 
 
+class _Submission(NamedTuple):
+    task: OpeningTask
+    contents: asyncio.Future[list[bytes] | None]
+
+
 class _HeldRound:
-    """The seeds of one round. Its methods compute, and are called in a thread under `lock`."""
+    """The seeds of one round. Its methods compute, and are called under `lock`.
+
+    Attributes:
+        latest_request: The leader's latest, which shows who leads.
+        worker: Opens the masks, once it has prepared this round and until it fails.
+    """
 
     def __init__(self, secret: RoundSecret, key: X25519PrivateKey, verifier: BankKeyVerifier) -> None:
         self.secret = secret
         self.lock = asyncio.Lock()
+        self.latest_request: OpeningRequest | None = None
+        # An envelope may come from the leader and from an aggregator.
+        self._openings: dict[tuple[bytes, int], list[Opening]] = {}
+        self._submissions: dict[tuple[bytes, int], _Submission] = {}
+        self.worker: MaskWorker | None = None
+        self._has_worker_totals = False
         self._verifier = verifier
         self._bank_keys: dict[str, Ed25519PublicKey] = {}
         self._rule = ReleaseRule(key, self._bank_keys, secret.quorum)
 
+    def find_seal(self, digest: bytes, entries: Entries) -> Seal | None:
+        """Needs no `lock`."""
+        seal = decode_seal(entries, self.secret.context.run_id)
+        return seal if seal and seal.digest == digest else None
+
     def open_envelopes(self, request: OpeningRequest) -> OpeningAnswer:
-        if self._rule.key_holder is None:
-            self._rule.handle_event(RoundStored(self.secret, None))
-        holder, answer = self._rule.key_holder, OpeningAnswer([], [])
-        assert holder is not None
-        for certified in map(decode_envelope, request.envelopes):
-            envelope = certified.envelope
-            try:
-                self._bank_keys[envelope.bank] = self._verifier.verify_bank_key(certified)
-            except EnvelopeError as error:
-                answer.rejections.append(Rejection(envelope.bank, str(error)))
-                continue
-            is_excluded = envelope.ciphertexts[holder.replica_index : holder.replica_index + 1] == (b"",)
-            # No follower opens the leader's seeds, so an envelope that excludes the leader is rejected.
-            if is_excluded and holder.replica_index != request.leader_index:
-                continue
-            if isinstance(result := holder.open_envelope(envelope, request.leader_index), Rejection):
+        answer = OpeningAnswer([], [])
+        for encoded in request.envelopes:
+            key = encoded, request.leader_index
+            result = self._openings.get(key) or self._open_envelope(*key)
+            if isinstance(result, Rejection):
                 answer.rejections.append(result)
             else:
+                self._openings[key] = result
                 answer.openings.extend(result)
         return answer
+
+    def submit_envelope(self, encoded: bytes, leader_index: int) -> _Submission | Rejection | None:
+        """Hand the masks of `encoded` to `worker`, unless it has them or this replica opens none."""
+        assert self.worker is not None
+        if (key := (encoded, leader_index)) not in self._submissions:
+            if not isinstance(task := self._create_task(*key), OpeningTask):
+                return task
+            self._submissions[key] = _Submission(task, self.worker.open_masks(self.secret, task))
+        return self._submissions[key]
+
+    async def load_worker_totals(self) -> None:
+        """Take over the worker's sums, once. A release corrects them, whichever masks they have."""
+        if self.worker is None:
+            return
+        async with self.lock:
+            if self.worker and not self._has_worker_totals:
+                for index, state in (await self.worker.fetch_totals(self.secret)).items():
+                    self._get_holder().opener.totals[index].load_state(state)
+                self._has_worker_totals = True
 
     def release_masks(self, seal: Seal, request: ReleaseRequest, history_id: str) -> Release | ReleaseRefusal:
         try:
@@ -87,6 +131,41 @@ class _HeldRound:
         assert answer is not None
         return answer
 
+    def prepare_release(self, seal: Seal, leader_index: int) -> None:
+        holder = self._get_holder()
+        indices = list_requested_seeds(holder.context.replica_count, holder.replica_index, leader_index)
+        # An envelope that it has not opened yet is left to the release.
+        with suppress(EnvelopeError):
+            holder.prepare_sums(seal.envelopes, indices)
+
+    def prepare_openings(self) -> None:
+        self._get_holder().opener.check.draw_sample()
+
+    def _get_holder(self) -> KeyHolder:
+        if self._rule.key_holder is None:
+            self._rule.handle_event(RoundStored(self.secret, None))
+        assert self._rule.key_holder is not None
+        return self._rule.key_holder
+
+    def _open_envelope(self, encoded: bytes, leader_index: int) -> list[Opening] | Rejection:
+        task = self._create_task(encoded, leader_index)
+        if isinstance(task, OpeningTask):
+            return create_openings(task, self._get_holder().opener.open_masks(task))
+        return task or []
+
+    def _create_task(self, encoded: bytes, leader_index: int) -> OpeningTask | Rejection | None:
+        holder, certified = self._get_holder(), decode_envelope(encoded)
+        envelope = certified.envelope
+        try:
+            self._bank_keys[envelope.bank] = self._verifier.verify_bank_key(certified)
+        except EnvelopeError as error:
+            return Rejection(envelope.bank, str(error))
+        is_excluded = envelope.ciphertexts[holder.replica_index : holder.replica_index + 1] == (b"",)
+        # No follower opens the leader's seeds, so an envelope that excludes the leader is rejected.
+        if is_excluded and holder.replica_index != leader_index:
+            return None
+        return holder.create_task(envelope, leader_index)
+
 
 class LocalHolder:
     """Implements `HolderApi` for `replica`. `get_key` returns the key that its bundle has now."""
@@ -100,6 +179,7 @@ class LocalHolder:
         # A key that is replaced while this process runs still serves the rounds that began with it.
         self._private_keys: dict[bytes, X25519PrivateKey] = {}
         self._rounds: dict[str, _HeldRound] = {}
+        self.worker = MaskWorker()
         self._load_key()
 
     async def get_keys(self) -> HolderKeys:
@@ -107,21 +187,41 @@ class LocalHolder:
         return HolderKeys(self._load_key(), frozenset(self._private_keys))
 
     async def open_envelopes(self, request: OpeningRequest) -> OpeningAnswer:
-        """Return this holder's part of the envelopes' checks."""
-        return await _compute_in_thread(
-            held := await self._get_round(request.round), held.open_envelopes, request
-        )
+        """Return this holder's part of the envelopes' checks. A request without any prepares for them."""
+        held = await self._get_round(request.round)
+        held.latest_request = request
+        if not request.envelopes:
+            if held.secret.quorum >= MIN_WORKER_QUORUM and await self.worker.open_round(held.secret):
+                held.worker = self.worker
+            else:
+                await _compute_in_thread(held, held.prepare_openings)
+        return await _open_envelopes(held, request)
+
+    async def open_forwarded(self, forwarded: ForwardedEnvelopes) -> tuple[int, ForwardedOpenings] | None:
+        """Return the leader's index and the openings for it, if it has asked for others of the open round.
+
+        An envelope that fails is left to the leader's own request: it may belong to another round.
+        """
+        held = self._rounds.get(forwarded.run_id)
+        if held is None or held.latest_request is None:
+            return None
+        request = replace(held.latest_request, envelopes=forwarded.envelopes)
+        answer = await _open_envelopes(held, request)
+        return request.leader_index, ForwardedOpenings(request.round.context_digest, answer.openings)
+
+    async def prepare_release(self, notice: SealNotice) -> None:
+        """Compute the mask sums of a seal that is not acknowledged yet. Nothing leaves this process."""
+        if held := self._find_round(notice.round):
+            seal = await self._wait_for_value(partial(held.find_seal, notice.seal_digest), "seal")
+            await held.load_worker_totals()
+            await _compute_in_thread(held, held.prepare_release, seal, notice.leader_index)
 
     async def release_masks(self, request: MaskRequest) -> Release | ReleaseRefusal:
         """Return this holder's mask sums, after logging that it does."""
         reference, digest = request.round, request.release.seal_digest
         held = await self._get_round(reference)
-
-        def find_seal(entries: Entries) -> Seal | None:
-            seal = decode_seal(entries, reference.run_id)
-            return seal if seal and seal.digest == digest else None
-
-        seal = await self._wait_for_value(find_seal, "seal")
+        seal = await self._wait_for_value(partial(held.find_seal, digest), "seal")
+        await held.load_worker_totals()
         history_id = self._replica.get_history_id()
         answer = await _compute_in_thread(held, held.release_masks, seal, request.release, history_id)
         fields = {"run": reference.run, "run_id": reference.run_id, "round": held.secret.context.round}
@@ -136,6 +236,8 @@ class LocalHolder:
         else:
             log_event("release_refused", **fields, reason=answer.reason)
         # The seeds leave this process's memory. A repeated request decrypts them again.
+        self.worker.close_round(held.secret)
+        held.worker = None
         if self._rounds.get(reference.run_id) is held:
             del self._rounds[reference.run_id]
         return answer
@@ -179,6 +281,43 @@ class LocalHolder:
                 return await self._replica.wait_for_value(find_value)
         except TimeoutError:
             raise RefusalError(Reason.UNAVAILABLE, f"this replica lacks the round's {description}") from None
+
+
+async def _open_envelopes(held: _HeldRound, request: OpeningRequest) -> OpeningAnswer:
+    if held.worker and (worker_answer := await _open_in_worker(held, request)):
+        return worker_answer
+    if held.secret.context.layout.source.payload_size > MAX_INLINE_PAYLOAD_BYTES:
+        return await _compute_in_thread(held, held.open_envelopes, request)
+    answer = OpeningAnswer([], [])
+    async with held.lock:
+        for index, encoded in enumerate(request.envelopes):
+            if index:
+                await asyncio.sleep(0)
+            part = held.open_envelopes(replace(request, envelopes=(encoded,)))
+            answer.openings.extend(part.openings)
+            answer.rejections.extend(part.rejections)
+    return answer
+
+
+async def _open_in_worker(held: _HeldRound, request: OpeningRequest) -> OpeningAnswer | None:
+    """Return None if the worker fails or the round is released meanwhile."""
+    answer, results = OpeningAnswer([], []), []
+    async with held.lock:
+        for index, encoded in enumerate(request.envelopes):
+            if index:
+                await asyncio.sleep(0)
+            if held.worker is None:
+                return None
+            results.append(held.submit_envelope(encoded, request.leader_index))
+    for result in results:
+        if isinstance(result, Rejection):
+            answer.rejections.append(result)
+        elif result is not None:
+            if (contents := await asyncio.shield(result.contents)) is None:
+                held.worker = None
+                return None
+            answer.openings.extend(create_openings(result.task, contents))
+    return answer
 
 
 async def _compute_in_thread(held: _HeldRound, method: Callable[..., _Value], *arguments: object) -> _Value:

@@ -6,7 +6,13 @@ from itertools import islice
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.coordinator.masking.directory import HolderDirectory
-from fallowmere.coordinator.masking.messages import MaskRequest, OpeningRequest, RoundReference
+from fallowmere.coordinator.masking.messages import (
+    ForwardedOpenings,
+    MaskRequest,
+    OpeningRequest,
+    RoundReference,
+    SealNotice,
+)
 from fallowmere.events import log_event
 from fallowmere.masking.keys import AnnouncedKey, decode_envelope
 from fallowmere.masking.masked_sum import MaskedSum
@@ -28,6 +34,8 @@ from fallowmere.replication.reports import get_majority
 # Requests overlap, so that an envelope does not wait for the round trip of the previous one.
 MAX_OPEN_REQUEST_COUNT = 8
 MAX_BATCH_ENVELOPE_COUNT = 32
+# For payloads of this size, the holders draw the sample of the checks while the banks compute.
+MIN_PREPARED_PAYLOAD_BYTES = 50_000
 HOLDER_POLL_SECONDS = 0.25
 # How long too few holders may be reachable, among a majority of the replicas, before the round is skipped.
 HOLDER_TIMEOUT_SECONDS = 3.0
@@ -71,6 +79,7 @@ class MaskedRound:
         self.skip_reason = action.reason if isinstance(action, SkipRound) else self._describe_lost_keys()
         self._queues: dict[str, dict[bytes, None]] = {name: {} for name in capable_names}
         self._is_collecting = action is None
+        self._written_seal: Seal | None = None
         self._changes = Signal()
 
     async def run(self) -> None:
@@ -79,12 +88,19 @@ class MaskedRound:
             tasks.create_task(self._watch_holders())
             for name in self._queues:
                 tasks.create_task(self._stream_envelopes(name, tasks))
+                tasks.create_task(self._announce_seal(name))
 
     def check_envelope(self, encoded: bytes) -> None:
         """Ask every holder to open `encoded`, which `decode_envelope` accepts. Answers go to `on_answer`."""
         for queue in self._queues.values():
             queue[encoded] = None
         self._changes.notify()
+
+    def receive_openings(self, forwarded: ForwardedOpenings) -> None:
+        """Pass the `forwarded` openings to `on_answer`, if they are of this round."""
+        if forwarded.context_digest == self.context.digest and self._is_collecting:
+            for opening in forwarded.openings:
+                self._on_answer(opening)
 
     async def wait_for_skip(self) -> str:
         """Return `skip_reason` as soon as there is one."""
@@ -123,6 +139,8 @@ class MaskedRound:
 
     async def _unmask_seal(self, seal: Seal) -> MergeTotal | SkipRound:
         self._is_collecting = False
+        self._written_seal = seal
+        self._changes.notify()
         names = await self._write_seal(seal)
         fields = {"run": self._reference.run, "round": self.context.round}
         log_event("seal_stored", **fields, seal_digest=seal.digest.hex(), replicas=names)
@@ -168,6 +186,9 @@ class MaskedRound:
             for result in results if self._is_collecting else ():
                 self._on_answer(result)
 
+        if self._is_collecting and self.context.layout.payload_size >= MIN_PREPARED_PAYLOAD_BYTES:
+            await slots.acquire()
+            tasks.create_task(request_openings(OpeningRequest(self._reference, self._leader_index, ())))
         while True:
             await slots.acquire()
             await self._changes.wait_until(lambda: queue and self._is_collecting)
@@ -175,6 +196,13 @@ class MaskedRound:
             for encoded in batch:
                 del queue[encoded]
             tasks.create_task(request_openings(OpeningRequest(self._reference, self._leader_index, batch)))
+
+    async def _announce_seal(self, name: str) -> None:
+        """Let `name` add its masks while the acknowledgement and the request for them are on their way."""
+        while (seal := self._written_seal) is None:
+            await self._changes.next_change.wait()
+        notice = SealNotice(self._reference, self._leader_index, seal.digest)
+        await self._directory.call_holder(name, lambda holder: holder.prepare_release(notice))
 
     def _list_available_names(self) -> list[str]:
         capable_names = self._directory.list_capable_names(self._holders)

@@ -39,6 +39,21 @@ class OpeningAnswer(Struct, frozen=True):
     rejections: list[Rejection]
 
 
+class ForwardedOpenings(Struct, frozen=True):
+    """From a follower to the leader: its openings of the envelopes that an aggregator has sent it."""
+
+    context_digest: bytes
+    openings: list[Opening]
+
+
+class SealNotice(Struct, frozen=True):
+    """Announces a seal whose write has begun."""
+
+    round: RoundReference
+    leader_index: int
+    seal_digest: bytes
+
+
 class MaskRequest(Struct, frozen=True):
     """Asks for the mask sums of an acknowledged seal."""
 
@@ -54,6 +69,9 @@ class HolderApi(Protocol):
 
     async def open_envelopes(self, request: OpeningRequest) -> OpeningAnswer:
         """Return the holder's part of the envelopes' checks, once its disk has the round's secret."""
+
+    async def prepare_release(self, notice: SealNotice) -> None:
+        """Shorten a later `release_masks`, once the holder's disk has the seal."""
 
     async def release_masks(self, request: MaskRequest) -> Release | ReleaseRefusal:
         """Return the holder's mask sums, once it has caught up and its disk has the seal."""

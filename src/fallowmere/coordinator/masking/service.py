@@ -1,7 +1,8 @@
 """Connects a coordinator's key holder to its bundle, and to the other holders over HTTPS."""
 
-from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -13,22 +14,29 @@ from fallowmere.config import NodeConfig
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking, open_epoch_masking
 from fallowmere.coordinator.masking.holder import LocalHolder
 from fallowmere.coordinator.masking.messages import (
+    ForwardedOpenings,
     HolderApi,
     HolderKeys,
     MaskRequest,
     OpeningAnswer,
     OpeningRequest,
+    SealNotice,
 )
+from fallowmere.masking.envelopes import EnvelopeError
 from fallowmere.masking.seals import Release, ReleaseRefusal
+from fallowmere.protocol.messages import ForwardedEnvelopes
+from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.replication.errors import PeerError
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.replica import Replica
 from fallowmere.transport.client import CONNECTION_ERRORS, raise_for_refusal
 from fallowmere.transport.identity import CredentialLoader, Role
 from fallowmere.transport.masking_keys import KeyVerifier, load_holder_key, read_pinned_keys
+from fallowmere.transport.routes import ENVELOPES_PATH, decode_message
 from fallowmere.transport.server import get_peer
 
 PATH_PREFIX = "/v1/holder"
+FORWARDING_TIMEOUT_SECONDS = 1.0
 
 
 class _RemoteHolder:
@@ -47,6 +55,12 @@ class _RemoteHolder:
         answer: Release | ReleaseRefusal = msgspec.msgpack.decode(encoded, type=Release | ReleaseRefusal)
         return answer
 
+    async def prepare_release(self, notice: SealNotice) -> None:
+        await self._post_request("preparations", notice)
+
+    async def send_openings(self, forwarded: ForwardedOpenings) -> None:
+        await self._post_request("forwarded-openings", forwarded)
+
     async def _post_request(self, path: str, request: object) -> bytes:
         url = f"{self._url}{PATH_PREFIX}/{path}"
         try:
@@ -63,6 +77,7 @@ class KeyHolderService:
     def __init__(self, node: NodeConfig, replica: Replica, session: aiohttp.ClientSession) -> None:
         self._name = node.name
         self._replica = replica
+        self._epoch: EpochMasking | None = None
         self._verifier = KeyVerifier(node.credentials, read_pinned_keys(node.bundle_directory))
         key_loader = CredentialLoader(node.credentials, partial(load_holder_key, node.credentials))
         self._local = LocalHolder(replica, key_loader.get_current, self._verifier)
@@ -72,7 +87,7 @@ class KeyHolderService:
         }
 
     def add_routes(self, app: web.Application) -> None:
-        """Let the other coordinators, and nobody else, call this holder."""
+        """Let the other coordinators call this holder. An aggregator can forward envelopes, for no answer."""
 
         def add_route(path: str, request_type: Any, answer: Callable[[Any], Awaitable[object]]) -> None:
             async def handle_request(request: web.Request) -> web.Response:
@@ -84,8 +99,38 @@ class KeyHolderService:
 
         add_route("keys", None, lambda _: self._local.get_keys())
         add_route("openings", OpeningRequest, self._local.open_envelopes)
+        add_route("preparations", SealNotice, self._local.prepare_release)
         add_route("releases", MaskRequest, self._local.release_masks)
+        add_route("forwarded-openings", ForwardedOpenings, self._receive_openings)
+        app.router.add_post(ENVELOPES_PATH, self._handle_envelopes)
 
-    def open_epoch(self, leadership: Leadership) -> AbstractAsyncContextManager[EpochMasking]:
-        """Return the context in which this coordinator leads masked rounds under `leadership`."""
-        return open_epoch_masking(self._name, self._replica, leadership, self._holders, self._verifier)
+    @asynccontextmanager
+    async def open_epoch(self, leadership: Leadership) -> AsyncIterator[EpochMasking]:
+        """Yield the masking with which this coordinator leads masked rounds under `leadership`."""
+        try:
+            async with open_epoch_masking(
+                self._name, self._replica, leadership, self._holders, self._verifier
+            ) as self._epoch:
+                yield self._epoch
+        finally:
+            self._epoch = None
+
+    async def _receive_openings(self, forwarded: ForwardedOpenings) -> None:
+        if self._epoch is not None:
+            self._epoch.receive_openings(forwarded)
+
+    async def _handle_envelopes(self, request: web.Request) -> web.Response:
+        get_peer(request, Role.AGGREGATOR)
+        try:
+            result = await self._local.open_forwarded(
+                decode_message(await request.read(), ForwardedEnvelopes)
+            )
+        except EnvelopeError as error:
+            raise RefusalError(Reason.MALFORMED, str(error)) from error
+        if result is not None:
+            leader_index, forwarded = result
+            leader = dict(enumerate(map(self._holders.get, sorted(self._holders)))).get(leader_index)
+            if isinstance(leader, _RemoteHolder) and forwarded.openings:
+                with suppress(PeerError, RefusalError, TimeoutError):
+                    await asyncio.wait_for(leader.send_openings(forwarded), FORWARDING_TIMEOUT_SECONDS)
+        return web.Response(status=web.HTTPNoContent.status_code)

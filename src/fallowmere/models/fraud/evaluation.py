@@ -17,8 +17,10 @@ from fallowmere.bilevel.problem import CORRECTION, HEAD, Arrays, Vector
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.encoded_rows import Outputs
 from fallowmere.models.fraud.fit import PrivateFit, create_inner_problem
+from fallowmere.models.fraud.likelihood import Likelihood
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.problem import FraudProblem
+from fallowmere.models.fraud.recency import EVALUATION_RATE
 from fallowmere.models.fraud.sampling import (
     MAX_SOURCE_COUNT,
     VALIDATION_LEGITIMATE_RATIO,
@@ -43,25 +45,35 @@ class HeldOutNoisyRows:
     All heads are fitted to one sample, which is drawn at the source weights of `context`. The held-out
     rows depend only on `rng`, so they are the same for models with other weights or another scaling.
     Mixtures must have the same forest, and the network of the last model without one.
+
+    Attributes:
+        sample, held_out: The rows to which the heads are fitted, and those that are scored. Of those, the
+            newest have most weight.
     """
 
     def __init__(self, problem: FraudProblem, context: RoundContext, rng: np.random.Generator) -> None:
         self._problem = problem
         count, rates = round(MAX_HELD_OUT_FRAUDS / VALIDATION_SHARE), np.ones(MAX_SOURCE_COUNT, np.float32)
         held_out = draw_noisy_rows(
-            problem.bank.train, rates, count, VALIDATION_LEGITIMATE_RATIO * count, rng, is_held_out=True
+            problem.bank.train,
+            rates,
+            count,
+            VALIDATION_LEGITIMATE_RATIO * count,
+            rng,
+            is_held_out=True,
+            recency_rate=EVALUATION_RATE,
         )
-        self._sample = _draw_fit_rows(problem, context, rng)
+        self.sample = _draw_fit_rows(problem, context, rng)
         self._network_fit: PrivateFit | None = None
         self._trees: BankTrees | None = None
-        self._held_out = replace(held_out, assignment=self._sample.assignment)
+        self.held_out = replace(held_out, assignment=self.sample.assignment)
 
     def compute_losses(self, point: Arrays, context: RoundContext) -> RowLosses:
         """Return the losses of predicting which rows have a fraud label, from whichever source."""
-        held_out, is_fraud = self._held_out, self._held_out.outcomes > 0
+        held_out, is_fraud = self.held_out, self.held_out.outcomes > 0
         if not held_out.example_count:
             return NO_LOSSES
-        problem, sample, trees = self._problem, self._sample, None
+        problem, sample, trees = self._problem, self.sample, None
         if not context.members:
             self._network_fit = fit = problem.fit_sample(sample, point, context)[1]
         else:
@@ -69,13 +81,21 @@ class HeldOutNoisyRows:
             self._trees = trees = self._trees or problem.open_trees(point, context, sample, self._network_fit)
             point, context = problem.fix_private_head(point, context, self._network_fit)
             fit = problem.fit_sample(sample, point, context, trees)[1]
-        outputs = _run_forward(problem, held_out.rows, point, context, fit, trees)
-        inner = create_inner_problem(held_out, [slice(None)], outputs.logits, outputs.features, point)
-        # The intercepts absorb the rates at which the two samples were drawn.
-        shifts, own = np.tile(held_out.log_masses - self._sample.log_masses, 2), fit.own.parameters
-        likelihood = inner.evaluate(own + np.pad(shifts, (len(own) - len(shifts), 0)))
+        likelihood = self.evaluate_fit(point, context, fit, trees)[1]
         losses = compute_tempered_losses(likelihood.predict_fraud_labels()[0], is_fraud, held_out.weights)
         return losses._replace(disagreement=fit.disagreement)
+
+    def evaluate_fit(
+        self, point: Arrays, context: RoundContext, fit: PrivateFit, trees: "BankTrees | None" = None
+    ) -> tuple[Vector, Likelihood]:
+        """Return the fraud logits and the likelihood of the held-out rows, under a `fit` to `sample`."""
+        held_out = self.held_out
+        outputs = _run_forward(self._problem, held_out.rows, point, context, fit, trees)
+        inner = create_inner_problem(held_out, [slice(None)], outputs.logits, outputs.features, point)
+        # The intercepts absorb the rates at which the two samples were drawn.
+        shifts, own = np.tile(held_out.log_masses - self.sample.log_masses, 2), fit.own.parameters
+        parameters = own + np.pad(shifts, (len(own) - len(shifts), 0))
+        return inner.compute_logits(parameters), inner.evaluate(parameters)
 
 
 def compute_correction_terms(

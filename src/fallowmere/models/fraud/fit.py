@@ -32,6 +32,11 @@ from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS, NoisyRows
 from fallowmere.models.fraud.score_floor import compute_floor_limit
 
+FIT_ITERATIONS = 6  # The most in a round.
+DISAGREEMENT_FRAUD_COUNT = (
+    2000  # A sample with a multiple of this many fraud labels is thinned for that test.
+)
+
 
 class Solution(NamedTuple):
     """The posterior mode of private parameters, with their prior and the rows' Fisher information."""
@@ -155,10 +160,7 @@ def fit_private(
     max_iteration_count: int,
 ) -> PrivateFit:
     """Fit the private parameters on `batches` of `sample`, whose rows come first in `rows`."""
-    outputs = (rows.run_forward(point, batch) for batch in batches)
-    logits, features = map(
-        np.hstack, zip(*((output.logits, output.features) for output in outputs), strict=True)
-    )
+    logits, features = rows.compute_features(point, batches)
     weights = np.concatenate([sample.weights[batch] for batch in batches]) + np.float32(1e-9)
     feature_means = features[:-1] @ weights / (weights.sum() + np.float32(1e-30))
     center = Center(feature_means, float(logits @ weights / (weights.sum() + 1e-30)))
@@ -173,8 +175,10 @@ def fit_private(
         start = np.pad(parameters, (len(feature_means), 0))
         parameters, information, likelihood = problem.fit(prior, start, max_iteration_count)
         solutions[HEAD] = Solution(parameters, prior, information)
-    scaled = features * np.sqrt(likelihood.logit_curvatures)
-    moments = scaled @ scaled.T
+        moments = information[: len(features), : len(features)]
+    else:
+        scaled = features * np.sqrt(likelihood.logit_curvatures)
+        moments = scaled @ scaled.T
     curvature_means = moments[-1, :-1] / (moments[-1, -1] + np.float32(1e-9))
     masses = weights * (1 - problem.observations.indicators[0])
     by_source = problem.observations.indicators[1:] @ (masses * likelihood.fraud_probabilities)
@@ -189,6 +193,8 @@ def fit_private(
         )
         rate_shift = float(np.logaddexp.reduce(fraud + log_rates))
     table_weights = weights * (np.exp(np.append(0, log_rates)) @ problem.observations.indicators)
+    stride = max(int(problem.observations.indicators[1:].sum()) // DISAGREEMENT_FRAUD_COUNT, 1)
+    labels = 1 - problem.observations.indicators[0]
     return PrivateFit(
         solutions,
         sample.sources,
@@ -200,7 +206,10 @@ def fit_private(
         rate_shift=rate_shift,
         population=LogitHistogram.from_logits(logits + np.float32(rate_shift), table_weights),
         disagreement=measure_disagreement(
-            features[:-1], problem.logits, 1 - problem.observations.indicators[0]
+            features[:-1, ::stride],
+            problem.logits[::stride],
+            labels[::stride],
+            np.where(labels, np.float32(1), weights)[::stride] if sample.is_selected else None,
         ),
         fraud_odds=float(odds) * math.exp(get_log_rate_ratio(context.offset_means)),
     )

@@ -59,6 +59,10 @@ class Prior:
         """Return the gradient of the negative log-density."""
         return self.precision * (parameters - self.mean)
 
+    def solve_step(self, information: Matrix, gradient: Vector) -> Vector:
+        """Return the Newton step of the posterior, given the rows' `information`."""
+        return np.linalg.solve(information + np.diag(self.precision), gradient).astype(np.float32)
+
 
 def create_prior(sample: NoisyRows, offset_means: Vector) -> Prior:
     """Return the prior of the bias and the intercepts. `offset_means` is relative to the log-odds."""
@@ -99,9 +103,9 @@ class InnerProblem:
         masses /= masses.sum() + np.float32(1e-9)
         for _ in range(max_iteration_count):
             likelihood = self.evaluate(parameters)
-            information = likelihood.compute_information(features)
             gradient = likelihood.compute_gradient(features) + prior.compute_gradient(parameters)
-            step = np.linalg.solve(information + np.diag(prior.precision), gradient).astype(np.float32)
+            information = likelihood.compute_information(features)
+            step = prior.solve_step(information, gradient)
             coefficients, intercepts = np.split(step, [len(features)])
             change = max(np.sqrt(masses @ np.square(coefficients @ features)), np.abs(intercepts).max())
             parameters = parameters - step * np.float32(MAX_LOGIT_CHANGE / max(change, MAX_LOGIT_CHANGE))

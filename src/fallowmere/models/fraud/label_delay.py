@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Matrix, Vector
-from fallowmere.data.cache import TableCache
+from fallowmere.data.indexing.cache import TableCache
 from fallowmere.data.rows import AGE_FIELD
 
 YOUNG_BIN_COUNT = 16

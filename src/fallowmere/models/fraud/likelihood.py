@@ -25,12 +25,18 @@ from typing import NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.problem import Matrix, Vector
-from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.models.indices import Indices
+from fallowmere.models.kernels.loader import load_kernel
+from fallowmere.models.kernels.target import detect_target
 
 MIN_LOG_PROBABILITY = -25.0  # Smaller probabilities would give subnormal products, which are slow.
 # Without a limit on b, false positives could explain frauds that are far from all legitimate rows.
 MAX_FALSE_POSITIVE_LOGIT = 5.0
 TEMPERING_EXPONENTS = np.linspace(0.1, 1, 10, dtype=np.float32)
+_LIMITS = np.array([MAX_FALSE_POSITIVE_LOGIT, MIN_LOG_PROBABILITY], np.float32)
+_ZERO = np.zeros(1, np.float32)
+MAX_INFORMATION_ROWS = 10_000
+_INFORMATION_CHUNK_SIZE = 5000  # The temporary arrays of this many rows stay in the processor's caches.
 
 
 class RowAssignment(NamedTuple):
@@ -59,43 +65,86 @@ class Observations:
     delay_offsets: Matrix | None = None
 
 
+def _check_array(name: str, array: Matrix, *shape: int) -> Matrix:
+    """Return `array` as a kernel reads it."""
+    if array.shape != shape:
+        raise ValueError(f"{name} has the shape {array.shape}, expected {shape}")
+    return np.ascontiguousarray(array, np.float32)
+
+
+def _compute_offsets(observations: Observations, intercepts: Vector) -> tuple[Matrix | None, Matrix | None]:
+    """Return what a and the delays add to the exponents, and the log-normalizer's derivative by f_1..f_S."""
+    assignment, delays, slopes = observations.assignment, observations.delay_offsets, None
+    if assignment is None and delays is None:
+        return None, None
+    offsets = np.zeros((2, *observations.indicators.shape), np.float32)
+    if assignment is not None:
+        log_shares = intercepts - assignment.log_rates
+        shares = np.exp(log_shares - np.logaddexp.reduce(log_shares))
+        slopes = np.exp(assignment.log_ratios)
+        normalizers = shares @ slopes
+        np.subtract(assignment.log_ratios, np.log(normalizers), out=offsets[0, 1:])
+        offsets[1, 1:] = assignment.log_ratios
+        slopes /= normalizers
+        slopes -= 1
+        slopes *= shares[:, None]
+    if delays is not None:
+        offsets[0] += delays
+        offsets[1, 1:] += delays[1:]
+    return offsets, slopes
+
+
 class Likelihood:
-    """The weighted negative log-likelihood and its derivatives. `intercepts` is [f_0, f_1..f_S, l_1..l_S]."""
+    """The weighted negative log-likelihood and its derivatives. `intercepts` is [f_0, f_1..f_S, l_1..l_S].
+
+    Attributes:
+        fraud_probabilities: Each row's posterior, given its outcome.
+        logit_gradient, logit_curvatures: Each row's gradient and Fisher information for z.
+        false_positive_gradient: The gradient for b, as [source, row].
+    """
 
     def __init__(self, observations: Observations, fraud_logits: Vector, intercepts: Vector) -> None:
         self._indicators, self._weights = observations.indicators, observations.weights
-        count = len(self._indicators)
-        self._joint = joint = np.empty((2 * count, len(fraud_logits)), np.float32)
-        self._fraud, self._legitimate = joint[:count], joint[count:]
-        self._is_unlimited = observations.false_positive_logits < MAX_FALSE_POSITIVE_LOGIT
-        np.add(intercepts[:count, None], fraud_logits, out=self._fraud)
-        np.minimum(observations.false_positive_logits, MAX_FALSE_POSITIVE_LOGIT, out=self._legitimate[1:])
-        self._legitimate[1:] += intercepts[count:, None]
-        self._legitimate[0] = 0
-        self._normalizer_slopes: Matrix | None = None
-        if observations.assignment is not None:
-            self._add_assignment(observations.assignment, intercepts[1:count])
-        if observations.delay_offsets is not None:
-            self._fraud += observations.delay_offsets
-            self._legitimate[1:] += observations.delay_offsets[1:]
-        self._posteriors = apply_sigmoid(np.maximum(self._fraud - self._legitimate, MIN_LOG_PROBABILITY))
-        joint -= joint.max(axis=0)
-        np.exp(np.maximum(joint, MIN_LOG_PROBABILITY, out=joint), out=joint)
-        joint *= 1 / joint.sum(axis=0)
-        self._outcomes = self._fraud + self._legitimate
-        self._prior: Vector = self._fraud.sum(axis=0)
-        self.fraud_probabilities: Vector = np.einsum("ci,ci->i", self._posteriors, self._indicators)
-        self.logit_gradient: Vector = self._weights * (self._prior - self.fraud_probabilities)
+        count, row_count = self._indicators.shape
+        offsets, self._normalizer_slopes = _compute_offsets(observations, intercepts[1:count])
+        target, results = detect_target(is_exact=True), np.empty((4 * count + 4, row_count), np.float32)
+        inputs = [
+            _check_array(
+                "intercepts", np.concatenate([intercepts[:count], _ZERO, intercepts[count:]]), 2 * count
+            ),
+            _check_array("fraud_logits", fraud_logits, row_count),
+            _check_array("false_positive_logits", observations.false_positive_logits, count - 1, row_count),
+            results if offsets is None else offsets,
+            offsets is not None,
+            _check_array("indicators", self._indicators, count, row_count),
+            _check_array("weights", self._weights, row_count),
+        ]
+        # The joint probabilities, and the derivative of each outcome's log-probability by z.
+        self._joint, self._scores = results[: 2 * count], results[2 * count : 3 * count]
+        gradient, row_results = results[3 * count : -4], results[-4:]
+        self._lane_sums = np.zeros((2 * count, target.lane_count), np.float32)
+        load_kernel("row_code", "likelihood", target)(
+            row_count,
+            count,
+            _LIMITS,
+            *inputs,
+            self._joint,
+            self._scores,
+            gradient,
+            row_results,
+            self._lane_sums,
+        )
+        self.false_positive_gradient: Matrix = gradient[1:]
+        self._prior: Vector = row_results[0]
+        self.fraud_probabilities: Vector = row_results[1]
+        self.logit_gradient: Vector = row_results[2]
+        self.logit_curvatures: Vector = row_results[3]
 
-    def _add_assignment(self, assignment: RowAssignment, intercepts: Vector) -> None:
-        """Add a to the exponents, and keep the derivative of the log-normalizer by f_1..f_S."""
-        log_shares = (intercepts - assignment.log_rates)[:, None]
-        shares = np.exp(log_shares - np.logaddexp.reduce(log_shares))
-        row_shares = shares * np.exp(assignment.log_ratios)
-        normalizers = row_shares.sum(axis=0)
-        self._fraud[1:] += assignment.log_ratios - np.log(normalizers)
-        self._legitimate[1:] += assignment.log_ratios
-        self._normalizer_slopes = row_shares / normalizers - shares
+    @cached_property
+    def _outcomes(self) -> Matrix:
+        count = len(self._indicators)
+        outcomes: Matrix = self._joint[:count] + self._joint[count:]
+        return outcomes
 
     def compute_loss(self) -> float:
         """Return the weighted negative log-likelihood."""
@@ -111,58 +160,73 @@ class Likelihood:
         losses = np.log(np.exp(logits).sum(axis=1)) - np.einsum("tci,ci->ti", logits, self._indicators)
         return float((losses @ self._weights).min())
 
-    @cached_property
-    def false_positive_gradient(self) -> Matrix:
-        """The gradient for b, as [source, row]."""
-        return self._legitimate_gradient * self._is_unlimited
-
-    @cached_property
-    def _legitimate_gradient(self) -> Matrix:
-        return self._weights * (self._legitimate[1:] - self._indicators[1:] * (1 - self.fraud_probabilities))
-
     def compute_gradient(self, features: Matrix) -> Vector:
         """Return the gradient for the coefficients of `features` in z, then for the intercepts."""
-        fraud = self._fraud @ self._weights - self._indicators @ (self._weights * self.fraud_probabilities)
+        count, sums = len(self._indicators), self._lane_sums.sum(axis=1)
         if self._normalizer_slopes is not None:
-            missed = self._weights * (self._fraud[0] - self._indicators[0] * self.fraud_probabilities)
-            fraud[1:] -= self._normalizer_slopes @ (self.logit_gradient - missed)
-        return np.concatenate([features @ self.logit_gradient, fraud, self._legitimate_gradient.sum(axis=1)])
-
-    @cached_property
-    def _scores(self) -> Matrix:
-        """The derivative of each outcome's log-probability by z."""
-        return self._posteriors - self._prior
-
-    @cached_property
-    def logit_curvatures(self) -> Vector:
-        """Each row's Fisher information for z."""
-        information: Vector = np.einsum("ci,ci->i", self._outcomes * self._scores, self._scores)
-        return self._weights * information
+            missed = self._weights * (self._joint[0] - self._indicators[0] * self.fraud_probabilities)
+            sums[1:count] -= self._normalizer_slopes @ (self.logit_gradient - missed)
+        return np.concatenate([features @ self.logit_gradient, sums[:count], sums[count + 1 :]])
 
     def compute_information(self, features: Matrix) -> Matrix:
         """Return the Fisher information for the parameters of `compute_gradient`.
 
         A change of the log-normalizer counts as the opposite change of z, although it omits outcome 0.
+        Above MAX_INFORMATION_ROWS rows, it is an estimate from fewer than that many.
         """
-        if self._normalizer_slopes is None:
-            return self._compute_unnormalized_information(features)
-        count = len(self._normalizer_slopes)
-        information = self._compute_unnormalized_information(np.vstack([-self._normalizer_slopes, features]))
-        intercepts = slice(count + len(features) + 1, 2 * count + len(features) + 1)
-        information[intercepts] += information[:count]
-        information[:, intercepts] += information[:, :count]
-        return information[count:, count:]
+        count, width = len(self._indicators), len(features)
+        information = np.zeros((width + 2 * count,) * 2, np.float32)
+        for rows, factors in self._list_information_rows():
+            self._add_information(information, features, rows, factors)
+        information[width:, :width] = information[:width, width:].T
+        reference = width + count  # The legitimate row with outcome 0 has no intercept.
+        kept = np.arange(len(information)) != reference
+        return information.compress(kept, axis=0).compress(kept, axis=1)
 
-    def _compute_unnormalized_information(self, features: Matrix) -> Matrix:
-        count, weighted = len(self._indicators), self._joint * self._weights
-        scaled = features * np.sqrt(self.logit_curvatures)
-        cross = features @ (weighted.reshape(2, count, -1) * self._scores).reshape(2 * count, -1).T
-        latent = np.diag(np.einsum("ci,ci->c", weighted[count:], self._posteriors))
-        intercepts = np.diag(weighted.sum(axis=1)) - weighted @ self._joint.T
-        intercepts -= np.block([[latent, -latent], [-latent, latent]])
-        information = np.block([[scaled @ scaled.T, cross], [cross.T, intercepts]])
-        reference = len(features) + count  # The legitimate row with outcome 0 has no intercept.
-        return np.delete(np.delete(information, reference, axis=0), reference, axis=1)
+    def _list_information_rows(self) -> list[tuple[slice | Indices, Vector | np.float32]]:
+        """Return chunks of rows, and the factor of each row.
+
+        A row's information vanishes with its probability of anything but a legitimate row with outcome 0.
+        A systematic sample in proportion to that has far less noise than a uniform one.
+        """
+        count, size = len(self._weights), _INFORMATION_CHUNK_SIZE
+        if count <= MAX_INFORMATION_ROWS:
+            return [(slice(start, start + size), np.float32(1)) for start in range(0, count, size)]
+        masses = self._weights * (1.001 - self._joint[len(self._indicators)])
+        rates = np.minimum(masses * (MAX_INFORMATION_ROWS / (masses.sum() + np.float32(1e-30))), 1)
+        rows = np.flatnonzero(np.diff(np.floor(rates.cumsum(dtype=np.float64) + 0.5), prepend=0) > 0)
+        return [(chunk, 1 / rates[chunk]) for chunk in np.split(rows, range(size, len(rows), size))]
+
+    def _add_information(
+        self, information: Matrix, features: Matrix, rows: slice | Indices, factors: Vector | np.float32
+    ) -> None:
+        """Add the terms of `rows`, except those that pair an intercept's row with a feature's column."""
+
+        def select_rows(matrix: Matrix) -> Matrix:
+            return matrix[:, rows] if isinstance(rows, slice) else matrix.take(rows, axis=1)
+
+        count, width, features = len(self._indicators), len(features), select_rows(features)
+        joint, curvatures = select_rows(self._joint), factors * self.logit_curvatures[rows]
+        weighted, intercepts = joint * (factors * self._weights[rows]), information[width:, width:]
+        # The derivative of `logit_gradient` by each intercept.
+        mixed = (weighted.reshape(2, count, -1) * select_rows(self._scores)).reshape(2 * count, -1)
+        # What the latent class would add: the sum of weight * P(legitimate, outcome) * posterior.
+        latent = mixed[count:].sum(axis=1) + weighted[count:] @ self._prior[rows]
+        intercepts -= weighted @ joint.T
+        fraud, totals = np.arange(count), weighted.sum(axis=1).reshape(2, count) - latent
+        intercepts[np.diag_indices(2 * count)] += totals.ravel()
+        intercepts[fraud, fraud + count] += latent
+        intercepts[fraud + count, fraud] += latent
+        if self._normalizer_slopes is not None:
+            slopes = select_rows(self._normalizer_slopes)
+            products, curved = slopes @ mixed.T, slopes * curvatures
+            intercepts[1:count] -= products
+            intercepts[:, 1:count] -= products.T
+            intercepts[1:count, 1:count] += curved @ slopes.T
+            mixed[1:count] -= curved
+        scaled = features * np.sqrt(curvatures)
+        information[:width, :width] += scaled @ scaled.T
+        information[:width, width:] += features @ mixed.T
 
     def predict_fraud_labels(self) -> tuple[Vector, Matrix]:
         """Return each row's log-odds of a fraud label, and each source's probability given such a label."""
@@ -172,4 +236,5 @@ class Likelihood:
     def differentiate_by_rates(self, tangents: Vector) -> Vector:
         """Return the derivative of `logit_gradient . tangents` by each source's log sampling rate."""
         changes = (self._outcomes[1:] - self._indicators[1:]) * self._scores[1:]
-        return changes @ (self._weights * tangents)
+        derivatives: Vector = changes @ (self._weights * tangents)
+        return derivatives

@@ -40,9 +40,5 @@ class GroupedLinear:
         """Return the coefficients' gradient of `output_gradient . output`."""
         return ((self.membership * output_gradient) @ self.features.T).ravel()
 
-    def compute_feature_gradient(self, coefficients: Vector, output_gradient: Vector) -> Matrix:
-        """Return the gradient of `output_gradient . output` for the features, without their row of ones."""
-        return self._unpack(coefficients).T[:-1] @ (self.membership * output_gradient)
-
     def _unpack(self, coefficients: Vector) -> Matrix:
         return coefficients.reshape(-1, len(self.features))

@@ -1,15 +1,17 @@
 """The built-in fraud model in its two sizes."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Literal, TypeAlias
 
 import msgspec
 import numpy as np
 
-from fallowmere.bilevel.arrays import create_scalar, get_scalar
+from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.default.options import DEFAULT_MAX_ROUNDS
 from fallowmere.bilevel.default.state import INITIAL_HEAD_PRECISION
-from fallowmere.bilevel.default.structure import Structure, Table
+from fallowmere.bilevel.default.structure import MIN_HEAD_PRECISION, Structure, Table
 from fallowmere.bilevel.problem import (
     AUXILIARY,
     CATEGORY_SUBSTITUTES,
@@ -18,7 +20,6 @@ from fallowmere.bilevel.problem import (
     EMBEDDING,
     ENCODER,
     FLOOR_LOGIT,
-    FOREST,
     HEAD,
     HEAD_PRECISION,
     HEAD_PRIOR,
@@ -40,7 +41,7 @@ from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.models.dimensions import ColumnSelection, Dimensions
-from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS, EncodedRows, TreeTerm, list_chunks
+from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS
 from fallowmere.models.fraud.inner import (
     PRIOR_LOG_RATE_RATIO,
     RATE_INDEX,
@@ -52,8 +53,8 @@ from fallowmere.models.fraud.network import TAIL_LOGIT, Network
 from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.fraud.sample import FraudSample
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT
+from fallowmere.models.fraud.scoring import PreparedModel, check_columns
 from fallowmere.models.fraud.weights import WEIGHTING_ROWS, ExampleWeights, get_weighting_indices
-from fallowmere.models.input_limits import apply_input_limits
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.models.stratified import POSITIVE_SHARE, BatchLayout
 
@@ -62,6 +63,8 @@ ModelSize: TypeAlias = Literal["small", "full"]
 FULL_ENCODER_SIZE = 5_000_000
 FULL_HEAD_SIZE = 200_000
 HIDDEN_WIDTHS = {"small": (64, 64, 64), "full": (128, 128, 64)}
+LARGE_WIDTHS = (184, 128, 128, 64)  # With its bias, a wider layer would have a split Kronecker factor.
+LARGE_MEMBER_COUNT, LARGE_ROW_FACTOR = 2, 2
 WIDE_SCHEMA_WIDTHS, MAX_NARROW_COUNT = (32, 64, 64), 200
 MAX_DIRECT_COUNT = 48
 VERSION_ONE_DIMENSIONS = Dimensions(
@@ -73,6 +76,12 @@ TABLES = {
     EFFECTS: Table(1, 1536, 6000, 5.0, 0.8, tail_weight=0.5, catch_up_gain=3.0),
     EMBEDDING: Table(4, 192, 1000, 600.0, 15.0),
 }
+# A masked upload has a row outside the frequent ones only in its turn, so more rows mean more evidence.
+LARGE_TABLES = {
+    EFFECTS: replace(TABLES[EFFECTS], upload_rows=6144, view_rows=24_000, precision=20.0),
+    EMBEDDING: replace(TABLES[EMBEDDING], precision=1200.0),
+}
+LARGE_MIN_HEAD_PRECISION, LARGE_MAX_ROUNDS = 5.0, 100
 THRESHOLD_SCALE, UNPENALIZED_COLUMN_COUNT = 0.7, 5
 MAX_ROW_CURVATURE = 4.0
 SEGMENT_PRECISION = 300.0
@@ -109,12 +118,12 @@ class FraudModel:
     @property
     def encoder_shapes(self) -> list[tuple[int, int]]:
         """The shape of each dense layer, with its bias as the last row."""
-        return self.network.layer_shapes
+        return self.network.matrix_shapes
 
     @property
     def structure(self) -> Structure:
         """The default algorithm's division of the blocks. The shared bias is left to calibration."""
-        width = self.network.head_width
+        width, is_large = self.network.head_width, bool(self.network.dimensions.is_large)
         # With more columns, more values look significant by chance.
         threshold = THRESHOLD_SCALE * math.log(
             max(len(self.network.categorical_inputs) / UNPENALIZED_COLUMN_COUNT, 1)
@@ -129,13 +138,18 @@ class FraudModel:
             },
             tables={
                 name: replace(table, threshold=threshold, max_curvature=MAX_ROW_CURVATURE)
-                for name, table in TABLES.items()
+                for name, table in (LARGE_TABLES if is_large else TABLES).items()
             }
             | {HEAD: Table(width, 16, 32, SEGMENT_PRECISION, 1.0)},
             weighting_block=SOURCE_WEIGHTS,
             weighting_prior_scale=SOURCE_PRIOR_SCALE,
             offset_priors={RATE_INDEX: (PRIOR_LOG_RATE_RATIO, RATE_PRIOR_VOTES * RATE_STEP)},
             create_optional_blocks=self._create_optional_blocks,
+            min_head_precision=LARGE_MIN_HEAD_PRECISION if is_large else MIN_HEAD_PRECISION,
+            max_rounds=LARGE_MAX_ROUNDS if is_large else DEFAULT_MAX_ROUNDS,
+            is_extensible=is_large,
+            row_factor=LARGE_ROW_FACTOR if is_large else 1,
+            member_count=self.network.member_count,
         )
 
     def initialize(self, rng: np.random.Generator) -> Arrays:
@@ -170,14 +184,22 @@ class FraudModel:
 
     def score(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the fraud probability of each row."""
-        logits = self.compute_logits(parameters, rows)
+        return self.prepare_scorer(parameters)(rows)
+
+    def prepare_scorer(self, parameters: Arrays) -> Callable[[Rows], Vector]:
+        """Return `score` for fixed `parameters`, which are unpacked once. Threads may share it."""
+        prepared = self._prepare_model(parameters)
+        return lambda rows: self._convert_logits(prepared.compute_logits(rows))
+
+    def _convert_logits(self, logits: Vector) -> Vector:
         if self.network.dimensions.compresses_tail:
             logits = np.minimum(logits, TAIL_LOGIT) + np.log1p(np.maximum(logits - TAIL_LOGIT, 0))
         return apply_sigmoid(logits)
 
     def compute_features(self, parameters: Arrays, rows: Rows) -> Matrix:
         """Return the features of `rows` as [feature, row] with a last row of ones, given full blocks."""
-        self._check_sizes(parameters, rows)
+        self._check_sizes(parameters)
+        check_columns(self.network, rows)
         indices = self.network.get_embedding_indices(rows)
         return self.network.run_forward(
             parameters[ENCODER], parameters[EMBEDDING], rows.numeric, indices
@@ -185,17 +207,11 @@ class FraudModel:
 
     def compute_logits(self, parameters: Arrays, rows: Rows) -> Vector:
         """Return the logit of each of `rows`, given full blocks."""
-        self._check_sizes(parameters, rows)
-        rows, trees = apply_input_limits(rows, parameters), None
-        if FOREST in parameters:
-            from fallowmere.models.fraud.tree_member import compute_tree_logits
+        return self._prepare_model(parameters).compute_logits(rows)
 
-            trees = TreeTerm(compute_tree_logits(parameters, rows), get_scalar(parameters, TREE_WEIGHT))
-        encoded = EncodedRows(self.network, rows, parameters, trees)
-        logits = np.concatenate(
-            [encoded.run_forward(parameters, chunk).logits for chunk in list_chunks(len(rows))]
-        )
-        return np.logaddexp(logits, parameters[FLOOR_LOGIT]) if FLOOR_LOGIT in parameters else logits
+    def _prepare_model(self, parameters: Arrays) -> PreparedModel:
+        self._check_sizes(parameters)
+        return PreparedModel(self.network, parameters)
 
     def shift_logits(self, head: Vector, shift: float) -> Vector:
         """Return `head` with its shared bias raised so that every logit is greater by `shift`."""
@@ -215,29 +231,35 @@ class FraudModel:
         features = self.compute_features(parameters, rows)
         return ExampleWeights(parameters, features, get_weighting_indices(rows)).values
 
-    def _check_sizes(self, parameters: Arrays, rows: Rows) -> None:
-        """Raise `InputError` unless `parameters`, which may come from a file, and `rows` fit the network."""
+    def _check_sizes(self, parameters: Arrays) -> None:
+        """Raise `InputError` unless `parameters`, which may come from a file, fit the network."""
         sizes = self.block_sizes | {FLOOR_LOGIT: 1, TREE_WEIGHT: 1, RANGE_LIMITS: self.network.numeric_width}
         sizes[CATEGORY_SUBSTITUTES] = self.network.categorical_count
         for name, size in sizes.items():
             if name in parameters and parameters[name].size != size:
                 raise InputError(f"model block {name!r} has {parameters[name].size} values, expected {size}")
-        widths = rows.numeric.shape[1], rows.categorical.shape[1]
-        if widths != (expected := (self.network.numeric_width, self.network.categorical_count)):
-            raise InputError(f"rows have {widths} numeric and categorical values, expected {expected}")
 
 
-def create_fraud_model(size: ModelSize, schema: Schema, columns: ColumnSelection | None = None) -> FraudModel:
-    """Return the model for `columns`, by default all of `schema`. Many columns get fewer inputs each."""
+def create_fraud_model(
+    size: ModelSize, schema: Schema, columns: ColumnSelection | None = None, is_large: bool = False
+) -> FraudModel:
+    """Return the model for `columns`, by default all of `schema`. Many columns get fewer inputs each.
+
+    `is_large` gives the `full` model the network of a large consortium.
+    """
     column_count = len((columns or schema).numeric)
+    is_large = is_large and size == "full" and column_count <= MAX_NARROW_COUNT
+    widths = tuple(LARGE_MEMBER_COUNT * width for width in LARGE_WIDTHS) if is_large else HIDDEN_WIDTHS[size]
     knot_count = min(MAX_KNOT_COUNT, MAX_RAMP_COUNT // max(column_count, 1))
     small = msgspec.structs.replace(
         VERSION_ONE_DIMENSIONS,
-        hidden_widths=HIDDEN_WIDTHS[size] if column_count <= MAX_NARROW_COUNT else WIDE_SCHEMA_WIDTHS,
+        hidden_widths=widths if column_count <= MAX_NARROW_COUNT else WIDE_SCHEMA_WIDTHS,
         knot_count=knot_count if knot_count > 1 else 0,
         compresses_tail=True,
         direct_count=column_count if column_count <= MAX_DIRECT_COUNT else 0,
         columns=columns or msgspec.UNSET,
+        is_large=is_large or msgspec.UNSET,
+        member_count=LARGE_MEMBER_COUNT if is_large else msgspec.UNSET,
     )
     return _create_model(size, schema, small, category_size=small.embedding_width + 1)
 

@@ -14,18 +14,26 @@ import math
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import pairwise
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec import UNSET, structs
 
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.rows import Rows
 from fallowmere.models.dimensions import Dimensions
+from fallowmere.models.indices import Indices as Indices
+from fallowmere.models.kernels.dense import (
+    DenseKernels,
+    LayerTrace,
+    PackedLayer,
+    UnitMap,
+    create_unit_map,
+    load_kernels,
+)
+from fallowmere.models.kernels.table_sums import sum_by_index
 
-Indices: TypeAlias = NDArray[np.intp]
-
-FIRST_GAIN, LATER_GAIN = 1.5, 0.6
+FIRST_GAIN, LATER_GAIN, LARGE_LATER_GAIN = 1.5, 0.6, 1.0
 TAIL_LOGIT = 7.0  # See `Dimensions.compresses_tail`.
 DIRECT_SCALE = 0.3
 KNOT_LIMIT, KNOT_SCALE = (
@@ -35,44 +43,12 @@ KNOT_LIMIT, KNOT_SCALE = (
 
 
 class Activations(NamedTuple):
-    """What the backward pass needs from the forward pass."""
+    """The result of the forward pass, and what the backward pass needs from it."""
 
-    values: list[Matrix]  # The inputs, then each layer's output, each followed by a row of ones.
-    slopes: list[Matrix]  # The derivative of the activation function in each layer.
-
-    @property
-    def features(self) -> Matrix:
-        """The encoder's output and a row of ones."""
-        return self.values[-1]
-
-
-def compact_indices(indices: Indices, fixed_count: int = 0) -> tuple[Indices, Indices]:
-    """Return the distinct values of `indices` in order, and the rank among them of each of `indices`.
-
-    The first `fixed_count` rows always count as present, so they keep their indices.
-    """
-    row_count = max(int(indices.max(initial=0)) + 1, fixed_count)
-    is_active = np.zeros(row_count, np.bool_)
-    is_active[:fixed_count] = is_active[indices] = True
-    active = np.flatnonzero(is_active)
-    ranks = np.empty(row_count, np.int32)
-    ranks[active] = np.arange(len(active))
-    return active, ranks[indices].astype(np.intp)
-
-
-def _activate(inputs: Matrix, outputs: Matrix) -> Matrix:
-    """Write `a(inputs)` to `outputs`, and return the derivative."""
-    slopes = np.square(inputs)
-    slopes += 1
-    np.divide(0.25, slopes, out=slopes)
-    gates = np.sqrt(slopes)
-    gates *= inputs
-    slopes *= gates
-    slopes *= 4
-    gates += 0.5
-    slopes += gates
-    np.multiply(inputs, gates, out=outputs)
-    return slopes
+    features: Matrix  # The encoder's output and a row of ones.
+    kernels: DenseKernels
+    layers: list[Matrix]
+    traces: list[LayerTrace]
 
 
 @dataclass(frozen=True)
@@ -125,9 +101,26 @@ class Network:
         ]
 
     @property
+    def member_count(self) -> int:
+        """The number of members; see `fallowmere.models.fraud.members`."""
+        return self.dimensions.member_count or 1
+
+    @cached_property
+    def member(self) -> "Network":
+        """The network of one member."""
+        widths = tuple(width // self.member_count for width in self.dimensions.hidden_widths)
+        dimensions = structs.replace(self.dimensions, hidden_widths=widths, member_count=UNSET)
+        return Network(self.numeric_width, self.categorical_count, dimensions)
+
+    @cached_property
+    def matrix_shapes(self) -> list[tuple[int, int]]:
+        """The shape of each matrix that an encoder stores: the layers of one member after another."""
+        return self.member.layer_shapes * self.member_count
+
+    @property
     def encoder_size(self) -> int:
         """The number of parameters in the dense layers."""
-        return sum(map(math.prod, self.layer_shapes))
+        return sum(map(math.prod, self.matrix_shapes))
 
     @property
     def head_width(self) -> int:
@@ -142,21 +135,36 @@ class Network:
         """
         return np.array([8, 4], np.float32) / np.float32(math.sqrt(self.head_width - 1))
 
+    def unpack_matrices(self, encoder: Vector) -> list[Matrix]:
+        """Return views of the `matrix_shapes` of `encoder`."""
+        matrices, start = [], 0
+        for shape in self.matrix_shapes:
+            matrices.append(encoder[start : start + math.prod(shape)].reshape(shape))
+            start += matrices[-1].size
+        return matrices
+
     def unpack_layers(self, encoder: Vector) -> list[Matrix]:
-        """Return views of the dense layers of `encoder`."""
-        layers, start = [], 0
-        for shape in self.layer_shapes:
-            layers.append(encoder[start : start + math.prod(shape)].reshape(shape))
-            start += layers[-1].size
+        """Return the dense layers: views of `encoder`, or with several members block-diagonal copies."""
+        matrices = self.unpack_matrices(encoder)
+        if self.member_count == 1:
+            return matrices
+        layers = [np.zeros(shape, encoder.dtype) for shape in self.layer_shapes]
+        for position, matrix in enumerate(matrices):
+            index, depth = divmod(position, len(layers))
+            start, width = index * (len(matrix) - 1) if depth else 0, matrix.shape[1]
+            columns = layers[depth][:, index * width : (index + 1) * width]
+            columns[start : start + len(matrix) - 1], columns[-1] = matrix[:-1], matrix[-1]
         return layers
 
     def initialize_encoder(self, rng: np.random.Generator) -> Vector:
         """Return normal weights of variance gain^2 / input width, and zeros for ramps and biases."""
         encoder = np.zeros(self.encoder_size, np.float32)
-        for depth, layer in enumerate(self.unpack_layers(encoder)):
+        later_gain = LARGE_LATER_GAIN if self.dimensions.is_large else LATER_GAIN
+        for position, layer in enumerate(self.unpack_matrices(encoder)):
+            depth = position % len(self.layer_shapes)
             weights = layer[: -1 if depth else self.embedded_inputs.stop]
             weights[:] = rng.normal(
-                0, (LATER_GAIN if depth else FIRST_GAIN) / math.sqrt(len(weights)), weights.shape
+                0, (later_gain if depth else FIRST_GAIN) / math.sqrt(len(weights)), weights.shape
             )
         return encoder
 
@@ -170,58 +178,70 @@ class Network:
         """Return the head row of each row's segment. Row 0 is the shared one."""
         return (1 + rows.segment % self.dimensions.segment_rows).astype(np.intp)
 
+    def pack_layers(self, encoder: Vector, is_exact: bool = True) -> list[PackedLayer]:
+        """Return `encoder` in a form with which `run_forward`, given the same `is_exact`, has less to do."""
+        return list(map(load_kernels(is_exact).pack_layer, self.unpack_layers(encoder)))
+
     def run_forward(
-        self, encoder: Vector, embedding: Vector, numeric: Matrix, embedding_indices: Indices
+        self,
+        encoder: Vector | list[PackedLayer],
+        embedding: Vector,
+        numeric: Matrix,
+        embedding_indices: Indices,
+        *,
+        is_exact: bool = True,
+        has_backward_pass: bool = False,
     ) -> Activations:
-        """Run the encoder on one batch. `numeric` is [row count, numeric_width]."""
-        activations = Activations([self._create_inputs(embedding, numeric, embedding_indices)], [])
-        layers = self.unpack_layers(encoder)
-        for layer in layers:
-            width = layer.shape[1]
-            direct_count = self.dimensions.direct_count if layer is layers[-1] else 0
-            outputs = np.empty((width + direct_count + 1, len(numeric)), np.float32)
-            outputs[width:-1], outputs[-1] = DIRECT_SCALE * activations.values[0][:direct_count], 1
-            activations.slopes.append(_activate(layer.T @ activations.values[-1], outputs[:width]))
-            activations.values.append(outputs)
-        return activations
+        """Run the encoder on one batch. `numeric` is [row count, numeric_width].
+
+        Unless `is_exact`, some processors round the operands to bfloat16, for a relative error of 0.5%.
+        """
+        kernels, direct_count = load_kernels(is_exact), self.dimensions.direct_count
+        layers = []
+        if not isinstance(encoder, list):
+            layers = self.unpack_layers(kernels.round_weights(encoder) if has_backward_pass else encoder)
+        values = self._gather_values(embedding, numeric, embedding_indices)
+        inputs = kernels.pack(values, self._input_map, has_rows=has_backward_pass)
+        features, traces = kernels.run_forward(
+            encoder if isinstance(encoder, list) else layers, inputs, direct_count + 1
+        )
+        np.multiply(values[:direct_count], DIRECT_SCALE, out=features[-1 - direct_count : -1])
+        features[-1] = 1
+        return Activations(features, kernels, layers, traces)
 
     def run_backward(
-        self, encoder: Vector, activations: Activations, feature_gradient: Matrix
+        self, activations: Activations, vectors: Matrix, factors: Matrix
     ) -> tuple[Vector, Matrix]:
-        """Return the gradients of `encoder` and of the embedded inputs. Overwrites `feature_gradient`."""
-        encoder_gradient = np.empty_like(encoder)
-        layers, layer_gradients = self.unpack_layers(encoder), self.unpack_layers(encoder_gradient)
-        gradient = feature_gradient[: self.dimensions.hidden_widths[-1]]
-        for depth in reversed(range(len(layers))):
-            gradient *= activations.slopes[depth]
-            np.matmul(activations.values[depth], gradient.T, out=layer_gradients[depth])
-            gradient = layers[depth][slice(-1) if depth else self.embedded_inputs] @ gradient
-        return encoder_gradient, gradient
+        """Return the encoder's and the embedded inputs' gradient. The features' is `vectors' factors`."""
+        assert self.member_count == 1, "each member has its own backward pass"
+        gradient = np.empty(self.encoder_size, np.float32)
+        return gradient, activations.kernels.run_backward(
+            activations.layers,
+            activations.traces,
+            (vectors, factors),
+            self.unpack_layers(gradient),
+            self.embedded_inputs,
+        )
 
     def sum_embedding_gradient(self, embedded_gradient: Matrix, indices: Indices, row_count: int) -> Matrix:
         """Return the gradient of a table of `row_count` rows as [width, row], given that of the lookups."""
-        by_column = embedded_gradient.reshape(len(indices), self.dimensions.embedding_width, -1).swapaxes(
-            0, 1
-        )
-        sums = [np.bincount(indices.ravel(), values.ravel(), row_count) for values in by_column]
-        return np.array(sums, np.float32)
+        return sum_by_index(embedded_gradient, indices, self.dimensions.embedding_width, row_count)
 
-    def _create_inputs(self, embedding: Vector, numeric: Matrix, embedding_indices: Indices) -> Matrix:
-        row_count, column_count, width = (
-            len(numeric),
-            self.embedded_inputs.start // 2,
+    @cached_property
+    def _input_map(self) -> UnitMap:
+        """Turns the result of `_gather_values` into the first layer's inputs."""
+        columns, plain_count = range(self.embedded_inputs.start // 2), self.embedded_inputs.stop
+        ramps = [(slope, -offset, 0.5) for slope, offset in zip(*self.ramps, strict=True) for _ in columns]
+        units = [*range(plain_count), *list(columns) * self.dimensions.knot_count]
+        return create_unit_map(units, [(1, 0, math.inf)] * plain_count + ramps)
+
+    def _gather_values(self, embedding: Vector, numeric: Matrix, embedding_indices: Indices) -> Matrix:
+        """Return the inputs without the ramps."""
+        values, width = (
+            np.empty((self.embedded_inputs.stop, len(numeric)), np.float32),
             self.dimensions.embedding_width,
         )
-        inputs = np.empty((self.layer_shapes[0][0], row_count), np.float32)
-        inputs[: 2 * column_count] = numeric.T[self.numeric_inputs]
+        values[: self.embedded_inputs.start] = numeric.T[self.numeric_inputs]
         embedded = embedding.reshape(-1, width).take(embedding_indices, axis=0)
-        inputs[self.embedded_inputs].reshape(len(embedded), width, row_count)[:] = embedded.mT
-        ramps = inputs[self.embedded_inputs.stop : -1].reshape(
-            self.dimensions.knot_count, column_count, row_count
-        )
-        slopes, offsets = self.ramps
-        np.multiply(inputs[:column_count], slopes[:, None, None], out=ramps)
-        ramps -= offsets[:, None, None]
-        ramps.clip(-0.5, 0.5, out=ramps)
-        inputs[-1] = 1
-        return inputs
+        values[self.embedded_inputs].reshape(len(embedded), width, len(numeric))[:] = embedded.mT
+        return values

@@ -29,20 +29,31 @@ from fallowmere.bilevel.problem import (
     Vector,
 )
 from fallowmere.data.bank import BankData
-from fallowmere.data.cache import CACHE_FORMAT_VERSION
+from fallowmere.data.indexing.cache import CACHE_FORMAT_VERSION
 from fallowmere.data.rows import Rows, concatenate_rows
+from fallowmere.models.bank_cache import cache_per_bank
 from fallowmere.models.base_rate import Enrichment, LogitHistogram, estimate_enrichment
 from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
-from fallowmere.models.fraud.fit import create_inner_problem, create_unlabelled_problem, fit_private
+from fallowmere.models.fraud.fit import (
+    FIT_ITERATIONS,
+    create_inner_problem,
+    create_unlabelled_problem,
+    fit_private,
+)
 from fallowmere.models.fraud.inner import PRIOR_LOG_RATE_RATIO, RATE_INDEX, RATE_STEP, InnerProblem
 from fallowmere.models.fraud.likelihood import Likelihood
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.sampling import (
+    MAX_SOURCE_COUNT,
+    NoisyRows,
     add_source_model,
+    compute_source_rates,
     convert_source_logits,
     draw_training_rows,
     draw_validation_rows,
 )
+from fallowmere.models.fraud.score_sampling import ScoreSampler
+from fallowmere.models.fraud.source_assignment import estimate_source_assignment
 from fallowmere.models.fraud.source_weights import (
     compute_effective_share,
     compute_weighting_direction,
@@ -59,7 +70,6 @@ from fallowmere.models.stratified import (
 )
 
 FIT_EXAMPLE_COUNT = 600  # The private parameters are first fitted on batches with this many examples.
-FIT_ITERATIONS = 6
 MAX_AUXILIARY_STEP = 1.0
 AUXILIARY_DAMPING = 0.3  # The share of its mean eigenvalue that is added to H_yy g.
 INDIRECT_SHARE = 0.25  # The share of the hypergradient's Hessian term that the encoder follows.
@@ -85,6 +95,24 @@ class _SourceGradients(NamedTuple):
     noise: Matrix
 
 
+@cache_per_bank
+def _read_held_out_rows(bank: BankData) -> Rows:
+    return bank.held_out.read(MAX_HELD_OUT_ROWS)
+
+
+@cache_per_bank
+def _read_validation_rows(bank: BankData) -> NoisyRows:
+    return draw_validation_rows(bank.train)
+
+
+def prepare_objectives(bank: BankData) -> None:
+    """Compute what all of the bank's rounds share, so that its first one is no slower than the others."""
+    _read_held_out_rows(bank)
+    _read_validation_rows(bank)
+    compute_secret_seed(bank)
+    estimate_source_assignment(bank, MAX_SOURCE_COUNT)
+
+
 class FraudObjective:
     """Implements `fallowmere.bilevel.default.objective.Objective`.
 
@@ -93,14 +121,30 @@ class FraudObjective:
     """
 
     def __init__(
-        self, network: Network, bank: BankData, point: Arrays, context: RoundContext, rng: np.random.Generator
+        self,
+        network: Network,
+        bank: BankData,
+        point: Arrays,
+        context: RoundContext,
+        rng: np.random.Generator,
+        member_index: int = 0,
     ) -> None:
         self._network, self._bank, self._context = network, bank, context
-        self._noisy = noisy = add_source_model(draw_training_rows(bank.train, context, rng), bank, context)
+        is_large, sampler = (
+            bool(network.dimensions.is_large),
+            ScoreSampler(network, bank, point, context, member_index),
+        )
+        drawn = draw_training_rows(bank.train, context, rng, sampler.take_sample(rng) if is_large else None)
+        self._noisy = noisy = add_source_model(drawn, bank, context)
         self._trusted = trusted = TrustedSample(bank.trusted, rng)
         self._rows = EncodedRows(network, concatenate_rows([noisy.rows, trusted.rows]), context.tables)
         noisy_count = sum(stratum.record_count for stratum in bank.train.strata if stratum.label)
-        effective_share = compute_effective_share(bank.train, context.weighting)
+        source_rates = convert_source_logits(context.weighting)
+        if is_large:  # Its run is long enough to repeat the rows of the precise sources, which draws prefer.
+            source_rates = compute_source_rates(
+                bank.train, context.weighting, context.offset_means, context.options.fraud_rows
+            )
+        effective_share = compute_effective_share(bank.train, source_rates)
         self._trusted_weight = context.options.trusted_weight * trusted.compute_relative_weight(
             context.options.fraud_rows / max(effective_share * noisy_count, 1)
         )
@@ -108,24 +152,31 @@ class FraudObjective:
         self.total_example_count = effective_share * (trusted.fraud_count + noisy_count)
         self.secret_seed = compute_secret_seed(bank)
         self.data_version = zlib.crc32(repr((CACHE_FORMAT_VERSION, bank.train.strata)).encode()) % 2**24
-        self.table_rows = self._rows.table_rows
         # v solves H_yy(g) v = grad_y(f) / trusted_scale, so that its noise is the same at every bank.
         self._trusted_scale = math.sqrt((trusted.fraud_count + 1) / self.example_count)
 
         count = context.batch_count
         fit_count = min(math.ceil(count * FIT_EXAMPLE_COUNT / self.example_count), count)
+        fit_count = max(fit_count, count // 2) if is_large else fit_count
         batches = [slice(index, len(noisy.rows), count) for index in range(count - fit_count, count)]
         self._fit = fit = fit_private(self._rows, noisy, batches, point, context, FIT_ITERATIONS)
         self.private = {name: solution.parameters.copy() for name, solution in fit.solutions.items()}
-        trusted_outputs, self._trusted_bias = self._run_forward(point, trusted.rows), np.float32(0)
+        self.table_rows = self._rows.table_rows
+        has_evidence = len(noisy.sources) and trusted.fraud_count
+        # One pass serves the trusted rows and, for the sources' gradients, the fraud labels before them.
+        rows = concatenate_rows([noisy.rows[np.flatnonzero(noisy.outcomes)], trusted.rows])
+        outputs = self._run_forward(point, rows)
+        trusted_outputs, self._trusted_bias = outputs.skip_rows(len(rows) - len(trusted.rows)), np.float32(0)
         if context.revision > SECOND_REVISION and trusted.fraud_count:
             logits = fit.compute_fraud_logits(trusted_outputs, self._own)
             self._trusted_bias = np.float32(trusted.fit_bias(logits, fit.precision))
+        self._has_absorbed_segment = bool(self._trusted_bias) and not np.ptp(trusted.rows.segment)
         self.prior_direction = fit.compute_prior_direction(context)
         self.prior_direction[1 + RATE_INDEX] = RATE_STEP * self._compare_fraud_counts(trusted_outputs)
         self.disagreement = fit.disagreement
-        has_evidence = len(noisy.sources) and trusted.fraud_count
-        self._source_gradients = self._compute_source_gradients(point) if has_evidence else None
+        self._source_gradients = (
+            self._compute_source_gradients(point, rows, outputs) if has_evidence else None
+        )
         self._inverses = {
             name: solution.compute_covariance(count / fit_count) for name, solution in fit.solutions.items()
         }
@@ -149,6 +200,9 @@ class FraudObjective:
         shared = batch.problem.evaluate(self.private[OFFSETS]) if HEAD in self.private else batch.likelihood
         head = np.zeros_like(point[HEAD]).reshape(-1, self._network.head_width)
         trusted = batch.correction_inputs @ batch.trusted_gradient
+        if self._has_absorbed_segment:
+            # The fitted bias leaves an only segment a gradient near 0, which no norm limit can fit.
+            trusted[len(features) :] = 0
         head[0, :-1] = features @ shared.logit_gradient + self._trusted_weight * trusted[: len(features)]
         head[0] *= self._network.head_scales[0]
         head[1:], tables[HEAD] = tables[HEAD][:, : len(head) - 1].T, tables[HEAD][:, len(head) - 1 :]
@@ -180,14 +234,14 @@ class FraudObjective:
 
     def score_held_out(self, point: Arrays) -> HeldOutScores:
         """Evaluate `point` and `private` on the held-out trusted rows."""
-        rows = self._bank.held_out.read(MAX_HELD_OUT_ROWS)
+        rows = _read_held_out_rows(self._bank)
         return score_logits(
             self._fit.compute_fraud_logits(self._run_forward(point, rows), self._own), rows.label
         )
 
     def compute_validation_loss(self, point: Arrays) -> float:
         """Return the tempered loss on a fixed sample of the held-out noisy rows."""
-        sample = replace(draw_validation_rows(self._bank.train), assignment=self._noisy.assignment)
+        sample = replace(_read_validation_rows(self._bank), assignment=self._noisy.assignment)
         outputs = self._run_forward(point, sample.rows)
         problem = create_inner_problem(sample, [slice(None)], outputs.logits, outputs.features, point)
         shifts = np.tile(sample.log_masses - self._noisy.log_masses, 2)
@@ -229,11 +283,11 @@ class FraudObjective:
 
     def _evaluate_batch(self, point: Arrays, batch_index: int) -> _Batch:
         rows = slice(batch_index, None, self._context.batch_count)
-        outputs = self._rows.run_forward(point, rows, self._fit.center)
+        outputs = self._rows.run_forward(point, rows, self._fit.center, has_backward_pass=True)
         problem = create_inner_problem(self._noisy, [rows], outputs.logits, outputs.features, point)
         count = len(problem.logits)
         inputs = outputs.get_correction_inputs(count)
-        logits = self._compute_trusted_logits(outputs)[count:] + point[CORRECTION] @ inputs
+        logits = self._compute_trusted_logits(outputs.skip_rows(count)) + point[CORRECTION] @ inputs
         gradient = self._trusted.compute_gradient(
             logits, self._rows.labels[rows][count:], self._fit.precision
         )
@@ -241,20 +295,18 @@ class FraudObjective:
         tangents = auxiliary @ problem.features[:-1] - auxiliary @ self._fit.curvature_means
         return _Batch(outputs, problem, problem.evaluate(self._own), gradient, inputs, auxiliary, tangents)
 
-    def _compute_source_gradients(self, point: Arrays) -> _SourceGradients:
-        """Return the gradients on all trusted rows of the round.
+    def _compute_source_gradients(self, point: Arrays, rows: Rows, outputs: Outputs) -> _SourceGradients:
+        """Return the gradients on all trusted rows of the round, which follow its fraud labels in `rows`.
 
         The noisy labels determine only the sum of a source's frauds and false positives, so z falls where b
         rises. b therefore follows the negated trusted gradient of z, times the source's share of the row's
         fraud labels. That z omits CORRECTION, which would hide the error.
         """
         noisy, trusted = self._noisy, self._trusted
-        rows = concatenate_rows([noisy.rows[np.flatnonzero(noisy.outcomes)], trusted.rows])
-        outputs = self._run_forward(point, rows)
         problem = create_unlabelled_problem(noisy, rows, outputs.logits, outputs.features, point)
         logits, probabilities = problem.evaluate(self._own).predict_fraud_labels()
         start = len(rows) - len(trusted.rows)
-        trusted_logits = self._compute_trusted_logits(outputs)[start:]
+        trusted_logits = self._compute_trusted_logits(outputs.skip_rows(start))
         logit_gradient = trusted.compute_gradient(trusted_logits, trusted.rows.label, self._fit.precision)
         features = outputs.features[:-1, start:]
         share = NOISE_SHARE * trusted.compute_signal_share(features, trusted_logits, logit_gradient)
@@ -312,7 +364,7 @@ class FraudObjective:
         factors[-2, : len(noisy)] = likelihood.logit_gradient
         vectors[-1] = -factors.sum(axis=1) @ vectors
         factors[-1, : len(noisy)] = shares
-        return self._rows.run_backward(point, outputs, self._fit.center, logit_gradient, vectors.T @ factors)
+        return self._rows.run_backward(outputs, self._fit.center, logit_gradient, (vectors, factors))
 
     def _compute_step(self, name: str, problem: InnerProblem, likelihood: Likelihood) -> Vector:
         """Return one batch's part of a Newton step on the round's loss."""

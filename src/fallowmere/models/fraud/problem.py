@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar, get_scalar
-from fallowmere.bilevel.default.objective import SECOND_REVISION, RoundContext
+from fallowmere.bilevel.default.objective import SECOND_REVISION, THIRD_REVISION, RoundContext
 from fallowmere.bilevel.problem import (
     CORRECTION,
     FLOOR_LOGIT,
@@ -18,9 +18,11 @@ from fallowmere.bilevel.problem import (
     Arrays,
 )
 from fallowmere.data.rows import Rows
+from fallowmere.models.fraud.correction_shift import compute_correction_shift
 from fallowmere.models.fraud.encoded_rows import EncodedRows, TreeTerm, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
 from fallowmere.models.fraud.inner import get_log_rate_ratio
+from fallowmere.models.fraud.members import EnsembleObjective, list_member_inputs
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.objective import FraudObjective
 from fallowmere.models.fraud.sampling import (
@@ -30,29 +32,42 @@ from fallowmere.models.fraud.sampling import (
     draw_noisy_rows,
 )
 from fallowmere.models.fraud.score_floor import fit_floor_and_shift
+from fallowmere.models.fraud.score_sampling import ScoreSampler
+from fallowmere.models.fraud.scoring import PreparedModel
+from fallowmere.models.input_limits import LogitFunction
 from fallowmere.models.stratified import StratifiedProblem
 
 if TYPE_CHECKING:  # These load the compiler, which only a mixture needs.
     from fallowmere.models.fraud.tree_member import BankTrees
-    from fallowmere.models.fraud.tree_rows import LabelledRows
 
 # The fraud labels and the legitimate ones in the final fit of the private parameters.
 FINAL_ROW_COUNTS = {"local": (10_000, 50_000), "global": (2_500, 17_500)}
 FINAL_ITERATIONS = 8
 MIN_FLOOR_LOGIT = -60.0
+# A bank whose training rows lack a label expects one fraud in its legitimate rows and this many more.
+PRIOR_LEGITIMATE_COUNT = 100
 
 
 @dataclass(frozen=True)
 class FraudProblem(StratifiedProblem):
-    """Also implements `fallowmere.bilevel.default.objective.ObjectiveSource`."""
+    """Also implements `fallowmere.bilevel.default.objective.ObjectiveSource` and `BatchPreparation`."""
 
     network: Network
 
     def create_objective(
         self, point: Arrays, context: RoundContext, rng: np.random.Generator
-    ) -> FraudObjective:
+    ) -> FraudObjective | EnsembleObjective:
         """Draw a round's batches, and fit the private parameters to `point`."""
-        return FraudObjective(self.network, self.bank, point, context, rng)
+        objective_type = FraudObjective if self.network.member_count == 1 else EnsembleObjective
+        return objective_type(self.network, self.bank, point, context, rng)
+
+    def prepare_batches(
+        self, point: Arrays, context: RoundContext, step_count: int, rng: np.random.Generator
+    ) -> None:
+        """Select the legitimate rows of a large network's next objective."""
+        if self.network.dimensions.is_large:
+            for index, inputs in enumerate(list_member_inputs(self.network, point, context)):
+                ScoreSampler(self.network.member, self.bank, *inputs, index).prepare_sample(step_count, rng)
 
     def fit_final(
         self, point: Arrays, context: RoundContext, rng: np.random.Generator
@@ -68,6 +83,8 @@ class FraudProblem(StratifiedProblem):
     ) -> tuple[EncodedRows, PrivateFit]:
         """Fit the private parameters on `sample`, to the network or to its mixture with `trees`."""
         rows = self.encode_rows(sample.rows, context, trees, is_training=True)
+        # A member's private coefficients enter the mean logit divided by the number of members.
+        context = replace(context, head_precision=self.network.member_count**2 * context.head_precision)
         return rows, fit_private(
             rows, sample, list_chunks(len(sample.rows)), point, context, FINAL_ITERATIONS
         )
@@ -81,15 +98,8 @@ class FraudProblem(StratifiedProblem):
 
         return BankTrees.from_block(
             context.members[FOREST],
-            lambda: label_fitted_rows(self.network, self.bank, point, context, sample, fit).history,
+            lambda: label_fitted_rows(self.network, self.bank, point, context, sample, fit).create_history(),
         )
-
-    def label_rows(self, point: Arrays, context: RoundContext, rng: np.random.Generator) -> "LabelledRows":
-        """Return the bank's rows with their posterior labels under the network `point` and its head."""
-        from fallowmere.models.fraud.tree_rows import label_fitted_rows
-
-        sample, _, fit = self.fit_final(point, context, rng)
-        return label_fitted_rows(self.network, self.bank, point, context, sample, fit)
 
     def fix_private_head(
         self, point: Arrays, context: RoundContext, fit: PrivateFit
@@ -120,21 +130,28 @@ class FraudProblem(StratifiedProblem):
         From the third revision on, FLOOR_LOGIT is the highest floor that the noisy labels allow. In a
         mixture, the coefficients are added to the members' weighted logits.
         """
-        sample, _, fit = self.fit_final(point, context, rng)
+        sample, rows, fit = self.fit_final(point, context, rng)
         blocks: Arrays = {}
         if context.members:
             trees = self.open_trees(point, context, sample, fit)
             point, context = self.fix_private_head(point, context, fit)
-            blocks, fit = trees.create_blocks(), self.fit_sample(sample, point, context, trees)[1]
+            blocks, (rows, fit) = trees.create_blocks(), self.fit_sample(sample, point, context, trees)
         coefficients = fit.split_parameters(fit.own.parameters)[0]
-        correction, biases = np.split(point[CORRECTION], [len(fit.center.features)])
+        # The correction belongs to the network's logit, whose scale it often changes.
+        weight = np.float32(_get_network_weight(context.members))
+        correction, biases = np.split(weight * point[CORRECTION], [len(fit.center.features)])
         difference = correction + np.pad(coefficients[:-1], (0, self.network.head_width - coefficients.size))
         shift = coefficients[-1] - difference @ fit.center.features - fit.center.logit
-        floor = {FLOOR_LOGIT: create_scalar(max(fit.floor_limit - shift, MIN_FLOOR_LOGIT))}
-        shift += fit.rate_shift if len(sample.sources) else -math.log(self.bank.train.negative_count + 1)
+        if context.revision > THIRD_REVISION:
+            shift += compute_correction_shift(sample, rows, fit, point, weight * point[CORRECTION])
+        legitimate_count = self.bank.train.negative_count
+        has_both_labels = len(sample.sources) and legitimate_count
+        floor_limit = fit.floor_limit - shift if has_both_labels else MIN_FLOOR_LOGIT
+        floor = {FLOOR_LOGIT: create_scalar(max(floor_limit, MIN_FLOOR_LOGIT))}
+        shift += fit.rate_shift if has_both_labels else -math.log(legitimate_count + PRIOR_LEGITIMATE_COUNT)
         shift += get_log_rate_ratio(context.offset_means)
         head = point[HEAD].reshape(-1, self.network.head_width).copy()
-        scales = self.network.head_scales * _get_network_weight(context.members)
+        scales = self.network.head_scales * weight
         head[0, :-1] += difference / scales[0]
         head[1:, -1] += biases / scales[1]
         return {
@@ -143,6 +160,10 @@ class FraudProblem(StratifiedProblem):
             POSITIVE_RATIO: create_scalar(math.exp(min(max(shift - self.compute_balance_shift(), -30), 30))),
             **(floor if context.revision > SECOND_REVISION else {}),
         }
+
+    def create_logit_estimator(self, parameters: Arrays) -> LogitFunction:
+        """Return the logits of layers that are packed once, and may be rounded."""
+        return PreparedModel(self.network, parameters, is_exact=False).compute_logits
 
     def calibrate(self, parameters: Arrays) -> Arrays:
         """Shift the bias. Given the FLOOR_LOGIT of `fit_head`, also set the floor."""

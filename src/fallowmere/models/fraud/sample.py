@@ -28,8 +28,9 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.linear import GroupedLinear, create_membership
-from fallowmere.models.fraud.network import Activations, Network, compact_indices
+from fallowmere.models.fraud.network import Activations, Network
 from fallowmere.models.fraud.weights import ExampleWeights, get_weighting_indices
+from fallowmere.models.indices import compact_indices
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.models.stratified import BatchLayout
 
@@ -86,7 +87,7 @@ class FraudSample:
         )
         along_auxiliary = np.float32(-mixture.indirect) * train_gradient
         encoder_terms = (point[HEAD], along_head), (point[AUXILIARY], along_auxiliary)
-        encoder_gradient, embedded_gradient = self._run_backward(point, forward, *encoder_terms)
+        encoder_gradient, embedded_gradient = self._run_backward(forward, *encoder_terms)
         embedded_gradient[:, count:] *= mixture.trusted_embedding_share
         auxiliary_gradient = np.concatenate([curvature, -trusted_gradient])
         return {
@@ -117,7 +118,11 @@ class FraudSample:
         batch_start = batch_index * len(self._layout.coefficients)
         rows = slice(batch_start + start, batch_start + end)
         activations = self._network.run_forward(
-            point[ENCODER], point[EMBEDDING], self._rows.numeric[rows], self._embedding_indices[:, rows]
+            point[ENCODER],
+            point[EMBEDDING],
+            self._rows.numeric[rows],
+            self._embedding_indices[:, rows],
+            has_backward_pass=True,
         )
         group_count = len(point[HEAD]) // self._network.head_width
         membership = create_membership(group_count, 0, self._head_indices[rows], self._network.head_scales)
@@ -132,26 +137,23 @@ class FraudSample:
 
     def _compute_gradient(self, point: Arrays, forward: _Forward, coefficients: Vector) -> Arrays:
         logit_gradient = coefficients * forward.residuals
-        encoder_gradient, embedded_gradient = self._run_backward(
-            point, forward, (point[HEAD], logit_gradient)
-        )
+        encoder_gradient, embedded_gradient = self._run_backward(forward, (point[HEAD], logit_gradient))
         return {
             ENCODER: encoder_gradient,
             EMBEDDING: self._accumulate_embedding_gradient(point, forward, embedded_gradient),
             HEAD: forward.head.compute_coefficient_gradient(logit_gradient),
         }
 
-    def _run_backward(
-        self, point: Arrays, forward: _Forward, *terms: tuple[Vector, Vector]
-    ) -> tuple[Vector, Matrix]:
+    def _run_backward(self, forward: _Forward, *terms: tuple[Vector, Vector]) -> tuple[Vector, Matrix]:
         """Return `Network.run_backward` for a sum of terms (head coefficients, gradient of their logits)."""
-        feature_gradient = np.zeros_like(forward.head.features[:-1])
-        for coefficients, logit_gradient in terms:
-            rows = slice(len(logit_gradient))
-            feature_gradient[:, rows] += forward.head[rows].compute_feature_gradient(
-                coefficients, logit_gradient
-            )
-        return self._network.run_backward(point[ENCODER], forward.activations, feature_gradient)
+        membership = forward.head.membership
+        factors = [
+            membership * np.pad(gradient, (0, membership.shape[1] - len(gradient))) for _, gradient in terms
+        ]
+        vectors = np.concatenate([coefficients for coefficients, _ in terms]).reshape(
+            -1, self._network.head_width
+        )
+        return self._network.run_backward(forward.activations, vectors, np.vstack(factors))
 
     def _accumulate_embedding_gradient(self, point: Arrays, forward: _Forward, embedded: Matrix) -> Vector:
         indices = self._embedding_indices[:, forward.rows]

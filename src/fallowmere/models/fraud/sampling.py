@@ -2,16 +2,19 @@
 
 import math
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fallowmere.bilevel.default.objective import FIRST_REVISION, RoundContext
 from fallowmere.bilevel.default.stopping import MAX_VALIDATION_EXAMPLES, VALIDATION_SHARE
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import BankData, StratifiedRows
-from fallowmere.data.rows import Records, Rows
+from fallowmere.data.rows import Records, Rows, concatenate_records
 from fallowmere.models.fraud.label_delay import estimate_reporting_curves
 from fallowmere.models.fraud.network import Indices
+from fallowmere.models.fraud.recency import compute_recency_weights
 from fallowmere.models.fraud.source_assignment import SourceAssignment, estimate_source_assignment
 from fallowmere.models.logistic import apply_sigmoid
 
@@ -37,6 +40,7 @@ class NoisyRows:
         log_odds: The same in the bank's table, once all labels have arrived.
         assignment: Which rows each source labels, or None if that does not depend on the features.
         delay_offsets: See `Observations`.
+        is_selected: Whether the legitimate rows are those of a `LegitimateSample`, which need not be uniform.
     """
 
     rows: Rows
@@ -48,6 +52,7 @@ class NoisyRows:
     log_odds: Vector
     assignment: SourceAssignment | None = None
     delay_offsets: Matrix | None = None
+    is_selected: bool = False
 
     @property
     def shares(self) -> Vector:
@@ -58,6 +63,13 @@ class NoisyRows:
         """Return the loss of a model that reads no features."""
         log_probabilities = np.pad(self.log_masses, (1, 0)) - math.log1p(1 / LEGITIMATE_MASS)
         return -float(self.weights @ log_probabilities[self.outcomes])
+
+
+class LegitimateSample(NamedTuple):
+    """Records without a fraud label, and the share of that class for which each stands."""
+
+    records: Records
+    shares: NDArray[np.float64]
 
 
 def convert_source_logits(logits: Vector) -> Vector:
@@ -78,11 +90,17 @@ def compute_source_rates(
     return (convert_source_logits(source_logits) * information).astype(np.float32)
 
 
-def draw_training_rows(table: StratifiedRows, context: RoundContext, rng: np.random.Generator) -> NoisyRows:
-    """Return the rows of one round, none of which is held out."""
-    options = context.options
+def draw_training_rows(
+    table: StratifiedRows,
+    context: RoundContext,
+    rng: np.random.Generator,
+    legitimate: LegitimateSample | None = None,
+) -> NoisyRows:
+    """Return the rows of one round, by default with uniformly drawn legitimate ones. None is held out."""
+    options, table = context.options, table.select_unused_rows()
     rates = compute_source_rates(table, context.weighting, context.offset_means, options.fraud_rows)
-    return draw_noisy_rows(table, rates, options.fraud_rows, options.legitimate_rows, rng, is_held_out=False)
+    legitimate_rows = options.legitimate_rows if legitimate is None else legitimate
+    return draw_noisy_rows(table, rates, options.fraud_rows, legitimate_rows, rng, is_held_out=False)
 
 
 def add_source_model(sample: NoisyRows, bank: BankData, context: RoundContext) -> NoisyRows:
@@ -99,15 +117,27 @@ def draw_validation_rows(table: StratifiedRows) -> NoisyRows:
     return draw_noisy_rows(table, rates, count, VALIDATION_LEGITIMATE_RATIO * count, rng, is_held_out=True)
 
 
+def limit_legitimate_count(table: StratifiedRows, fraud_count: int, legitimate_count: int) -> int:
+    """Return `legitimate_count`, or fewer if `table` lacks them or `fraud_count` fraud labels need fewer."""
+    available_count = sum(stratum.record_count for stratum in table.strata if not stratum.label)
+    return min(
+        legitimate_count, max(MAX_LEGITIMATE_RATIO * fraud_count, MIN_LEGITIMATE_ROWS), available_count
+    )
+
+
 def draw_noisy_rows(
     table: StratifiedRows,
     source_rates: Vector,
     fraud_count: int,
-    legitimate_count: int,
+    legitimate: int | LegitimateSample,
     rng: np.random.Generator,
     is_held_out: bool | None = None,
+    recency_rate: float = 0.0,
 ) -> NoisyRows:
-    """Draw about `fraud_count` and `legitimate_count` distinct rows, and filter them by `is_held_out`."""
+    """Draw about `fraud_count` and `legitimate` distinct rows, and filter them by `is_held_out`.
+
+    `legitimate` is a number of rows, or rows that were drawn earlier.
+    """
     strata = [stratum for stratum in table.strata if stratum.label]
     columns = [
         (stratum.source % MAX_SOURCE_COUNT, stratum.row_count, stratum.record_count) for stratum in strata
@@ -116,18 +146,27 @@ def draw_noisy_rows(
     shares = row_counts * source_rates[ranks]
     shares /= shares.sum() or 1
     counts = np.minimum(np.ceil(fraud_count * shares).astype(np.intp), record_counts)
-    available_count = sum(stratum.record_count for stratum in table.strata if not stratum.label)
-    useful_count = max(MAX_LEGITIMATE_RATIO * int(counts.sum()), MIN_LEGITIMATE_ROWS)
-    legitimate = table.cache.sample_classes(rng, 0, min(legitimate_count, useful_count, available_count))
+    legitimate_weights: float | NDArray[np.float64]
+    if isinstance(legitimate, LegitimateSample):
+        others, legitimate_weights = legitimate.records, LEGITIMATE_MASS * legitimate.shares
+    else:
+        others = table.sample_class_records(
+            rng, 0, limit_legitimate_count(table, int(counts.sum()), legitimate)
+        )
+        legitimate_weights = LEGITIMATE_MASS / max(len(others), 1)
     frauds = table.sample_stratum_records(rng, [*counts.tolist(), *[0] * (len(table.strata) - len(strata))])
-    records = np.concatenate([frauds, legitimate])
-    groups = np.repeat(np.arange(len(strata) + 1), [*counts, len(legitimate)])
+    records = concatenate_records([frauds, others])
+    groups = np.repeat(np.arange(len(strata) + 1), [*counts, len(others)])
+    scale = 1 / np.sum(shares**2 / counts) if 0 < len(strata) < len(table.strata) else 0
+    weights = scale * np.append(
+        np.repeat(shares / counts, counts), np.broadcast_to(legitimate_weights, len(others))
+    )
     if is_held_out is not None:
         kept = np.flatnonzero(records["is_stopping_row"] == is_held_out)
-        records, groups = records.take(kept), groups[kept]
+        records, groups, weights = records.take(kept), groups[kept], weights[kept]
     rows = table.transform_records(records)
-    scale = 1 / np.sum(shares**2 / counts) if strata and available_count else 0
-    weights = (scale * np.append(shares / counts, LEGITIMATE_MASS / max(len(legitimate), 1)))[groups]
+    if recency_rate:
+        weights *= compute_recency_weights(table, records, recency_rate)
     sources, indices = np.unique(ranks, return_inverse=True)
     final_counts, delay_offsets = np.bincount(indices, row_counts), None
     if table.schema.label_delay_days and scale:
@@ -141,6 +180,7 @@ def draw_noisy_rows(
         log_masses=np.log(np.bincount(indices, shares) / LEGITIMATE_MASS, dtype=np.float32),
         log_odds=np.log(final_counts / (table.negative_count + 1), dtype=np.float32),
         delay_offsets=delay_offsets,
+        is_selected=isinstance(legitimate, LegitimateSample),
     )
 
 

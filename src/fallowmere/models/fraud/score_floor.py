@@ -48,10 +48,8 @@ def fit_floor_and_shift(rows: CalibrationRows, limit: float, prior_shift: float)
 def _fit_posterior(
     rows: CalibrationRows, limit: float, prior_shift: float, enrichment: float
 ) -> tuple[float, float]:
-    rate, fraud_count = (
-        float(apply_sigmoid(rows.train_logits + np.float32(prior_shift)).mean()),
-        float(rows.labels.sum()),
-    )
+    scores = apply_sigmoid(rows.train_logits + np.float32(prior_shift))
+    rate, fraud_count = float(scores.mean()) if len(scores) else 0.0, float(rows.labels.sum())
 
     def compute_posterior(share: float) -> tuple[float, Floats, Floats]:
         """Return the prior mean of the shift, a grid of differences from it, and their log-posterior."""

@@ -15,7 +15,8 @@ from numpy.typing import NDArray
 from fallowmere.bilevel.problem import Matrix
 from fallowmere.data.bank import BankData, StratifiedRows
 from fallowmere.data.rows import Rows
-from fallowmere.models.fraud.network import Indices
+from fallowmere.models.bank_cache import cache_per_bank
+from fallowmere.models.indices import Indices, rank_keys
 
 MAX_CLASS_ROW_COUNT = 4000
 BIN_WIDTH, MAX_BIN = 0.25, 12  # For scaled numeric values.
@@ -28,6 +29,9 @@ MIN_ABSENT_COUNT = 5.0
 MIN_RESTRICTED_SHARE = 0.9
 # One source that some segment lacks may be a rule with only false labels. Several suffice with this share.
 MIN_SEGMENT_SOURCES_SHARE = 0.5
+# Sources meet at a threshold if this share of the fraud labels is in bins that one source has to this purity,
+# and the rates of fraud labels on its two sides are within this ratio. A bin needs this many fraud labels.
+MIN_PURE_SHARE, MIN_PURITY, MAX_RATE_RATIO, MIN_BIN_COUNT = 0.7, 0.95, 8.0, 10
 
 Keys = NDArray[np.int64]
 
@@ -53,19 +57,9 @@ class _ContingencyTable:
 
     def __init__(self, rows: Rows, column_indices: tuple[int, ...], source_count: int) -> None:
         self.column_indices = column_indices
-        self.keys, indices = np.unique(_combine_keys(rows, column_indices), return_inverse=True)
-        cells = rows.source % source_count * len(self.keys) + indices
-        self.counts = np.bincount(cells, minlength=source_count * len(self.keys)).reshape(source_count, -1)
+        self.keys, indices = rank_keys(_combine_keys(rows, column_indices))
+        self.counts = _count_cells(rows.source % source_count, source_count, indices, len(self.keys))
         self.expected = np.outer(self.counts.sum(axis=1), self.counts.sum(axis=0)) / len(rows)
-
-    def compute_gain(self) -> float:
-        """Return the mean leave-one-out log-likelihood ratio of the sources, with a against without."""
-        ratios = (self.counts + PRIOR_COUNT) / (self.expected + PRIOR_COUNT)
-        shares = self.counts.sum(axis=1) / self.counts.sum()
-        sources, keys = cells = np.nonzero(self.counts)
-        own = 1 / (self.expected[cells] + PRIOR_COUNT)
-        gains = np.log((ratios[cells] - own) / ((shares @ ratios)[keys] - shares[sources] * own))
-        return float(np.average(gains, weights=self.counts[cells]))
 
     def count_rows(self, rows: Rows) -> Keys:
         """Return the number of `rows` with each of `keys`."""
@@ -83,6 +77,7 @@ class _ContingencyTable:
         return SourceAssignment(self.column_indices, self.keys, np.log(ratios, dtype=np.float32))
 
 
+@cache_per_bank
 def estimate_source_assignment(bank: BankData, max_source_count: int) -> SourceAssignment | None:
     """Return a for the columns that best predict the source, or None. Every call reads the same rows."""
     table = bank.train
@@ -119,15 +114,39 @@ def _count_records(table: StratifiedRows, label: int) -> int:
 
 def _select_columns(rows: Rows, column_indices: Sequence[int], source_count: int) -> SourceAssignment | None:
     """Return a after forward selection among `column_indices`, or None if no column gains MIN_GAIN."""
-    assignment, gain = None, 0.0
+    sources = rows.source % source_count
+    present_sources, source_indices = rank_keys(sources)
+    ranks = {index: rank_keys(_compute_keys(rows, index))[1] for index in column_indices}
+    groups, group_count, gain = np.zeros(len(rows), np.intp), 1, 0.0
     selected: tuple[int, ...] = ()
     for _ in range(min(MAX_COLUMN_COUNT, len(column_indices))):
-        tables = (_ContingencyTable(rows, (*selected, index), source_count) for index in column_indices)
-        best = max(tables, key=_ContingencyTable.compute_gain)
-        if best.compute_gain() <= gain + MIN_GAIN:
+        splits = {index: rank_keys(ranks[index] * group_count + groups) for index in column_indices}
+        gains = {
+            index: _compute_gain(source_indices, len(present_sources), indices, len(keys))
+            for index, (keys, indices) in splits.items()
+        }
+        best = max(gains, key=gains.__getitem__)
+        if gains[best] <= gain + MIN_GAIN:
             break
-        assignment, gain, selected = best.create_assignment(), best.compute_gain(), best.column_indices
-    return assignment
+        selected, gain = (*selected, best), gains[best]
+        groups, group_count = splits[best][1], len(splits[best][0])
+    return _ContingencyTable(rows, selected, source_count).create_assignment() if selected else None
+
+
+def _count_cells(sources: Indices, source_count: int, keys: Indices, key_count: int) -> Keys:
+    """Return the number of rows as [source, key]."""
+    counts = np.bincount(sources * key_count + keys, minlength=source_count * key_count)
+    return counts.reshape(source_count, key_count)
+
+
+def _compute_gain(sources: Indices, source_count: int, keys: Indices, key_count: int) -> float:
+    """Return the mean leave-one-out log-likelihood ratio of the rows' `sources`, with a against without."""
+    counts = _count_cells(sources, source_count, keys, key_count).astype(np.float32)
+    shares = counts.sum(axis=1) / np.float32(len(keys))
+    inverses = 1 / (np.outer(shares, counts.sum(axis=0)) + PRIOR_COUNT)
+    ratios = (counts + PRIOR_COUNT) * inverses
+    left_out = (ratios - inverses) / (shares @ ratios - shares[:, None] * inverses)
+    return float(np.vdot(counts, np.log(left_out))) / len(keys)
 
 
 def _is_partition(table: _ContingencyTable, legitimate: Rows, trusted_frauds: Rows) -> bool:
@@ -135,8 +154,11 @@ def _is_partition(table: _ContingencyTable, legitimate: Rows, trusted_frauds: Ro
 
     False positives also make the source of a fraud label depend on the features. They cannot explain that
     nearly every source is absent from some key that has frauds. Every segment is taken to have frauds. For
-    other columns, `trusted_frauds` must show them.
+    other columns, `trusted_frauds` must show them, unless the sources meet at a threshold.
     """
+    is_numeric = table.column_indices[0] > legitimate.categorical.shape[1]
+    if is_numeric and _is_threshold_partition(table, legitimate):
+        return True
     if table.column_indices == (0,):
         is_absent = table.find_absent_cells(table.count_rows(legitimate) / len(legitimate))
         is_restricted = (is_absent & (table.counts == 0)).any(axis=1)
@@ -160,6 +182,21 @@ def _is_partition(table: _ContingencyTable, legitimate: Rows, trusted_frauds: Ro
     return bool(fraud_counts @ is_restricted > MIN_RESTRICTED_SHARE * fraud_counts.sum())
 
 
+def _is_threshold_partition(table: _ContingencyTable, legitimate: Rows) -> bool:
+    """Return whether one source takes over from another at about the same rate, along a numeric column.
+
+    False labels would have to end exactly where the frauds begin, and to be about as frequent there.
+    """
+    totals = table.counts.sum(axis=0)
+    is_pure = (table.counts.max(axis=0) >= MIN_PURITY * totals) & (totals >= MIN_BIN_COUNT)
+    thresholds = np.flatnonzero(np.diff(table.counts.argmax(axis=0)[is_pure]))
+    if not len(thresholds) or totals[is_pure].sum() < MIN_PURE_SHARE * totals.sum():
+        return False
+    log_rates = np.log(totals / (table.count_rows(legitimate) + 1))[is_pure]
+    is_adjacent = np.diff(table.keys[is_pure]) <= 2  # The bin that contains a threshold has both sources.
+    return bool((is_adjacent & (np.abs(np.diff(log_rates)) <= np.log(MAX_RATE_RATIO)))[thresholds].all())
+
+
 def _combine_keys(rows: Rows, column_indices: tuple[int, ...]) -> Keys:
     keys = np.zeros(len(rows), np.int64)
     for index in column_indices:
@@ -173,5 +210,5 @@ def _compute_keys(rows: Rows, column_index: int) -> Keys:
         return rows.segment
     if (numeric_index := column_index - 1 - rows.categorical.shape[1]) < 0:
         return rows.categorical[:, column_index - 1].astype(np.int64)
-    bins: Keys = np.floor(rows.numeric[:, numeric_index] / BIN_WIDTH).astype(np.int64)
-    return bins.clip(-MAX_BIN - 1, MAX_BIN)
+    bins = np.floor(rows.numeric[:, numeric_index] / BIN_WIDTH).clip(-MAX_BIN - 1, MAX_BIN)
+    return np.asarray(bins + MAX_BIN + 1, np.int64)

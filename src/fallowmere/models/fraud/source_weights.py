@@ -19,9 +19,9 @@ from fallowmere.bilevel.default.objective import SECOND_REVISION
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import StratifiedRows
 from fallowmere.models.fraud.likelihood import Observations
-from fallowmere.models.fraud.network import Indices
-from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows, convert_source_logits
+from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows
 from fallowmere.models.fraud.trusted import TrustedSample
+from fallowmere.models.indices import Indices, rank_keys
 
 PENALTY = 0.3  # Without it, only the most precise source would keep any weight.
 UPLOAD_SCALE = 0.1  # Keeps a typical direction within the upload's norm limit.
@@ -39,10 +39,10 @@ def differentiate_uncorrected_loss(
     results of `Likelihood.predict_fraud_labels`, and the category values as [column, row].
     """
     count = len(logits) - len(trusted.rows)
-    indicators = noisy.outcomes[:count, None] == 1 + np.arange(len(noisy.sources))
-    probabilities = _add_category_residuals(probabilities.T, indicators, noisy.weights[:count], categories)
+    indicators = noisy.outcomes[:count] == 1 + np.arange(len(noisy.sources))[:, None]
+    probabilities = _add_category_residuals(probabilities, indicators, noisy.weights[:count], categories)
     logit_gradient = trusted.compute_gradient(logits[count:], trusted.rows.label, precision=1)
-    gradient: Vector = logit_gradient @ (probabilities[count:] - noisy.shares)
+    gradient: Vector = (probabilities[:, count:] - noisy.shares[:, None]) @ logit_gradient
     return gradient
 
 
@@ -70,8 +70,8 @@ def differentiate_false_positive_penalty(
     return gradient
 
 
-def compute_effective_share(table: StratifiedRows, source_logits: Vector) -> float:
-    """Return the fraud labels' mean weight over their largest. The heaviest repeat that much more often.
+def compute_effective_share(table: StratifiedRows, source_rates: Vector) -> float:
+    """Return the fraud labels' mean rate over their largest. The heaviest repeat that much more often.
 
     The priors tolerate a factor of 2, so the result is doubled, up to 1. It is rounded to a power of 2,
     because the exact values of several rounds would reveal the counts.
@@ -80,7 +80,7 @@ def compute_effective_share(table: StratifiedRows, source_logits: Vector) -> flo
     if not strata:
         return 1
     counts = np.array([stratum.record_count for stratum in strata])
-    weights = convert_source_logits(source_logits[[stratum.source % MAX_SOURCE_COUNT for stratum in strata]])
+    weights = source_rates[[stratum.source % MAX_SOURCE_COUNT for stratum in strata]]
     share = counts @ weights / (weights.max() * counts.sum())
     return min(math.pow(2, round(math.log2(2 * share))), 1)
 
@@ -88,16 +88,18 @@ def compute_effective_share(table: StratifiedRows, source_logits: Vector) -> flo
 def _add_category_residuals(
     probabilities: Matrix, indicators: Matrix, weights: Vector, categories: Indices
 ) -> Matrix:
-    """Return `probabilities` [row, source] after one backfitting pass over the categorical columns.
+    """Return `probabilities` [source, row] after one backfitting pass over the categorical columns.
 
     The first rows have the source `indicators`. The label model's false-positive logits read no category
     effects, so it takes the false labels that one source gives to a few merchants for frauds.
     """
-    count = len(indicators)
+    count = len(weights)
     for column in categories:
-        values, indices = np.unique(column, return_inverse=True)
-        residuals = np.zeros((len(values), probabilities.shape[1]), np.float32)
-        np.add.at(residuals, indices[:count], weights[:, None] * (indicators - probabilities[:count]))
+        values, indices = rank_keys(column)
         masses = np.bincount(indices[:count], weights, len(values)) + CATEGORY_PRIOR_COUNT
-        probabilities = probabilities + (residuals / masses.astype(np.float32)[:, None])[indices]
+        residuals = [
+            np.bincount(indices[:count], source_residuals, len(values))
+            for source_residuals in weights * (indicators - probabilities[:, :count])
+        ]
+        probabilities = probabilities + (residuals / masses).astype(np.float32).take(indices, axis=1)
     return probabilities

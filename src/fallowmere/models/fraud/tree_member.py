@@ -1,26 +1,28 @@
-"""The shared trees' logits. Importing this module loads the compiler of their kernels."""
+"""The shared trees' logits."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 
 from fallowmere.bilevel.problem import ENTITY_BINS, FOREST, Arrays, Matrix, Vector
-from fallowmere.data.held_out import mix_columns
+from fallowmere.data.row_keys import mix_columns
 from fallowmere.data.rows import Rows
 from fallowmere.errors import InputError
+from fallowmere.models.fraud.entity_lookup import EntityLookup
+from fallowmere.models.fraud.flat_forest import FlatForest
 from fallowmere.trees.binning import Words, bin_rows
 from fallowmere.trees.entity_bins import BinTable, pack_entity_bins, unpack_entity_bins
 from fallowmere.trees.forest import Forest, unpack_forest
 from fallowmere.trees.kernels import Integers
 from fallowmere.trees.statistics import FOLD_COUNT, EntityStatistics, History, create_pairs
-from fallowmere.trees.tree import compute_logits
 
 
 def restore_nulls(rows: Rows) -> Matrix:
     """Return the scaled values of `rows`, with NaN for null."""
-    numbers, is_null = np.hsplit(rows.numeric, 2)
-    return np.where(is_null > 0, np.float32(np.nan), numbers)
+    count = rows.numeric.shape[1] // 2
+    return np.where(rows.numeric[:, count:] > 0, np.float32(np.nan), rows.numeric[:, :count])
 
 
 def get_hashes(rows: Rows) -> Words:
@@ -54,20 +56,27 @@ def read_members(
     return forest, tables
 
 
-def compute_tree_logits(parameters: Arrays, rows: Rows) -> Vector:
-    """Return the forest's logits of new rows. Without ENTITY_BINS, no entity has a history."""
-    numbers = restore_nulls(rows)
-    forest, tables = read_members(parameters, numbers.shape[1], rows.categorical.shape[1])
-    bins = bin_rows(numbers, rows.categorical, forest.category_ranks)
-    if forest.entity is not None:
-        pairs, (numeric, categorical) = (
-            create_pairs(get_hashes(rows), forest.entity),
-            np.hsplit(bins, [numbers.shape[1]]),
-        )
-        bins = np.column_stack(
-            [numeric, *(table.get_bins(pairs[table.column]) for table in tables), categorical]
-        )
-    return compute_logits(forest.trees, bins)
+class TreeMember:
+    """The unpacked result of `read_members`. Without ENTITY_BINS, no entity has a history."""
+
+    def __init__(self, parameters: Arrays, numeric_count: int, categorical_count: int) -> None:
+        self._forest, tables = read_members(parameters, numeric_count, categorical_count)
+        self._lookup = EntityLookup(tables) if tables else None
+        self._flat_forest = _flatten_forest(self._forest)
+
+    def compute_logits(self, rows: Rows) -> Vector:
+        """Return the forest's logits of new rows."""
+        forest, numbers = self._forest, restore_nulls(rows)
+        bins, numeric_count = bin_rows(numbers, rows.categorical, forest.category_ranks), numbers.shape[1]
+        if self._lookup and forest.entity is not None:
+            entity_bins = self._lookup.find_bins(create_pairs(get_hashes(rows), forest.entity))
+            bins = np.concatenate([bins[:, :numeric_count], entity_bins, bins[:, numeric_count:]], axis=1)
+        return self._flat_forest.compute_logits(bins)
+
+
+@lru_cache(maxsize=2)
+def _flatten_forest(forest: Forest) -> FlatForest:
+    return FlatForest(forest.trees)
 
 
 @dataclass(frozen=True, eq=False)
@@ -92,9 +101,8 @@ class BankTrees:
         if self.statistics is not None:
             folds = assign_folds(rows) if is_training else None
             numbers = np.hstack([numbers, self.statistics.compute_columns(get_hashes(rows), folds)])
-        return compute_logits(
-            self.forest.trees, bin_rows(numbers, rows.categorical, self.forest.category_ranks)
-        )
+        bins = bin_rows(numbers, rows.categorical, self.forest.category_ranks)
+        return _flatten_forest(self.forest).compute_logits(bins)
 
     def create_blocks(self) -> Arrays:
         """Return what the bank's export needs besides the shared blocks."""

@@ -1,8 +1,11 @@
 """A bank's rows for the shared trees, with the posterior labels of the network's noise model."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.problem import Arrays, Matrix, Vector
@@ -12,17 +15,19 @@ from fallowmere.models.fraud.encoded_rows import EncodedRows, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, create_unlabelled_problem
 from fallowmere.models.fraud.label_delay import estimate_reporting_curves
 from fallowmere.models.fraud.network import Network
+from fallowmere.models.fraud.recency import TREE_RATE, compute_recency_weights
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows
 from fallowmere.models.fraud.tree_member import assign_folds, get_hashes, restore_nulls
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
-from fallowmere.trees.bank import TrainingRows
-from fallowmere.trees.binning import Words, bin_rows
-from fallowmere.trees.kernels import Bins
-from fallowmere.trees.statistics import FOLD_COUNT, EntityStatistics, History
+from fallowmere.trees.binning import Words
+from fallowmere.trees.kernels import Integers
+from fallowmere.trees.statistics import History
 
 MAX_CELL_COUNT = 12_000_000  # Rows times columns. A table of up to 21 columns gives its whole cache.
 MAX_FRAUD_SHARE = 0.2  # Of those rows.
 MISS_RATE_ROW_COUNT = 20_000
+# A history needs many frauds, because few share an entity. The legitimate rows only give expected counts.
+_MAX_HISTORY_ROW_COUNT, _MAX_HISTORY_FRAUD_SHARE = 130_000, 0.5
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,7 +37,9 @@ class LabelledRows:
     Attributes:
         numbers: The scaled values, with NaN for null.
         ids, hashes: The vocabulary ids of the categories, and their hashes.
-        history: The noisy rows. The trusted ones calibrate the scores, so no statistic has their labels.
+        folds: Those of the noisy rows.
+        create_history: Returns the noisy rows, or more of them. The trusted rows calibrate the scores, so no
+            statistic has their labels.
         disagreement: See `fallowmere.bilevel.default.outliers`.
     """
 
@@ -42,15 +49,24 @@ class LabelledRows:
     targets: Vector
     miss_rates: Vector
     weights: Vector
-    history: History
+    folds: Integers
+    create_history: Callable[[], History]
     disagreement: float | None
 
 
 def label_fitted_rows(
-    network: Network, bank: BankData, point: Arrays, context: RoundContext, sample: NoisyRows, fit: PrivateFit
+    network: Network,
+    bank: BankData,
+    point: Arrays,
+    context: RoundContext,
+    sample: NoisyRows,
+    fit: PrivateFit,
+    max_row_count: int = MAX_CELL_COUNT,
 ) -> LabelledRows:
-    """Label the bank's rows under `fit`, which was fitted to `sample`. The choice of the rows is fixed."""
-    noisy, trusted, weights = _draw_records(bank, np.random.default_rng(0))
+    """Label a fixed choice of up to `max_row_count` noisy rows under `fit`, which was fitted to `sample`."""
+    noisy, noisy_weights = _draw_records(bank.train, max_row_count, MAX_FRAUD_SHARE)
+    trusted = bank.trusted.cache.read_records(MAX_CALIBRATION_ROWS)
+    weights = np.pad(noisy_weights, (0, len(trusted)), constant_values=1)
     rows = bank.train.transform_records(np.concatenate([noisy, trusted]))
     fraud_count = int(noisy["label"].sum())
     scored = rows[: min(fraud_count + MISS_RATE_ROW_COUNT, len(noisy))]
@@ -63,37 +79,49 @@ def label_fitted_rows(
         miss_rates[fraud_count : len(noisy)] = _add_delays(bank.train, noisy[fraud_count:], miss_rate)
     hashes, is_noisy = get_hashes(rows), slice(len(noisy))
     folds = assign_folds(rows[is_noisy])
-    history = History(hashes[is_noisy], (targets * weights)[is_noisy], weights[is_noisy], folds)
+    create_history: Callable[[], History] = partial(
+        History, hashes[is_noisy], (targets * weights)[is_noisy], noisy_weights, folds
+    )
+    if max_row_count < _MAX_HISTORY_ROW_COUNT and noisy_weights.max(initial=0) > 1:
+        create_history = partial(_draw_history, bank.train, rows.source[:fraud_count], targets[:fraud_count])
+    numbers = restore_nulls(rows)
+    weights[is_noisy] *= compute_recency_weights(bank.train, noisy, TREE_RATE)
     return LabelledRows(
-        restore_nulls(rows), rows.categorical, hashes, targets, miss_rates, weights, history, fit.disagreement
+        numbers,
+        rows.categorical,
+        hashes,
+        targets,
+        miss_rates,
+        weights,
+        folds,
+        create_history,
+        fit.disagreement,
     )
 
 
-def bin_bank_rows(labelled: LabelledRows, category_ranks: Bins, entity: int | None) -> TrainingRows:
-    """Return the rows that the trees train on. A noisy row's statistics omit its own fold."""
-    numbers = labelled.numbers
-    if entity is not None:
-        statistics, folds = EntityStatistics.from_history(labelled.history, entity), labelled.history.folds
-        folds = np.pad(folds, (0, len(numbers) - len(folds)), constant_values=FOLD_COUNT)
-        numbers = np.hstack([numbers, statistics.compute_columns(labelled.hashes, folds)])
-    bins = bin_rows(numbers, labelled.ids, category_ranks)
-    return TrainingRows(bins, labelled.targets, labelled.miss_rates, labelled.weights)
-
-
-def _draw_records(bank: BankData, rng: np.random.Generator) -> tuple[Records, Records, Vector]:
-    """Return the noisy records, frauds first, the trusted ones, and the table's rows that each stands for."""
-    train, schema = bank.train, bank.train.schema
-    max_count = MAX_CELL_COUNT // (len(schema.numeric) + len(schema.categorical))
-    fraud_count = min(int(train.cache.count_records(1).sum()), int(MAX_FRAUD_SHARE * max_count))
-    legitimate_count = min(int(train.cache.count_records(0).sum()), max_count - fraud_count)
-    noisy = train.cache.sample_classes(rng, fraud_count, legitimate_count)
-    noisy = noisy[noisy["is_stopping_row"] == 0]
-    trusted = bank.trusted.cache.read_records(MAX_CALIBRATION_ROWS)
+def _draw_records(
+    table: StratifiedRows, max_row_count: int, max_fraud_share: float
+) -> tuple[Records, Vector]:
+    """Return fixed records that are not held out, frauds first, and the table's rows that each stands for."""
+    max_count = min(MAX_CELL_COUNT // len(table.schema.feature_columns), max_row_count)
+    fraud_count = min(int(table.cache.count_records(1).sum()), int(max_fraud_share * max_count))
+    legitimate_count = min(int(table.cache.count_records(0).sum()), max_count - fraud_count)
+    records = table.cache.sample_classes(np.random.default_rng(0), fraud_count, legitimate_count)
+    records = records[records["is_stopping_row"] == 0]
     weights = np.divide(
-        [train.negative_count, train.positive_count], np.maximum([legitimate_count, fraud_count], 1)
+        [table.negative_count, table.positive_count], np.maximum([legitimate_count, fraud_count], 1)
     )
-    row_weights = np.pad(weights[noisy["label"].astype(np.intp)], (0, len(trusted)), constant_values=1)
-    return noisy, trusted, row_weights.astype(np.float32)
+    return records, weights.astype(np.float32)[records["label"].astype(np.intp)]
+
+
+def _draw_history(table: StratifiedRows, sources: NDArray[np.int64], posteriors: Vector) -> History:
+    """Return a history in which a fraud label counts as the mean of the `posteriors` of its source."""
+    records, weights = _draw_records(table, _MAX_HISTORY_ROW_COUNT, _MAX_HISTORY_FRAUD_SHARE)
+    rows, indices = table.transform_records(records), sources % MAX_SOURCE_COUNT
+    sums, counts = (np.bincount(indices, values, MAX_SOURCE_COUNT) for values in (posteriors, None))
+    means = ((sums + 0.5) / (counts + 1)).astype(np.float32)
+    frauds = rows.label * weights * means[rows.source % MAX_SOURCE_COUNT]
+    return History(get_hashes(rows), frauds, weights, assign_folds(rows))
 
 
 def _compute_posteriors(

@@ -8,11 +8,13 @@ from contextlib import suppress
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.events import log_event
 from fallowmere.replication.election.ranking import (
+    Handover,
     can_lead,
     choose_successor,
     find_closer_replica,
     get_aggregator_distance,
     get_claim_rank,
+    is_handover_confirmed,
     is_probe_due,
     list_central_candidates,
     select_serving,
@@ -175,13 +177,19 @@ class Campaign:
             if has_expired:
                 accepted = Timings()
             if is_probe_due(own, peers, accepted) or (has_expired and list_central_candidates(own, peers)):
-                if choice := await self._compare_replicas(own.head_round):
-                    return choice
+                handovers: list[Handover] = []
+                while handover := await self._compare_replicas(self._get_report().head_round):
+                    handovers.append(handover)
+                    if is_handover_confirmed(handovers):
+                        return handover.successor, handover.reason
+                if handovers:
+                    # The probes disagree, so these timings are not accepted.
+                    continue
                 # The smaller values: a fault that began during the probe has not been judged yet.
                 accepted = Timings(*map(min, own.health.timings, self._monitor.health.timings))
                 next_probe_time = get_loop_time() + PROBE_INTERVAL_SECONDS
 
-    async def _compare_replicas(self, round_number: int) -> tuple[str, str] | None:
+    async def _compare_replicas(self, round_number: int) -> Handover | None:
         """Run a probe on all replicas, and return the result of `choose_successor`."""
         request = self.probe_request = ProbeRequest(
             secrets.token_hex(8), round_number, self._monitor.round_size
@@ -190,7 +198,7 @@ class Campaign:
         probe = await self._monitor.run_probe(request, LEADER_TRIAL_TIMEOUT_SECONDS)
         await asyncio.sleep(earliest_time - get_loop_time())
 
-        def get_choice() -> tuple[str, str] | None:
+        def get_choice() -> Handover | None:
             own, peers = self._get_reports()
             return choose_successor(own, probe, peers)
 

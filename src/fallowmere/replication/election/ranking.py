@@ -6,6 +6,7 @@ lost contact with it cannot depose it.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from fallowmere.replication.reports import (
     AggregatorDistance,
@@ -25,6 +26,25 @@ CENTRALITY_SECONDS = 0.008
 WAKEUPS_PER_OPERATION = 20
 HUNG_WRITE_SECONDS = 1.0
 MAX_CANDIDATE_LAG_ROUNDS = 8
+# A handover costs about this time, and a probe lasts about one round (journal/slow-leaders.md).
+HANDOVER_COST_SECONDS = 0.3
+# One pause of the leader's process inflates one probe by any amount.
+MIN_PROBE_COUNT = 2
+# One probe suffices if a round of this size takes this much longer to transfer: a second one would occupy the
+# slow link for longer than a handover takes. A smaller round's transfer measures scheduling, not bandwidth.
+CONCLUSIVE_TRANSFER_BYTES, CONCLUSIVE_TRANSFER_SECONDS = 128 << 10, 0.1
+
+
+class Handover(NamedTuple):
+    """The result of a probe that has found a better leader.
+
+    Attributes:
+        saved_seconds: How much faster `successor` was, or None if no further probe has to confirm the result.
+    """
+
+    successor: str
+    reason: str
+    saved_seconds: float | None = None
 
 
 def find_leader(reports: Sequence[ReplicaReport]) -> str | None:
@@ -124,8 +144,8 @@ def list_central_candidates(
 
 def choose_successor(
     own: ReplicaReport, probe: ProbeResult, peers: Sequence[ReplicaReport]
-) -> tuple[str, str] | None:
-    """Return the replica to which the leader `own` hands over after its `probe`, and the reason."""
+) -> Handover | None:
+    """Return the handover that the `probe` of the leader `own` suggests, if any."""
     passive = own.health.timings
     # A probe competes with the leader's traffic, and a commit waits for other replicas. Both must be slow.
     # A late event loop inflates every other timing, and is judged by the processor's probe alone.
@@ -150,10 +170,29 @@ def choose_successor(
         timings = confirmed._replace(disk=passive.disk) if is_hung else confirmed
         if parts := list_slower_parts(timings, result.timings):
             own_seconds, other_seconds = getattr(timings, parts[0]), getattr(result.timings, parts[0])
-            return report.name, f"{parts[0]} takes {own_seconds:.3f} s here and {other_seconds:.3f} s there"
+            reason = f"{parts[0]} takes {own_seconds:.3f} s here and {other_seconds:.3f} s there"
+            saved_seconds = max(getattr(timings, part) - getattr(result.timings, part) for part in parts)
+            is_conclusive = (
+                "transfer" in parts
+                and probe.request.size >= CONCLUSIVE_TRANSFER_BYTES
+                and timings.transfer - result.timings.transfer >= CONCLUSIVE_TRANSFER_SECONDS
+            )
+            return Handover(report.name, reason, None if is_conclusive else saved_seconds)
         if report in central and not list_slower_parts(result.timings, probe.timings):
-            return report.name, "its round trips to the other replicas are shorter"
+            return Handover(report.name, "its round trips to the other replicas are shorter")
     return None
+
+
+def is_handover_confirmed(handovers: Sequence[Handover]) -> bool:
+    """Return whether the `handovers` of consecutive probes justify the last one.
+
+    They do once the leader has lost as much time as a handover costs. The largest saving is capped at the
+    second largest, so that one pause does not count.
+    """
+    if handovers[-1].saved_seconds is None:
+        return True
+    savings = sorted(handover.saved_seconds or 0.0 for handover in handovers)
+    return len(savings) >= MIN_PROBE_COUNT and sum(savings[:-1]) + savings[-2] >= HANDOVER_COST_SECONDS
 
 
 def count_more_central(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> int:

@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable, Set
+from collections.abc import Callable, Set
 from contextlib import suppress
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
@@ -23,6 +23,7 @@ from fallowmere.replication.peers import (
     Peers,
 )
 from fallowmere.replication.ports import Environment, MemberStatus
+from fallowmere.replication.recovery.archive_gate import ArchiveGate
 from fallowmere.replication.recovery.membership import Membership, promote_learner
 from fallowmere.replication.recovery.start_rules import (
     Decision,
@@ -35,22 +36,24 @@ from fallowmere.replication.recovery.start_rules import (
     is_continuous,
     is_overridden,
 )
+from fallowmere.replication.recovery.timeouts import (
+    STALL_SECONDS,
+    START_POLL_SECONDS,
+    UNJOINABLE_SECONDS,
+    MemberTimeouts,
+)
 from fallowmere.replication.reports import Phase, ReplicaReport
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.sync.follower import Follower
 from fallowmere.replication.sync.history import History
+from fallowmere.replication.sync.values import Values
 from fallowmere.replication.writes import GENERATION_KEY
 from fallowmere.transport.backoff import Backoff
 
-STALL_SECONDS = 3.0
-START_TIMEOUT_SECONDS = 30.0
-START_POLL_SECONDS = 0.02
 MAX_RETRY_SECONDS = 2.0
 MAX_SEED_FAILURE_COUNT = 5
 # How long the chosen replica has to begin a generation, and a seed to find the data that its disk lacks.
 SEED_TIMEOUT_SECONDS = 4.0
-UNJOINABLE_SECONDS = 10.0
-JOIN_ROUND_TRIP_COUNT = 20
 STALLED_DISK_REASON = "a file operation in the state directory does not return"
 # How long the first start waits for the round-trip times that say which replica should lead.
 MEASUREMENT_TIMEOUT_SECONDS = 0.8
@@ -70,6 +73,8 @@ class Supervisor:
         environment: Environment,
         history: History,
         blobs: Blobs,
+        values: Values,
+        archive_gate: ArchiveGate,
         peers: Peers,
         signal: Signal,
         get_report: Callable[[], ReplicaReport],
@@ -88,12 +93,15 @@ class Supervisor:
         self._revocations = environment.revocations
         self._history = history
         self._blobs = blobs
+        self._values = values
+        self._archive_gate = archive_gate
         self._peers = peers
         self._signal = signal
         self._get_report = get_report
         self._membership = Membership(environment, peers, get_report)
         self._backoff = Backoff(RETRY_SECONDS, MAX_RETRY_SECONDS)
         self._skipped_names: set[str] = set()
+        self._timeouts = MemberTimeouts(environment.etcd, peers)
 
     async def run(self) -> None:
         """Start a new member through the gate whenever there is none."""
@@ -113,6 +121,7 @@ class Supervisor:
                 await self._backoff.wait()
             except (EtcdError, SupersededError) as error:
                 log_event("member_stopped", generation=decision.generation, reason=str(error))
+                self._timeouts.record_failure()
                 # A seed depends on no other process, so its repeated failure is a local problem.
                 has_seed_failed = self.phase is Phase.SEEDING and isinstance(error, EtcdError)
                 seed_failure_count = seed_failure_count + 1 if has_seed_failed else 0
@@ -210,7 +219,7 @@ class Supervisor:
             tasks.create_task(self._raise_when_start_hangs())
             if isinstance(decision, Seed):
                 self._set_phase(Phase.SEEDING)
-                self._etcd.set_round_trip(self._peers.get_majority_round_trip())
+                self._timeouts.prepare_start(self._peers.get_majority_round_trip())
                 tasks.create_task(self._raise_when_superseded(decision.generation, None))
                 await self._seed_generation(decision)
             else:
@@ -237,7 +246,9 @@ class Supervisor:
             return
         if not report.sees_leader and self._storage.state.watermark.generation < generation:
             cluster = self._etcd.get_client(serving_name)
-            await Follower(cluster, generation, self._history, self._blobs, self._set_wait_reason).catch_up()
+            await Follower(
+                cluster, generation, self._history, self._blobs, self._values, self._set_wait_reason
+            ).catch_up()
         theirs, own = (".".join(map(str, version)) for version in (report.etcd_version, self._etcd.version))
         raise EtcdError(
             f"{serving_name} runs etcd {theirs}, whose cluster may refuse this replica's {own}; install the "
@@ -271,7 +282,7 @@ class Supervisor:
         # The member starts meanwhile. It stays empty and alone until the promises have arrived.
         async with self._etcd.run_member(seed.generation, ()):
             reports = await self._collect_promises(seed)
-            await _retry_until_started(self._client.get_status)
+            await self._timeouts.retry_until_started(self._client.get_status)
             await self._history.export_mirror(
                 self._client,
                 seed.generation,
@@ -297,20 +308,20 @@ class Supervisor:
     async def _join_generation(self, serving_name: str, generation: int) -> None:
         """Replace this replica's former member by a learner, which gets its vote once it has caught up."""
         cluster = self._etcd.get_client(serving_name)
-        self._etcd.set_round_trip(self._peers.get_current_round_trip(serving_name))
+        self._timeouts.prepare_start(self._peers.get_current_round_trip(serving_name))
         members = await self._membership.add_learner(cluster)
         # The member keeps its election timeout, and the first samples after a start are too long.
-        self._etcd.set_round_trip(self._peers.get_current_round_trip(serving_name))
+        self._timeouts.prepare_start(self._peers.get_current_round_trip(serving_name))
         learner = next(member for member in members if member.is_learner and member.name == self._name)
         async with self._etcd.run_member(generation, [member for member in members if member != learner]):
             # Since its report, the serving replica may have begun to seed the next generation. A vote there
             # would cost the seed its quorum when this member stops.
             if (actual := await cluster.read_value(GENERATION_KEY)) != b"%d" % generation:
                 raise SupersededError(f"the cluster has generation {actual!r}, expected {generation}")
-            await _retry_until_started(self._client.get_status)
-            await _retry_until_started(lambda: promote_learner(cluster, learner.id))
+            await self._timeouts.retry_until_started(self._client.get_status)
+            await self._timeouts.retry_until_started(lambda: promote_learner(cluster, learner.id))
             # A learner refuses this request, so it succeeds once the member has applied its promotion.
-            await _retry_until_started(self._client.list_members)
+            await self._timeouts.retry_until_started(self._client.list_members)
             await self._serve_generation(generation)
 
     async def _serve_generation(self, generation: int) -> None:
@@ -324,7 +335,7 @@ class Supervisor:
             if self.phase is Phase.SEEDING and get_loop_time() - delay_start_time > SEED_TIMEOUT_SECONDS:
                 self.is_damaged = True
 
-        follower = Follower(self._client, generation, self._history, self._blobs, note_delay)
+        follower = Follower(self._client, generation, self._history, self._blobs, self._values, note_delay)
         await follower.catch_up()
         self.is_damaged = False
         try:
@@ -332,6 +343,9 @@ class Supervisor:
                 tasks.create_task(follower.follow_changes())
                 if not self.is_trusted:
                     await self._restore_retained_blobs()
+                self._archive_gate.find_missing_blobs()
+                if not self.is_trusted:
+                    await self._archive_gate.wait_for_majority(self._set_wait_reason)
                 await self._storage.start_witness()
                 self._blobs.start_maintenance()
                 self._backoff.reset()
@@ -372,7 +386,7 @@ class Supervisor:
 
         while True:
             await self._signal.wait_until(is_unjoinable)
-            seconds = UNJOINABLE_SECONDS + JOIN_ROUND_TRIP_COUNT * self._peers.get_majority_round_trip()
+            seconds = self._timeouts.get_unjoinable_seconds()
             if not await self._signal.wait_until(lambda: not is_unjoinable(), seconds):
                 raise UnjoinableError(
                     f"no majority can join generation {generation}; check the etcd ports of {self._name}"
@@ -389,7 +403,7 @@ class Supervisor:
                 self.member_status = MemberStatus()
             if self.member_status.leader_id:
                 leaderless_seconds = 0.0
-            if leaderless_seconds > STALL_SECONDS or self._storage.is_stalled:
+            if leaderless_seconds > self._timeouts.get_stall_seconds() or self._storage.is_stalled:
                 self._set_phase(Phase.STALLED)
             else:
                 self._set_phase(Phase.BLOCKED if follower.is_blocked else Phase.SERVING)
@@ -399,15 +413,3 @@ class Supervisor:
             await asyncio.sleep(STABLE_POLL_SECONDS)
             # The bound keeps a pause of this process from counting as a stall.
             leaderless_seconds += min(get_loop_time() - start_time, STALL_SECONDS * 0.6)
-
-
-async def _retry_until_started(request: Callable[[], Awaitable[object]]) -> None:
-    deadline = get_loop_time() + START_TIMEOUT_SECONDS
-    while True:
-        try:
-            await request()
-            return
-        except EtcdError:
-            if get_loop_time() > deadline:
-                raise
-        await asyncio.sleep(START_POLL_SECONDS)

@@ -34,6 +34,11 @@ class ArchiveCheck:
             return self._history.storage.unread_record_count + len(self._blobs.unverified_digests)
         return len(self._digests) + RECORD_PAGE_COUNT * len(self._first_indexes)
 
+    @property
+    def has_verified_blobs(self) -> bool:
+        """Whether every archived blob has been read, and is intact or counts as missing."""
+        return self._is_listed and not self._digests
+
     async def verify_archive(self) -> None:
         """Return when all is verified. A blob that no peer has is left to `Blobs.maintain_blobs`."""
         await self._blobs.has_caught_up.wait()

@@ -24,6 +24,8 @@ UNDECIDED_TIMEOUT_SECONDS = 5.0
 CONCURRENT_BLOB_COUNT = 8
 RECENT_WRITE_COUNT = 4
 CACHED_STREAM_COUNT = 4
+# A start also verifies this many archived blobs, which shows whether damage is widespread.
+ARCHIVE_SAMPLE_COUNT = 64
 SCRUB_PAUSE_SECONDS = 0.2
 SCRUB_BYTES_PER_SECOND = 10_000_000
 SCRUB_INTERVAL_SECONDS = 30.0
@@ -34,10 +36,12 @@ class Blobs:
 
     Attributes:
         unverified_digests: The retained blobs that the start has neither verified nor fetched, oldest first.
+        has_found_damage: A file has been corrupt or has vanished since the start, so others may be too.
     """
 
     def __init__(self, history: History, peers: Peers, signal: Signal) -> None:
         self.unverified_digests: list[str] = []
+        self.has_found_damage = False
         self.has_caught_up = asyncio.Event()
         self.are_files_verified = asyncio.Event()
         self._storage = history.storage
@@ -68,9 +72,14 @@ class Blobs:
         missing = self._list_missing() if self.has_caught_up.is_set() else []
         return len(set(missing).difference(self._pruned_digests, staged.blobs if staged else ()))
 
+    def is_obtainable(self, digest: str) -> bool:
+        """Return whether `digest` is retained and missing here, and a peer may have it."""
+        is_missing = digest in self._storage.log.retained_blobs and digest not in self._files.digests
+        return is_missing and digest not in self._absent_digests
+
     @contextmanager
     def track_transfer(self, chunks: Chunks) -> Iterator[Chunks]:
-        """Yield `chunks`, which come from the leader, for `wait_for_leader_transfer` to observe."""
+        """Yield `chunks`, which come from the leader, for `wait_for_transfer` to observe."""
 
         async def count_chunks() -> Chunks:
             async for chunk in chunks:
@@ -86,16 +95,18 @@ class Blobs:
 
     async def wait_for_leader_transfer(self, entry: LogEntry) -> None:
         """Wait while the state of `entry` may be arriving, instead of fetching it a second time."""
+        await self.wait_for_transfer(
+            lambda: entry.state in self._files.digests or self._find_in_memory(entry.state) is not None
+        )
 
-        def has_state() -> bool:
-            return entry.state in self._files.digests or self._find_in_memory(entry.state) is not None
-
+    async def wait_for_transfer(self, has_arrived: Callable[[], object]) -> None:
+        """Wait until `has_arrived()`, or until no transfer from the leader makes progress."""
         chunk_count = self._received_chunk_count
-        await self._signal.wait_until(has_state, TRANSFER_STALL_SECONDS)
+        await self._signal.wait_until(has_arrived, TRANSFER_STALL_SECONDS)
         while self._transfer_count and chunk_count != self._received_chunk_count:
             chunk_count = self._received_chunk_count
             if await self._signal.wait_until(
-                lambda: has_state() or not self._transfer_count, TRANSFER_STALL_SECONDS
+                lambda: has_arrived() or not self._transfer_count, TRANSFER_STALL_SECONDS
             ):
                 return
 
@@ -161,13 +172,18 @@ class Blobs:
         await _run_concurrently(self._read_or_repair, entry.blobs)
 
     async def verify_files(self) -> None:
-        """Delete each active file that was damaged while the replica was stopped, to fetch it again."""
+        """Delete each corrupt file among the active ones and a sample of the archive, to fetch it again."""
 
         async def verify_file(digest: str) -> None:
-            with suppress(DataUnavailableError):
+            try:
                 await self._files.read_blob(digest)
+            except DataUnavailableError:
+                self.has_found_damage = True
 
-        digests = self._list_unretained() | (self._storage.log.list_active_blobs() & self._files.digests)
+        log = self._storage.log
+        retained = list(log.retained_blobs)
+        sample = retained[:: max(math.ceil(len(retained) / ARCHIVE_SAMPLE_COUNT), 1)]
+        digests = self._list_unretained() | (log.list_active_blobs().union(sample) & self._files.digests)
         await _run_concurrently(verify_file, sorted(digests))
         self.are_files_verified.set()
 
@@ -322,9 +338,11 @@ class Blobs:
         return await self._read_file(digest)
 
     async def _read_file(self, digest: str) -> bytes:
+        is_stored = digest in self._files.digests
         try:
             return await self._files.read_blob(digest)
         except DataUnavailableError:
+            self.has_found_damage |= is_stored and digest in self._storage.log.retained_blobs
             self._possibly_missing.add(digest)
             raise
 

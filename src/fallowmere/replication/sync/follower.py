@@ -15,6 +15,7 @@ from fallowmere.replication.ports import EtcdApi
 from fallowmere.replication.reports import Ancestor, Watermark
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.sync.history import History, Position
+from fallowmere.replication.sync.values import Values
 from fallowmere.replication.writes import (
     ANCESTRY_KEY,
     BARRIER_KEY,
@@ -32,7 +33,7 @@ class Follower:
     """Follows the member of `client`, which belongs to `generation`. `on_delay` gets each reason to wait.
 
     Attributes:
-        is_blocked: etcd has a commit record whose data no reachable replica has.
+        is_blocked: etcd has a commit record or a reference whose data no reachable replica has.
     """
 
     def __init__(
@@ -41,6 +42,7 @@ class Follower:
         generation: int,
         history: History,
         blobs: Blobs,
+        values: Values,
         on_delay: Callable[[str], None],
     ) -> None:
         self.is_blocked = False
@@ -49,6 +51,7 @@ class Follower:
         self._history = history
         self._decode_entry = history.storage.codec.decode_entry
         self._blobs = blobs
+        self._values = values
         self._on_delay = on_delay
 
     async def catch_up(self) -> None:
@@ -87,6 +90,7 @@ class Follower:
             if is_first_load:
                 await self._history.discard_abandoned_records(head, is_overridden)
             try:
+                entries = await self._values.resolve_references(entries, is_live=False)
                 if head is not None:
                     previous = await self._history.read_mirrored_head()
                     await self._history.log_ancestors(head, previous, is_overridden)
@@ -128,6 +132,7 @@ class Follower:
         if head is not None and HEAD_KEY in final_values:
             await self._blobs.wait_for_leader_transfer(head)
             await self._blobs.ensure_chain(head, known_index)
+        final_values = await self._values.resolve_references(final_values, is_live=True)
         await self._blobs.store_staged_blobs()
         epoch = int(final_values.get(EPOCH_KEY) or epoch)
         position = Position(Watermark(self._generation, revision), epoch, head)

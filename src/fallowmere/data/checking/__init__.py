@@ -1,0 +1,1 @@
+"""Checks a bank's tables against the schema and against the other banks."""

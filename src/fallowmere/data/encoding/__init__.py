@@ -1,0 +1,1 @@
+"""The scaling and the vocabulary with which all banks turn records into model input."""

@@ -1,0 +1,1 @@
+"""Vector kernels for the built-in network, compiled with llvmlite at first use (journal/bank-round.md)."""

@@ -1,0 +1,45 @@
+"""The vector instructions that a kernel uses."""
+
+from functools import cache
+from typing import NamedTuple
+
+MAX_BLOCK_SIZE = 8
+ALIGNMENT_PADDING = 16  # The 32-bit elements of a cache line.
+
+
+class Target(NamedTuple):
+    """A processor as LLVM names it, and the form of the operands of a matrix product."""
+
+    processor: str
+    features: str
+    lane_count: int
+    uses_bfloat16: bool = False
+
+    @property
+    def pack_size(self) -> int:
+        """The number of values in a 32-bit lane of an operand."""
+        return 2 if self.uses_bfloat16 else 1
+
+    @property
+    def tile_size(self) -> int:
+        """The number of rows that are processed together: two vectors."""
+        return 2 * self.lane_count
+
+    @property
+    def block_size(self) -> int:
+        """The number of units that are computed together. Their sums fill half of the registers."""
+        return self.lane_count // 2
+
+
+@cache
+def detect_target(is_exact: bool) -> Target:
+    """Return this machine's target. Unless `is_exact`, operands are rounded to bfloat16 where that is faster.
+
+    AMD processors multiply bfloat16 at twice the rate of float32. Intel's gain nothing without AMX.
+    """
+    # Imported here because a server needs the model's shapes, and no kernel.
+    from llvmlite import binding
+
+    processor, features = binding.get_host_cpu_name(), binding.get_host_cpu_features()
+    uses_bfloat16 = not is_exact and features.get("avx512bf16", False) and features.get("sse4a", False)
+    return Target(processor, features.flatten(), 16 if features.get("avx512f") else 8, uses_bfloat16)

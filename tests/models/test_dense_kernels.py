@@ -1,0 +1,124 @@
+"""The compiled layers against NumPy in float64, for each target that this processor can run."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from llvmlite import binding
+
+from fallowmere.models.kernels.dense import DenseKernels, create_unit_map
+from fallowmere.models.kernels.table_sums import sum_by_index
+from fallowmere.models.kernels.target import Target, detect_target
+
+TARGETS = {"exact": detect_target(True), "rounded": detect_target(False), "generic": Target("generic", "", 8)}
+if binding.get_host_cpu_features().get("avx2"):
+    TARGETS["avx2"] = Target("haswell", "", 8)
+
+
+@pytest.fixture(params=TARGETS)
+def target(request):
+    return TARGETS[request.param]
+
+
+def create_layers(rng, widths):
+    return [
+        (rng.standard_normal((inputs + 1, outputs)) / inputs**0.5).astype(np.float32)
+        for inputs, outputs in pairwise(widths)
+    ]
+
+
+def assert_close(actual, expected, target):
+    assert actual.shape == expected.shape
+    tolerance = 0.03 if target.uses_bfloat16 else 1e-5
+    assert np.linalg.norm(actual - expected) <= tolerance * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 31, 32, 33, 200])
+@pytest.mark.parametrize("widths", [(140, 128, 128, 64), (7, 9, 3), (5, 41)])
+def test_both_passes_match_numpy(target, widths, row_count):
+    rng, kernels = np.random.default_rng(0), DenseKernels(target)
+    layers = create_layers(rng, widths)
+    inputs, factors = (rng.standard_normal((count, row_count), np.float32) for count in (widths[0], 11))
+    vectors = rng.standard_normal((11, widths[-1] + 2), np.float32)
+    values, slopes = [inputs.astype(np.float64)], []
+    for layer in layers:
+        sums = layer[:-1].T @ values[-1] + layer[-1, :, None]
+        roots = 1 / np.sqrt(1 + sums**2)
+        values.append(sums * (1 + sums * roots) / 2)
+        slopes.append((1 + sums * roots + sums * roots**3) / 2)
+
+    outputs, traces = kernels.run_forward(layers, kernels.pack(inputs, has_rows=True), 2)
+    assert_close(outputs[:-2], values[-1], target)
+    gradients = [np.full_like(layer, np.nan) for layer in layers]
+    input_gradient = kernels.run_backward(layers, traces, (vectors, factors), gradients, slice(2, 5))
+    expected = vectors[:, :-2].T @ factors
+    for depth in reversed(range(len(layers))):
+        expected = expected * slopes[depth]
+        assert_close(gradients[depth], np.vstack([values[depth] @ expected.T, expected.sum(axis=1)]), target)
+        expected = layers[depth][:-1] @ expected
+    assert_close(input_gradient, expected[2:5], target)
+
+
+def test_a_row_has_the_same_bits_in_any_batch_and_a_nan_stays_in_its_row(target):
+    rng, kernels = np.random.default_rng(0), DenseKernels(target)
+    layers, inputs = create_layers(rng, (20, 24, 10)), rng.standard_normal((20, 70), np.float32)
+    inputs[0, 3] = np.nan
+    together = kernels.run_forward(layers, kernels.pack(inputs), 0)[0]
+    apart = [kernels.run_forward(layers, kernels.pack(row[:, None]), 0)[0] for row in inputs.T]
+    np.testing.assert_array_equal(together, np.hstack(apart))
+    assert np.flatnonzero(np.isnan(together).any(axis=0)).tolist() == [3]
+
+
+def test_a_unit_map_selects_scales_and_clips(target):
+    kernels, source = DenseKernels(target), np.random.default_rng(0).standard_normal((3, 50), np.float32)
+    unit_map = create_unit_map([2, 0, 2], [(1, 0, np.inf), (2, 1, 0.5), (-1, 0, 1)])
+    operands = kernels.pack(source, unit_map, has_rows=True), kernels.pack(np.eye(50), has_rows=True)
+    expected = np.array([source[2], (2 * source[0] + 1).clip(-0.5, 0.5), (-source[2]).clip(-1, 1)])
+    assert_close(kernels.multiply_rows(*operands)[:3, :50], expected, target)
+
+
+def test_rounded_weights_keep_a_change_that_is_below_their_precision(target):
+    weights = np.full(10_000, 1.0005, np.float32)
+    assert DenseKernels(target).round_weights(weights).mean() == pytest.approx(1.0005, abs=1e-4)
+
+
+def test_mismatched_shapes_are_refused_before_a_kernel_reads_them(target):
+    kernels, layers = DenseKernels(target), create_layers(np.random.default_rng(0), (20, 8))
+    with pytest.raises(ValueError, match="weights for 20 inputs"):
+        kernels.run_forward(layers, kernels.pack(np.ones((4, 5))), 0)
+    with pytest.raises(ValueError, match="reads unit 4"):
+        kernels.pack(np.ones((4, 5)), create_unit_map([4], [(1, 0, 1)]))
+    traces = kernels.run_forward(layers, kernels.pack(np.ones((20, 5)), has_rows=True), 0)[1]
+    with pytest.raises(ValueError, match="forward pass of 5 rows"):
+        kernels.run_backward(layers, traces, (np.ones((1, 8)), np.ones((1, 99))), layers, slice(0))
+
+
+def test_table_sums_match_bincount_and_refuse_an_index_outside_the_table():
+    rng = np.random.default_rng(0)
+    values, indices = rng.standard_normal((3 * 2, 50), np.float32), rng.integers(7, size=(3, 50))
+    by_unit = values.reshape(3, 2, 50).swapaxes(0, 1)
+    expected = [np.bincount(indices.ravel(), unit.ravel(), 9) for unit in by_unit]
+    np.testing.assert_allclose(sum_by_index(values, indices, 2, 9), expected, atol=1e-5)
+    shared = np.bincount(indices.ravel(), np.tile(values[0], 3), 9)
+    np.testing.assert_allclose(sum_by_index(values[:1], indices, 1, 9), [shared], atol=1e-5)
+    for outside in (indices - 1, indices + 3):
+        with pytest.raises(ValueError, match="outside the 9 sums"):
+            sum_by_index(values, outside, 2, 9)
+
+
+@pytest.mark.parametrize(("inputs", "outputs"), [(46, 32), (21, 13)])
+def test_a_block_diagonal_layer_gives_the_outputs_of_its_blocks(target, inputs, outputs):
+    rng, kernels = np.random.default_rng(0), DenseKernels(target)
+    blocks, values = [create_layers(rng, (inputs, outputs))[0] for _ in range(2)], rng.random((2, inputs, 40))
+    layer = np.zeros((2 * inputs + 1, 2 * outputs), np.float32)
+    layer[:inputs, :outputs], layer[inputs:-1, outputs:] = (block[:-1] for block in blocks)
+    layer[-1] = np.concatenate([block[-1] for block in blocks])
+    packed = kernels.pack_layer(layer)
+    assert packed.spans[0, 1] * target.pack_size <= inputs + 1
+    expected = [
+        kernels.run_forward([block], kernels.pack(part), 0)[0]
+        for block, part in zip(blocks, values, strict=True)
+    ]
+    assert_close(
+        kernels.run_forward([packed], kernels.pack(np.vstack(values)), 0)[0], np.vstack(expected), target
+    )

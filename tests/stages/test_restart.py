@@ -1,0 +1,51 @@
+"""What a restart keeps of its parent's category tables."""
+
+import numpy as np
+import pytest
+
+from fallowmere.bilevel.default import restart
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.stages.schedule import RESTART_METRIC
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.simulator import Simulator
+from tests.stages.test_evaluation import finish_run
+from tests.support.frame_banks import write_banks
+
+
+def create_simulator(directory, seed, **arguments):
+    def create_columns(rng, table_name, row_count):
+        amounts, merchants = rng.standard_normal(row_count), rng.integers(100, size=row_count)
+        logits = -3.5 + amounts + (merchants % 5 == 1) + 6 * (merchants == 0)
+        return {
+            "amount": amounts,
+            "merchant": merchants,
+            "label": rng.random(row_count) < apply_sigmoid(logits),
+        }
+
+    write_banks(
+        directory, create_columns, (8000, 500, 10), seed, numeric=("amount",), categorical=("merchant",)
+    )
+    return Simulator(TrainingSettings(), directory, directory.with_suffix(".cache"), **arguments)
+
+
+@pytest.fixture(scope="module")
+def parent(tmp_path_factory):
+    simulator = create_simulator(tmp_path_factory.mktemp("parent") / "data", 0)
+    finish_run(simulator)
+    return simulator.server.export_model(simulator.state)
+
+
+@pytest.mark.parametrize("is_small", [True, False])
+def test_only_a_small_consortium_clears_all_but_its_large_effects(parent, tmp_path, monkeypatch, is_small):
+    monkeypatch.setattr(restart, "MIN_ADOPTED_CHANGE", 0.5)  # The parent's run is short.
+    if not is_small:
+        monkeypatch.setattr(restart, "EXAMPLE_COUNTS", (10, 20))
+    simulator = create_simulator(tmp_path / "data", 1, parent=parent)
+    simulator.run_round(simulator.bank_ids)
+    assert simulator.run_round(simulator.bank_ids)[RESTART_METRIC]
+    arrays = simulator.state.get_arrays()
+    assert arrays[EFFECTS].max() >= restart.MIN_ADOPTED_CHANGE
+    is_slight = (arrays[EFFECTS] != 0) & (np.abs(arrays[EFFECTS]) < restart.MIN_ADOPTED_CHANGE)
+    assert is_slight.any() != is_small
+    assert arrays[EMBEDDING].any() != is_small

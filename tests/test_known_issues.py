@@ -1,0 +1,104 @@
+"""Expected failures for short rows of docs/known-issues.md. Each asserts what a user would expect."""
+
+import shutil
+import time
+from unittest import mock
+
+import pytest
+
+from fallowmere.config import load_node
+from fallowmere.provisioning.provision import provision
+from fallowmere.replication.recovery import archive_gate
+from fallowmere.replication.state_chain import read_stored_blob
+from fallowmere.replication.sync import blobs
+from fallowmere.serial_numbers import is_revoked
+from fallowmere.transport.identity import load_certificate
+from tests.lifecycle.stored_simulation import SCORED_TABLE
+from tests.simulation.consensus import check_scenario, run_consensus_schedule, run_scenario
+from tests.simulation.consensus_streams import StreamWorkload
+from tests.simulation.history_faults import PERMANENT_SECONDS, CorruptedArchivesScript, stall_archive_checks
+from tests.simulation.scenario_steps import get_machines, get_status, wait_until
+from tests.support.bundles import create_run
+from tests.support.commands import invoke_command, run_command
+from tests.support.stored_runs import extract_fixture
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+
+def test_damaged_export_of_bf1bf5d_is_refused(tmp_path, monkeypatch):
+    extract_fixture("run_bf1bf5d", tmp_path)
+    monkeypatch.chdir(tmp_path)
+    content = bytearray((path := tmp_path / "bank-export" / "model.safetensors").read_bytes())
+    header_size = 8 + int.from_bytes(content[:8], "little")
+    content[header_size + 4000] ^= 1
+    path.write_bytes(content)
+    assert invoke_command("predict", "bank-export", SCORED_TABLE, "--output", "scores.parquet").exit_code
+
+
+def test_restored_registry_revokes_a_rekey_that_is_ahead_of_the_clock(tmp_path):
+    provision(run := create_run(), directory := tmp_path / "consortium")
+    backup, bank = shutil.copytree(directory, tmp_path / "backup"), run.banks[0]
+    with mock.patch("time.time", return_value=time.time() + 3600):
+        run_command("provision", "rekey", directory, bank)
+    run_command("provision", "revoke", backup, bank, "--offline")
+    serial = load_certificate(directory / "bundles" / bank / "certificate.pem").serial_number
+    assert is_revoked(bank, serial, load_node(backup / "bundles" / "operator").revocations.serials)
+
+
+def test_reboot_of_all_coordinators_skips_no_round():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        for name in replicas.machines:
+            await replicas.kill_replica(name, loses_power=True)
+        for name in replicas.machines:
+            replicas.start_replica(name)
+        await workload.wait_for_recovery(round_count=6)
+        assert workload.skip_reasons == []
+
+    check_scenario(inject_faults, 1, 3, StreamWorkload)
+
+
+def test_rebooted_replica_of_three_rejoins_while_another_is_down():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=2)
+        leader, rebooted, dead = (machine.name for machine in get_machines(replicas))
+        await replicas.kill_replica(dead)
+        await replicas.kill_replica(rebooted, loses_power=True)
+        replicas.start_replica(rebooted)
+        await workload.wait_for_recovery([leader, rebooted])
+        replicas.start_replica(dead)
+
+    check_scenario(inject_faults, 1, 3)
+
+
+def test_one_old_blob_that_is_corrupted_on_each_disk_in_turn_stays_on_a_majority():
+    class OneBlobScript(CorruptedArchivesScript):
+        async def _damage_disk(self, name, old_records):
+            await super()._damage_disk(name, old_records[10:11])
+
+    assert run_consensus_schedule(0, OneBlobScript, 3).violations == {}
+
+
+def test_archive_stays_on_a_majority_if_a_replica_rejoins_slowly_while_a_second_new_disk_fetches_it():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=40)
+        first, second, third = machines = get_machines(replicas)
+        state = (await first.replica.get_record_at(10)).state
+        for machine in (first, second):
+            await workload.wait_for_recovery()
+            await replicas.kill_replica(machine.name)
+            workload.damaged_names.add(machine.name)
+            machine.restore_files({})
+            replicas.start_replica(machine.name)
+        await wait_until(lambda: "archive first" in (get_status(second).wait_reason or ""), 0.001)
+        replicas.etcd.join_delay_seconds = 10.0
+        replicas.etcd.kill_member(third.name)
+        await workload.wait_for_recovery()
+        assert sum(read_stored_blob(machine.state_directory, state) is not None for machine in machines) > 1
+
+    with (
+        stall_archive_checks(),
+        mock.patch.object(blobs, "SCRUB_PAUSE_SECONDS", PERMANENT_SECONDS),
+        mock.patch.multiple(archive_gate, STEP_BLOB_COUNT=1, PEER_START_SECONDS=0.3),
+    ):
+        run_scenario(inject_faults, 0, 3, StreamWorkload)
