@@ -22,6 +22,7 @@ from fallowmere.transport.routes import SESSION_PATH, WAIT_PARAMETER
 from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 from tests.support.bundles import HOST
 from tests.support.deployment import WAIT_TIMEOUT_SECONDS, run_command
+from tests.support.processes import pause_process
 from tests.support.proxied_deployment import BANKS, FAULTS
 from tests.support.tables import SCHEMA, write_bank
 
@@ -49,7 +50,7 @@ async def test_new_connection_learns_of_an_assignment_that_its_bank_has_not_answ
         async with session.ws_connect(url) as link:
             return msgspec.msgpack.decode(await link.receive_bytes(), type=Heartbeat).lost_grant_bytes
 
-    deployment.processes["bank-a"].send_signal(signal.SIGSTOP)
+    pause_process(deployment.processes["bank-a"].pid)
     async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
         while not (byte_count := await fetch_lost_grant_bytes()):  # noqa: ASYNC110
             await asyncio.sleep(0.2)

@@ -14,6 +14,7 @@ from fallowmere.replication.state_chain import read_state_chain
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.settings import TrainingSettings
 from tests.support.deployment import Deployment
+from tests.support.processes import pause_process
 from tests.support.tables import SCHEMA, create_table, write_bank
 
 BANKS = ("bank-a", "bank-b")
@@ -74,7 +75,7 @@ def list_accepted_digests(deployment, bank, round_number):
 async def stall_round(deployment):
     """Pause bank-b while it holds an unused grant, and return the round, to which bank-a has contributed."""
     while True:
-        deployment.processes["bank-b"].send_signal(signal.SIGSTOP)
+        pause_process(deployment.processes["bank-b"].pid)
         open_round = await wait_for_stall(deployment)
         if list_accepted_digests(deployment, "bank-a", open_round):
             return open_round
@@ -84,7 +85,7 @@ async def stall_round(deployment):
 
 async def test_wiped_bank_takes_no_older_round_from_an_aggregator_without_a_leader(deployment):
     await stall_round(deployment)
-    deployment.processes["leaf"].send_signal(signal.SIGSTOP)
+    pause_process(deployment.processes["leaf"].pid)
     # The leader ends the link before any later round can reach the leaf's socket.
     await deployment.wait_until(lambda: deployment.list_events("coordinator-0", "link_ended"))
     await deployment.stop_process("bank-b", signal.SIGKILL)
@@ -95,7 +96,7 @@ async def test_wiped_bank_takes_no_older_round_from_an_aggregator_without_a_lead
     await deployment.wait_for_contribution("bank-b")
     seen_round = deployment.list_events("bank-b", "work_received")[-1]["round"]
     await wipe_bank(deployment, "bank-b")
-    deployment.processes["coordinator-0"].send_signal(signal.SIGSTOP)
+    pause_process(deployment.processes["coordinator-0"].pid)
     deployment.processes["leaf"].send_signal(signal.SIGCONT)
     start_bank(deployment, "bank-b")
     await deployment.wait_until(lambda: deployment.list_events("bank-b", "bytes_sent"))
@@ -110,7 +111,7 @@ async def test_wiped_bank_takes_no_older_round_from_an_aggregator_without_a_lead
 @pytest.mark.parametrize("staleness_limit", [1000])
 async def test_wiped_bank_sends_no_second_payload_while_a_paused_aggregator_holds_the_first(deployment):
     open_round = await stall_round(deployment)
-    deployment.processes["leaf"].send_signal(signal.SIGSTOP)
+    pause_process(deployment.processes["leaf"].pid)
     await wipe_bank(deployment, "bank-a")
     await deployment.stop_process("bank-b", signal.SIGKILL)
     write_bank(deployment.directory / "data", train=create_table(seed=5))
@@ -128,7 +129,7 @@ async def test_wiped_bank_sends_no_second_payload_while_a_paused_aggregator_hold
 async def test_wiped_bank_replaces_its_payload_only_once_that_is_stale(deployment, staleness_limit):
     sent_bytes = sum(upload["size"] for upload in deployment.list_events("bank-a", "upload_answered"))
     open_round = await stall_round(deployment)
-    deployment.processes["leaf"].send_signal(signal.SIGSTOP)
+    pause_process(deployment.processes["leaf"].pid)
     (first_digest,) = list_accepted_digests(deployment, "bank-a", open_round)
     await wipe_bank(deployment, "bank-a")
     await deployment.stop_process("bank-b", signal.SIGKILL)

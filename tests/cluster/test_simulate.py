@@ -17,6 +17,7 @@ from fallowmere import api
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.data.files.layout import list_banks
+from tests.support.processes import is_alive, select_processes, signal_processes
 from tests.support.tables import create_table, write_bank
 
 COMMAND = [sys.executable, "-m", "fallowmere"]
@@ -52,9 +53,7 @@ def start_endless_run(data_directory, run_path):
 def list_survivors(processes):
     deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
     while True:
-        # An orphan stays a zombie where process 1 reaps nothing, as in many containers.
-        statuses = {process.pid: process.info["status"] for process in psutil.process_iter(["status"])}
-        survivors = [process for process in processes if statuses.get(process.pid, "zombie") != "zombie"]
+        survivors = list(filter(is_alive, processes))
         if not survivors or time.monotonic() > deadline:
             return survivors
         time.sleep(0.1)
@@ -117,9 +116,10 @@ def test_bad_data_file_fails_before_any_server_starts(data_directory, tmp_path, 
 def test_no_process_outlives_the_launcher(data_directory, tmp_path, signal_number):
     with start_endless_run(data_directory, tmp_path) as launcher:
         descendants = launcher.children(recursive=True)
-        assert sum(process.name() == "etcd" for process in descendants) >= 2
+        members = select_processes(descendants, "/etcd")
+        assert len(members) >= 2
         # A stopped process cannot react to anything but SIGKILL.
-        descendants[-1].suspend()
+        signal_processes([members[-1], descendants[-1]], signal.SIGSTOP)
         launcher.send_signal(signal_number)
         assert launcher.wait(EXIT_TIMEOUT_SECONDS) != 0
         assert list_survivors(descendants) == []
@@ -148,8 +148,7 @@ def test_killed_nodes_are_restarted_and_a_killed_fork_server_ends_the_run(data_d
         assert "in use by another process" in second_launch.stderr
 
         (fork_server,) = launcher.children()
-        for node in fork_server.children():
-            node.kill()
+        signal_processes(fork_server.children(), signal.SIGKILL)
         wait_for_round(launcher, tmp_path, len(read_history(tmp_path)) + 2)
 
         descendants = launcher.children(recursive=True)

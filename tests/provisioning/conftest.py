@@ -14,6 +14,7 @@ from fallowmere.transport.client import create_session, raise_for_refusal
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import HELLO_PATH
 from tests.support.deployment import Deployment, run_command
+from tests.support.processes import pause_process
 
 BANK_COUNT, QUORUM = 4, 3
 
@@ -63,7 +64,7 @@ class Cluster(Deployment):
         # While one of the three running banks is paused, the open round lacks its quorum.
         paused = self.processes[absent[0]]
         while True:
-            paused.send_signal(signal.SIGSTOP)
+            pause_process(paused.pid)
             await asyncio.sleep(1)
             open_round = len(self.list_commits())
             await asyncio.sleep(1)

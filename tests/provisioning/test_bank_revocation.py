@@ -8,12 +8,13 @@ from fallowmere.config import load_node
 from fallowmere.coordinator.revocations import get_host_copy_path
 from fallowmere.protocol.refusals import Reason
 from fallowmere.transport.client import CONNECTION_ERRORS
+from tests.support.processes import pause_process
 
 
 async def test_upload_of_a_revoked_bank_at_an_unreachable_aggregator_is_not_merged(cluster):
     revoked, _, *absent = cluster.banks
     paused = await cluster.hold_upload_at_leaf()
-    cluster.processes["leaf"].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes["leaf"].pid)
     first_round = await cluster.revoke_member(revoked)
     await cluster.kill_members(cluster.list_coordinators_by_term()[0])
     for process in (cluster.processes["leaf"], paused):

@@ -18,6 +18,7 @@ from fallowmere.transport.masking_keys import NodeKey
 from tests.masking.schedules import REPLICA_KEYS, mask_indicator
 from tests.masking.test_release import CONTEXT, SECRET
 from tests.simulation.consensus_streams import UncertifiedKeys
+from tests.support.processes import select_processes
 
 REFERENCE = RoundReference("run", CONTEXT.run_id, CONTEXT.digest)
 ENVELOPES = [mask_indicator(CONTEXT, bank).envelope for bank in "abcd"]
@@ -46,8 +47,7 @@ async def collect_answers(holder, before_step=lambda step: None):
 
 
 def list_workers():
-    children = (child for child in psutil.Process().children() if child.status() != psutil.STATUS_ZOMBIE)
-    return [child for child in children if "fallowmere.coordinator.masking.worker" in child.cmdline()]
+    return select_processes(psutil.Process().children(), "fallowmere.coordinator.masking.worker")
 
 
 @pytest.fixture

@@ -5,9 +5,8 @@ import os
 import signal
 import time
 
-import psutil
-
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
+from tests.support.processes import is_alive
 from tests.support.replica_cluster import run_cluster
 from tests.support.replica_faults import inject_random_faults
 
@@ -29,7 +28,7 @@ async def test_leader_is_replaced_when_killed_or_paused(tmp_path):
         etcd_process = cluster.get_etcd_process(name)
         cluster.processes.pop(name).kill()
         await cluster.wait_for_commits()
-        assert not etcd_process.is_running() or etcd_process.status() == psutil.STATUS_ZOMBIE
+        assert not is_alive(etcd_process)
         await cluster.start(name)
         await cluster.wait_until_caught_up(name)
 

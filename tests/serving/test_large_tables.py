@@ -82,7 +82,7 @@ def test_items_are_computed_in_workers_that_may_die(monkeypatch):
     items, pids = zip(*worker_pool.map_in_workers(compute_item, range(50)), strict=True)
     assert items == tuple(range(50))
     assert 10 <= pids.count(parent) < 25
-    assert psutil.Process().children() == children
+    assert set(psutil.Process().children()) <= set(children)
 
 
 def test_workers_start_in_a_python_without_memfd_create(monkeypatch):

@@ -21,6 +21,7 @@ from fallowmere.replication.binary import find_etcd
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.replication.witness import get_witness_path
 from tests.support.bundles import create_run
+from tests.support.processes import pause_process
 from tests.support.replica_process import KEY_WINDOW
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -88,7 +89,7 @@ class ReplicaCluster:
             await process.wait()
 
     def pause(self, name, with_etcd=True):
-        (os.killpg if with_etcd else os.kill)(self.processes[name].pid, signal.SIGSTOP)
+        pause_process(self.processes[name].pid, with_group=with_etcd)
 
     def resume(self, name):
         os.killpg(self.processes[name].pid, signal.SIGCONT)
