@@ -1,5 +1,7 @@
 # A start that does not read the whole history
 
+The background check and the gate below lost rounds, and [were replaced](bugs/replica-serves-before-its-archive.md) by a full check before a replica serves. The checkpoints remain.
+
 **Problem.** A year of continuous rounds is 730,000 records and 1.5 TB of deltas. Each start parsed every record and hashed every blob, about two
 hours. Afterwards the maintenance compared all digests once a second, which blocked the event loop for 0.35 s.
 

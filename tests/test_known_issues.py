@@ -8,16 +8,12 @@ import pytest
 
 from fallowmere.config import load_node
 from fallowmere.provisioning.provision import provision
-from fallowmere.replication.recovery import archive_gate
-from fallowmere.replication.state_chain import read_stored_blob
-from fallowmere.replication.sync import blobs
 from fallowmere.serial_numbers import is_revoked
 from fallowmere.transport.identity import load_certificate
 from tests.lifecycle.stored_simulation import SCORED_TABLE
-from tests.simulation.consensus import check_scenario, run_consensus_schedule, run_scenario
+from tests.simulation.consensus import check_scenario
 from tests.simulation.consensus_streams import StreamWorkload
-from tests.simulation.history_faults import PERMANENT_SECONDS, CorruptedArchivesScript, stall_archive_checks
-from tests.simulation.scenario_steps import get_machines, get_status, wait_until
+from tests.simulation.scenario_steps import get_machines
 from tests.support.bundles import create_run
 from tests.support.commands import invoke_command, run_command
 from tests.support.stored_runs import extract_fixture
@@ -69,36 +65,3 @@ def test_rebooted_replica_of_three_rejoins_while_another_is_down():
         replicas.start_replica(dead)
 
     check_scenario(inject_faults, 1, 3)
-
-
-def test_one_old_blob_that_is_corrupted_on_each_disk_in_turn_stays_on_a_majority():
-    class OneBlobScript(CorruptedArchivesScript):
-        async def _damage_disk(self, name, old_records):
-            await super()._damage_disk(name, old_records[10:11])
-
-    assert run_consensus_schedule(0, OneBlobScript, 3).violations == {}
-
-
-def test_archive_stays_on_a_majority_if_a_replica_rejoins_slowly_while_a_second_new_disk_fetches_it():
-    async def inject_faults(replicas, workload, _):
-        await workload.wait_for_recovery(round_count=40)
-        first, second, third = machines = get_machines(replicas)
-        state = (await first.replica.get_record_at(10)).state
-        for machine in (first, second):
-            await workload.wait_for_recovery()
-            await replicas.kill_replica(machine.name)
-            workload.damaged_names.add(machine.name)
-            machine.restore_files({})
-            replicas.start_replica(machine.name)
-        await wait_until(lambda: "archive first" in (get_status(second).wait_reason or ""), 0.001)
-        replicas.etcd.join_delay_seconds = 10.0
-        replicas.etcd.kill_member(third.name)
-        await workload.wait_for_recovery()
-        assert sum(read_stored_blob(machine.state_directory, state) is not None for machine in machines) > 1
-
-    with (
-        stall_archive_checks(),
-        mock.patch.object(blobs, "SCRUB_PAUSE_SECONDS", PERMANENT_SECONDS),
-        mock.patch.multiple(archive_gate, STEP_BLOB_COUNT=1, PEER_START_SECONDS=0.3),
-    ):
-        run_scenario(inject_faults, 0, 3, StreamWorkload)

@@ -227,20 +227,23 @@ class ArchiveScript(StreamScript):
 
 
 @contextmanager
-def stall_archive_checks():
-    """Archive all but the latest entries. The background check stops after one step, as if it took hours."""
+def stall_background_repairs():
+    """Give all but the latest entries checkpoints. Nothing is repaired after a start, as if it took hours."""
     with (
         mock.patch.object(log_index, "ACTIVE_ENTRY_COUNT", 4),
-        mock.patch.object(archive_check, "_pause_after", lambda _: asyncio.sleep(PERMANENT_SECONDS)),
+        mock.patch.object(checkpoints, "CHECKPOINT_ENTRY_COUNT", 3),
+        mock.patch.object(blobs, "SCRUB_PAUSE_SECONDS", PERMANENT_SECONDS),
+        mock.patch.object(archive_check, "REPAIR_RETRY_SECONDS", PERMANENT_SECONDS),
+        mock.patch.object(blobs.Blobs, "_fetch_missing_blobs", lambda _: asyncio.sleep(0)),
     ):
         yield
 
 
 class ReplacedDisksScript(StreamScript):
-    """Each disk in turn is wiped as soon as all replicas serve, and the background check stalls."""
+    """Each disk in turn is wiped as soon as all replicas serve, and the background repairs stall."""
 
     async def inject_faults(self):
-        with stall_archive_checks():
+        with stall_background_repairs():
             await self._workload.wait_for_recovery(round_count=40)
             directories = [machine.state_directory for machine in self._replicas.machines.values()]
             records = read_stored_history(directories).records[:30]
@@ -264,10 +267,6 @@ class ReplacedDisksScript(StreamScript):
 
 class CorruptedArchivesScript(ReplacedDisksScript):
     """The same, but the disk stays, and the states of its oldest records are corrupted."""
-
-    async def inject_faults(self):
-        with mock.patch.multiple(blobs, ARCHIVE_SAMPLE_COUNT=2, SCRUB_PAUSE_SECONDS=PERMANENT_SECONDS):
-            await super().inject_faults()
 
     async def _damage_disk(self, name, old_records):
         directory = self._replicas.machines[name].state_directory / BLOB_DIRECTORY_NAME

@@ -65,23 +65,17 @@ PLANTED_BUGS = {
         (ExpiryScript, "finished_runs"),
         mutate("log.index:LogIndex._append_summary", "> self._retention.finished_runs", "> 0"),
     ),
-    "archive_check_omits_blobs": (
-        (ArchiveScript, "archive"),
-        mutate("sync.blobs:Blobs.repair_blobs", "digest in self._storage.log.retained_blobs", "False"),
-        mutate("sync.blobs:Blobs.scrub_blobs", "if digest in self._storage.log.retained_blobs", "if False"),
-    ),
     "archive_check_omits_records": (
         (ArchiveScript, "archive"),
-        mutate("sync.archive_check:ArchiveCheck.verify_archive", "await self._history.read_records", "_ = "),
+        mutate("sync.archive_check:ArchiveCheck.verify_files", "self._damaged_indexes.append", "_ = "),
     ),
     "replaced_disk_serves_without_archive": (
         (ReplacedDisksScript, "archive"),
-        mutate("recovery.archive_gate:is_archive_at_risk", "not report.lacks_blobs", "True"),
-        mutate("recovery.archive_gate:_may_be_at_risk", "not report.lacks_blobs", "True"),
+        mutate("sync.blobs:Blobs.restore_retained_blobs", "(restore_blob, digests)", "(restore_blob, [])"),
     ),
     "corrupted_disk_serves_unverified": (
         (CorruptedArchivesScript, "archive"),
-        mutate("recovery.archive_gate:ArchiveGate._count_suspect", "self._blobs.has_found_damage", "False"),
+        mutate("sync.blobs:Blobs.verify_files", "(verify_file, digests)", "(verify_file, digests[::2])"),
     ),
     "snapshot_of_another_stream": (
         (StreamScript, "exact_state"),

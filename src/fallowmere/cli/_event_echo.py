@@ -16,6 +16,7 @@ ECHOED_EVENTS = frozenset(
         "aggregator_suspended",
         "attempt_aborted",
         "blob_corrupt",
+        "blob_lost",
         "blob_unobtainable",
         "budget_wait",
         "certificate_reload_failed",

@@ -188,8 +188,10 @@ class Monitor:
             note = "follower" if epoch is None else f"leader of epoch {epoch}"
         else:
             note = ": ".join(filter(None, (_PHASE_NOTES[phase], replica.wait_reason)))
-        if replica.missing_blob_count:
-            note += f"; fetching {format_count(replica.missing_blob_count, 'blob')}"
+        if fetched_count := replica.missing_blob_count - replica.lost_blob_count:
+            note += f"; fetching {format_count(fetched_count, 'blob')}"
+        if replica.lost_blob_count:
+            note += f"; {format_count(replica.lost_blob_count, 'blob')} lost on all replicas"
         if replica.unverified_count:
             note += f"; verifying {replica.unverified_count:,} old records and blobs"
         if conflict := status.details.run_conflict:

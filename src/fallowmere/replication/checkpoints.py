@@ -1,4 +1,4 @@
-"""`commits.index`: the summaries of the older log entries, so that a start need not read them. Blocking I/O.
+"""`commits.index`: the summaries of the older log entries, so that a start need not parse them. Blocking I/O.
 
 It is a cache of *checkpoints*. Each summarizes the next `CHECKPOINT_ENTRY_COUNT` entries, and is used only if
 the log has its last entry, whose digest covers all earlier ones (journal/bounded-start.md).

@@ -6,7 +6,6 @@ from fallowmere.replication.health import HealthMonitor
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import Environment
-from fallowmere.replication.recovery.archive_gate import ArchiveGate
 from fallowmere.replication.recovery.supervisor import Supervisor
 from fallowmere.replication.reports import Phase, ReplicaReport
 from fallowmere.replication.service import PeerService
@@ -28,29 +27,21 @@ class ReplicaComponents:
         self.history = History(environment, self.peers, signal)
         self.blobs = Blobs(self.history, self.peers, signal)
         self.values = Values(environment.storage, self.blobs, self.peers)
-        self.archive_check = ArchiveCheck(self.history, self.blobs)
+        self.archive_check = ArchiveCheck(self.history, self.blobs, self.peers)
         self.snapshots = Snapshots(environment, self.blobs, signal)
-        archive_gate = ArchiveGate(environment.storage, self.blobs, self.archive_check, self.peers)
         self.supervisor = Supervisor(
             environment,
             self.history,
             self.blobs,
             self.values,
-            archive_gate,
+            self.archive_check,
             self.peers,
             signal,
             self.get_report,
         )
         self.campaign = Campaign(self.peers, self.monitor, signal, self.get_report, self._create_leadership)
         self.service = PeerService(
-            self.history,
-            self.blobs,
-            self.values,
-            self.peers,
-            self.monitor,
-            signal,
-            self.get_report,
-            archive_gate.lacks_blobs,
+            self.history, self.blobs, self.values, self.peers, self.monitor, signal, self.get_report
         )
 
     async def run(self) -> None:
@@ -68,10 +59,9 @@ class ReplicaComponents:
                 self.campaign.track_stability(),
                 self.campaign.expire_aggregators(),
                 self.history.follow_commits(),
-                self.blobs.verify_files(),
                 self.blobs.maintain_blobs(),
                 self.blobs.scrub_blobs(),
-                self.archive_check.verify_archive(),
+                self.archive_check.repair_records(),
                 self.snapshots.write_snapshots(),
             ):
                 tasks.create_task(coroutine)

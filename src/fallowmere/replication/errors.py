@@ -23,6 +23,10 @@ class DataUnavailableError(FallowmereError):
     """A blob or log entry is missing, or its content does not have its digest."""
 
 
+class BlobLostError(DataUnavailableError):
+    """Every replica has answered that it lacks a committed blob."""
+
+
 class DamagedRecordError(DataUnavailableError):
     """The line of the log entry at `index` is damaged, and a peer's copy can replace it."""
 

@@ -12,7 +12,7 @@ from fallowmere.hashing import Buffer
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.replication.components import ReplicaComponents
 from fallowmere.replication.election.ranking import find_leader
-from fallowmere.replication.errors import DataUnavailableError, StorageError, SupersededError
+from fallowmere.replication.errors import BlobLostError, DataUnavailableError, StorageError, SupersededError
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.ports import Environment
 from fallowmere.replication.recovery.start_rules import check_recovery_quorum
@@ -23,14 +23,18 @@ from fallowmere.replication.writes import Entries
 _Value = TypeVar("_Value")
 
 
+class DataLostError(RefusalError):
+    """A read needs a committed blob that no replica has. Only a backup can make a retry succeed."""
+
+
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
     """A replica's health, for operators.
 
     Attributes:
         wait_reason: Why the start gate holds this replica back, if it does.
-        missing_blob_count: Retained blobs that it has yet to fetch.
-        unverified_count: Old records and blobs that it has yet to verify or fetch since its start. Its copy
-            of the history is complete when both counts are 0.
+        missing_blob_count: Retained blobs that it lacks.
+        lost_blob_count: Those of them that no replica has.
+        unverified_count: Records and blobs that it has yet to verify since its start, and damaged records.
     """
 
     report: ReplicaReport
@@ -38,6 +42,7 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     reachable_peers: tuple[str, ...] = ()
     wait_reason: str | None = None
     missing_blob_count: int = 0
+    lost_blob_count: int = 0
     unverified_count: int = 0
 
 
@@ -209,6 +214,7 @@ class Replica:
             reachable_peers=tuple(sorted(self._components.peers.reports)),
             wait_reason=self._components.supervisor.wait_reason,
             missing_blob_count=self._components.blobs.count_missing(),
+            lost_blob_count=self._components.blobs.count_lost(),
             unverified_count=self._components.archive_check.remaining_count,
         )
 
@@ -247,6 +253,8 @@ class Replica:
 def _translate_errors() -> Iterator[None]:
     try:
         yield
+    except BlobLostError as error:
+        raise DataLostError(Reason.NOT_FOUND, str(error)) from error
     except DataUnavailableError as error:
         raise RefusalError(Reason.NOT_FOUND, str(error)) from error
     except (StorageError, SupersededError) as error:

@@ -137,7 +137,6 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
         is_forced: It was started with the operator's override, and has not served since.
         is_damaged: As a seed, it found that its disk lacks data that no peer has.
         is_disk_stalled: One of its file operations does not return.
-        lacks_blobs: It has yet to fetch retained blobs. This is set only in the reports that its peers get.
         unjoinable_generation: The generation that it has last failed to join, until it joins one.
         followed_name: The peer that it reaches and that seeds or serves `promised_generation`.
         promised_generation: It stores no write of an earlier generation.
@@ -165,7 +164,6 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     is_forced: bool = False
     is_damaged: bool = False
     is_disk_stalled: bool = False
-    lacks_blobs: bool = False
     unjoinable_generation: int | None = None
     followed_name: str | None = None
     lineage: Lineage = Lineage()

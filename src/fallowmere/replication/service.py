@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from fallowmere.concurrency import Signal
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.refusals import Reason, RefusalError
@@ -31,9 +29,7 @@ class PeerService:
         monitor: HealthMonitor,
         signal: Signal,
         get_report: Callable[[], ReplicaReport],
-        lacks_blobs: Callable[[], bool],
     ) -> None:
-        self._lacks_blobs = lacks_blobs
         self._history = history
         self._blobs = blobs
         self._values = values
@@ -44,7 +40,7 @@ class PeerService:
 
     async def get_report(self) -> ReplicaReport:
         """Return this replica's report."""
-        return replace(self._get_report(), lacks_blobs=self._lacks_blobs())
+        return self._get_report()
 
     async def promise_generation(self, generation: int) -> None:
         """Durably refuse the writes of earlier generations."""

@@ -23,7 +23,6 @@ from fallowmere.replication.peers import (
     Peers,
 )
 from fallowmere.replication.ports import Environment, MemberStatus
-from fallowmere.replication.recovery.archive_gate import ArchiveGate
 from fallowmere.replication.recovery.membership import Membership, promote_learner
 from fallowmere.replication.recovery.start_rules import (
     Decision,
@@ -43,6 +42,7 @@ from fallowmere.replication.recovery.timeouts import (
     MemberTimeouts,
 )
 from fallowmere.replication.reports import Phase, ReplicaReport
+from fallowmere.replication.sync.archive_check import ArchiveCheck
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.sync.follower import Follower
 from fallowmere.replication.sync.history import History
@@ -74,7 +74,7 @@ class Supervisor:
         history: History,
         blobs: Blobs,
         values: Values,
-        archive_gate: ArchiveGate,
+        archive_check: ArchiveCheck,
         peers: Peers,
         signal: Signal,
         get_report: Callable[[], ReplicaReport],
@@ -94,7 +94,7 @@ class Supervisor:
         self._history = history
         self._blobs = blobs
         self._values = values
-        self._archive_gate = archive_gate
+        self._archive_check = archive_check
         self._peers = peers
         self._signal = signal
         self._get_report = get_report
@@ -106,6 +106,8 @@ class Supervisor:
     async def run(self) -> None:
         """Start a new member through the gate whenever there is none."""
         seed_failure_count = 0
+        self.wait_reason = "verifying the state directory"
+        await self._archive_check.verify_files()
         if isinstance(await self._wait_for_gate(), Seed):
             await self._wait_for_measurements()
         while True:
@@ -174,7 +176,8 @@ class Supervisor:
 
     def _is_recovery_quorum(self, peer_names: Set[str]) -> bool:
         peers = [report for name, report in self._peers.reports.items() if name in peer_names]
-        is_complete = len(peer_names) == len(self._peers.names)
+        # The operator's override gives up what only unreachable peers have.
+        is_complete = self._history.is_forced or len(peer_names) == len(self._peers.names)
         return is_complete or check_recovery_quorum(self._get_report(), peers, self._names) is None
 
     def _has_other_decision(self) -> bool:
@@ -341,11 +344,8 @@ class Supervisor:
         try:
             async with open_task_group() as tasks:
                 tasks.create_task(follower.follow_changes())
-                if not self.is_trusted:
+                if not self._blobs.has_caught_up.is_set():
                     await self._restore_retained_blobs()
-                self._archive_gate.find_missing_blobs()
-                if not self.is_trusted:
-                    await self._archive_gate.wait_for_majority(self._set_wait_reason)
                 await self._storage.start_witness()
                 self._blobs.start_maintenance()
                 self._backoff.reset()
@@ -371,7 +371,8 @@ class Supervisor:
             if self.phase is Phase.SEEDING and get_loop_time() - delay_start_time > UNJOINABLE_SECONDS:
                 raise UnjoinableError(reason)
 
-        await self._blobs.restore_retained_blobs(self._is_recovery_quorum, note_delay)
+        self.wait_reason = "fetching the retained blobs that this disk lacks"
+        await self._archive_check.restore_files(self._is_recovery_quorum, note_delay)
 
     async def _raise_when_unjoinable(self, generation: int) -> None:
         """End a generation whose etcd cluster has a leader, but is too slow or cut off for those it needs."""

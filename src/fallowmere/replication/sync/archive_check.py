@@ -1,70 +1,80 @@
-"""Verifies and repairs, once after each start, the records and blobs that the start has not read."""
+"""Verifies and completes a replica's copy of the history before it serves (journal/bounded-start.md).
+
+This disk may have held one of the two copies of a record or blob. Once the replica serves, another disk may
+be lost.
+"""
 
 import asyncio
-from collections import deque
+from collections.abc import Callable, Set
+from contextlib import suppress
 
 from fallowmere.concurrency import get_loop_time
 from fallowmere.events import log_event
-from fallowmere.replication.errors import DataUnavailableError
-from fallowmere.replication.sync.blobs import CONCURRENT_BLOB_COUNT, Blobs
+from fallowmere.replication.errors import DamagedRecordError, DataUnavailableError
+from fallowmere.replication.peers import RETRY_SECONDS, Peers
+from fallowmere.replication.sync.blobs import UNDECIDED_TIMEOUT_SECONDS, Blobs
 from fallowmere.replication.sync.history import History
 
-# After each step the check pauses for this multiple of the step's time, which leaves the disk to the rounds.
-PAUSE_FACTOR = 1.0
-MAX_PAUSE_SECONDS = 1.0
-# A commit waits while a page is read.
-RECORD_PAGE_COUNT = 32
+RECORD_PAGE_COUNT = 256
 REPAIR_RETRY_SECONDS = 5.0
 
 
 class ArchiveCheck:
     """The check of one replica."""
 
-    def __init__(self, history: History, blobs: Blobs) -> None:
+    def __init__(self, history: History, blobs: Blobs, peers: Peers) -> None:
         self._history = history
+        self._storage = history.storage
         self._blobs = blobs
-        self._digests: list[str] = []
-        self._first_indexes = deque[int]()
-        self._is_listed = False
+        self._peers = peers
+        self._unread_record_count = history.storage.unread_record_count
+        self._damaged_indexes: list[int] = []
 
     @property
     def remaining_count(self) -> int:
-        """How many records and blobs are yet to be verified. It is an estimate until the check begins."""
-        if not self._is_listed:
-            return self._history.storage.unread_record_count + len(self._blobs.unverified_digests)
-        return len(self._digests) + RECORD_PAGE_COUNT * len(self._first_indexes)
+        """How many records and blobs are yet to be verified, or to be repaired in the case of records."""
+        return self._unread_record_count + len(self._damaged_indexes) + self._blobs.unverified_count
 
-    @property
-    def has_verified_blobs(self) -> bool:
-        """Whether every archived blob has been read, and is intact or counts as missing."""
-        return self._is_listed and not self._digests
-
-    async def verify_archive(self) -> None:
-        """Return when all is verified. A blob that no peer has is left to `Blobs.maintain_blobs`."""
-        await self._blobs.has_caught_up.wait()
-        self._digests, self._blobs.unverified_digests = self._blobs.unverified_digests, []
-        self._first_indexes.extend(range(0, self._history.storage.unread_record_count, RECORD_PAGE_COUNT))
-        self._is_listed = True
-        if not self.remaining_count:
-            return
-        while self._digests:
-            start_time = get_loop_time()
-            await self._blobs.repair_blobs(self._digests[-CONCURRENT_BLOB_COUNT:])
-            del self._digests[-CONCURRENT_BLOB_COUNT:]
-            await _pause_after(start_time)
-        while self._first_indexes:
-            start_time = get_loop_time()
+    async def verify_files(self) -> None:
+        """Read every blob, and every record that the log has loaded from its checkpoints."""
+        await self._blobs.verify_files()
+        index, stop = 0, self._unread_record_count
+        while index < stop:
             try:
-                await self._history.read_records(self._first_indexes[-1], RECORD_PAGE_COUNT)
-            except DataUnavailableError:
-                # No reachable peer has an intact copy at present. The other pages come first.
-                self._first_indexes.rotate()
-                await asyncio.sleep(REPAIR_RETRY_SECONDS)
-            else:
-                self._first_indexes.pop()
-                await _pause_after(start_time)
-        log_event("archive_verified")
+                index += len(await self._storage.read_records(index, min(RECORD_PAGE_COUNT, stop - index)))
+            except DamagedRecordError as error:
+                self._damaged_indexes.append(error.index)
+                index = error.index + 1
+            self._unread_record_count = stop - index
 
+    async def restore_files(
+        self, is_quorum: Callable[[Set[str]], bool], on_delay: Callable[[str], None]
+    ) -> None:
+        """Fetch each damaged record and missing blob, unless the peers that lack it pass `is_quorum`."""
+        deadline = get_loop_time() + UNDECIDED_TIMEOUT_SECONDS
+        while self._damaged_indexes:
+            names = set(self._peers.list_sources())
+            await self._repair_records_once()
+            names.intersection_update(self._peers.list_sources())
+            if not is_quorum(names):
+                deadline = get_loop_time() + UNDECIDED_TIMEOUT_SECONDS
+                on_delay(f"waiting for commit records from {', '.join(sorted({*self._peers.names} - names))}")
+            elif get_loop_time() > deadline:
+                break
+            await asyncio.sleep(RETRY_SECONDS)
+        await self._blobs.restore_retained_blobs(is_quorum, on_delay)
+        if not self._damaged_indexes:
+            log_event("archive_verified")
 
-async def _pause_after(start_time: float) -> None:
-    await asyncio.sleep(min(PAUSE_FACTOR * (get_loop_time() - start_time), MAX_PAUSE_SECONDS))
+    async def repair_records(self) -> None:
+        """Keep asking for the damaged records that no peer had when the replica began to serve."""
+        await self._blobs.has_caught_up.wait()
+        while self._damaged_indexes:
+            await asyncio.sleep(REPAIR_RETRY_SECONDS)
+            await self._repair_records_once()
+
+    async def _repair_records_once(self) -> None:
+        for index in list(self._damaged_indexes):
+            with suppress(DataUnavailableError):
+                await self._history.read_records(index, 1)
+                self._damaged_indexes.remove(index)

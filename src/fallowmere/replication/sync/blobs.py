@@ -6,11 +6,12 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import filterfalse
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
-from fallowmere.replication.errors import DataUnavailableError, PeerError, PeerNotFoundError
+from fallowmere.replication.errors import BlobLostError, DataUnavailableError, PeerError, PeerNotFoundError
 from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
 from fallowmere.replication.ports import Chunks
@@ -24,8 +25,6 @@ UNDECIDED_TIMEOUT_SECONDS = 5.0
 CONCURRENT_BLOB_COUNT = 8
 RECENT_WRITE_COUNT = 4
 CACHED_STREAM_COUNT = 4
-# A start also verifies this many archived blobs, which shows whether damage is widespread.
-ARCHIVE_SAMPLE_COUNT = 64
 SCRUB_PAUSE_SECONDS = 0.2
 SCRUB_BYTES_PER_SECOND = 10_000_000
 SCRUB_INTERVAL_SECONDS = 30.0
@@ -35,15 +34,12 @@ class Blobs:
     """The blobs of one replica.
 
     Attributes:
-        unverified_digests: The retained blobs that the start has neither verified nor fetched, oldest first.
-        has_found_damage: A file has been corrupt or has vanished since the start, so others may be too.
+        unverified_count: How many files the start has yet to verify.
     """
 
     def __init__(self, history: History, peers: Peers, signal: Signal) -> None:
-        self.unverified_digests: list[str] = []
-        self.has_found_damage = False
+        self.unverified_count = len(history.storage.blobs.digests)
         self.has_caught_up = asyncio.Event()
-        self.are_files_verified = asyncio.Event()
         self._storage = history.storage
         self._files = history.storage.blobs
         self._history = history
@@ -56,11 +52,13 @@ class Blobs:
         self._recent_writes = deque[Mapping[str, Buffer]](maxlen=RECENT_WRITE_COUNT)
         self._cache: dict[str, Buffer] = {}
         self._unobtainable: set[str] = set()
-        # The blobs that every peer lacked when it was last asked.
+        # The committed blobs that every peer lacked when it was last asked. Nothing waits for them.
         self._absent_digests: set[str] = set()
         # Those that an earlier `[retention]` has pruned. Only the scrubber asks for them again.
         self._pruned_digests: set[str] = set()
         self._classified_digests: set[str] = set()
+        # The blobs of the latest entry that is known to be committed, which the log may still lack.
+        self._confirmed_digests: Sequence[str] = ()
         # The blobs to look at in the next maintenance, whose cost must not grow with the history.
         self._possibly_missing: set[str] = set()
         self._possibly_unneeded: set[str] = set()
@@ -72,10 +70,10 @@ class Blobs:
         missing = self._list_missing() if self.has_caught_up.is_set() else []
         return len(set(missing).difference(self._pruned_digests, staged.blobs if staged else ()))
 
-    def is_obtainable(self, digest: str) -> bool:
-        """Return whether `digest` is retained and missing here, and a peer may have it."""
-        is_missing = digest in self._storage.log.retained_blobs and digest not in self._files.digests
-        return is_missing and digest not in self._absent_digests
+    def count_lost(self) -> int:
+        """Return how many of the blobs of `count_missing` no replica has."""
+        lost = self._classified_digests - self._pruned_digests
+        return len(lost.intersection(self._list_missing())) if lost else 0
 
     @contextmanager
     def track_transfer(self, chunks: Chunks) -> Iterator[Chunks]:
@@ -149,8 +147,8 @@ class Blobs:
 
         The log must have the ancestors of `entry`. The heads at `known_index` are already complete.
         """
-        dependencies = self._storage.log.list_dependencies(entry, known_index)
-        await self._ensure_files([*entry.blobs, *dependencies], entry.index)
+        dependencies = filterfalse(self._is_lost, self._storage.log.list_dependencies(entry, known_index))
+        await self._ensure_files([*self._list_obtainable(entry), *dependencies], entry.index)
 
     async def ensure_omitted_files(self, write: StagedWrite) -> None:
         """Store the blobs that the log entry in `write` names and `write` does not carry."""
@@ -159,7 +157,7 @@ class Blobs:
             digests, log = [item for item in entry.blobs if item not in write.blobs], self._storage.log
             if entry.round and entry.stream not in log.open_streams:
                 # It continues a stream that had ended, whose states this replica may have yet to fetch.
-                digests += log.list_dependencies(entry, entry.index)
+                digests += filterfalse(self._is_lost, log.list_dependencies(entry, entry.index))
             await self._ensure_files(digests, entry.index)
 
     async def store_staged_blobs(self) -> None:
@@ -168,53 +166,37 @@ class Blobs:
             await self._ensure_files(list(staged.blobs), self._storage.state.summary.head.round)
 
     async def verify_blobs(self, entry: LogEntry) -> None:
-        """Return once this replica has an intact copy of each blob of `entry`."""
-        await _run_concurrently(self._read_or_repair, entry.blobs)
+        """Return once this replica has an intact copy of each blob of `entry` that is not lost."""
+        await _run_concurrently(self._read_or_repair, self._list_obtainable(entry))
 
     async def verify_files(self) -> None:
-        """Delete each corrupt file among the active ones and a sample of the archive, to fetch it again."""
+        """Delete each corrupt file, to fetch it again."""
 
         async def verify_file(digest: str) -> None:
-            try:
+            with suppress(DataUnavailableError):
                 await self._files.read_blob(digest)
-            except DataUnavailableError:
-                self.has_found_damage = True
+            self.unverified_count -= 1
 
-        log = self._storage.log
-        retained = list(log.retained_blobs)
-        sample = retained[:: max(math.ceil(len(retained) / ARCHIVE_SAMPLE_COUNT), 1)]
-        digests = self._list_unretained() | (log.list_active_blobs().union(sample) & self._files.digests)
-        await _run_concurrently(verify_file, sorted(digests))
-        self.are_files_verified.set()
-
-    async def repair_blobs(self, digests: Iterable[str]) -> None:
-        """Verify those of `digests` that are retained, and try once to fetch the corrupt and missing ones."""
-
-        async def repair_blob(digest: str) -> None:
-            if digest in self._storage.log.retained_blobs:
-                with suppress(DataUnavailableError):
-                    await self._read_or_repair(digest)
-
-        await _run_concurrently(repair_blob, digests)
+        self.unverified_count = len(digests := sorted(self._files.digests))
+        await _run_concurrently(verify_file, digests)
 
     async def restore_retained_blobs(
         self, is_quorum: Callable[[Set[str]], bool], on_delay: Callable[[str], None]
     ) -> None:
-        """Fetch each missing active blob, unless the peers that say that they lack it pass `is_quorum`.
-
-        This disk may have held one of a blob's two copies. Once the replica serves, another disk may be lost.
-        """
+        """Fetch each missing retained blob, unless the peers that say that they lack it pass `is_quorum`."""
         deadline = math.inf
 
         async def restore_blob(digest: str) -> None:
             nonlocal deadline
             lacking_names: set[str] = set()
-            while digest in self._storage.log.retained_blobs:
+            while digest in self._storage.log.retained_blobs and digest not in self._files.digests:
                 names = [name for name in self._peers.list_sources() if name not in lacking_names]
                 is_copied, undecided_names = await self._request_blob(digest, names)
                 lacking_names.update(set(names).difference(undecided_names))
                 if is_copied:
                     return
+                if lacking_names.issuperset(self._peers.names):
+                    self._absent_digests.add(digest)
                 if is_quorum(lacking_names):
                     if not undecided_names or get_loop_time() > deadline:
                         return
@@ -223,9 +205,12 @@ class Blobs:
                 on_delay(f"waiting for retained blobs from {', '.join(awaited_names)}")
                 await asyncio.sleep(RETRY_SECONDS)
 
-        await _run_concurrently(
-            restore_blob, sorted(self._storage.log.list_active_blobs() - self._files.digests)
-        )
+        # The mirror may skip runs that end meanwhile. The loop stops if new rounds outpace it.
+        self._examined_index, previous_count, requested_digests = -1, math.inf, set[str]()
+        while 0 < len(digests := sorted(set(self._list_missing()) - requested_digests)) < previous_count:
+            await _run_concurrently(restore_blob, digests)
+            previous_count = len(digests)
+            requested_digests.update(digests)
 
     def start_maintenance(self) -> None:
         """Allow pruning and scrubbing, once the replica has caught up."""
@@ -233,12 +218,6 @@ class Blobs:
         head, log = self._history.position.head, self._storage.log
         for digest in self._list_unretained():
             self._keep_until(digest, 0 if head is None else head.index + 1)
-        if not self.has_caught_up.is_set():
-            active_digests = log.list_active_blobs()
-            self.unverified_digests = [
-                item for item in list(log.retained_blobs) if item not in active_digests
-            ]
-            self._possibly_missing, self._examined_index = active_digests, log.tail.index
         # An override may have shortened the log.
         self._examined_index = min(self._examined_index, log.tail.index)
         self.has_caught_up.set()
@@ -281,10 +260,15 @@ class Blobs:
     async def _fetch_missing_blobs(self) -> None:
         missing = self._list_missing()
         self._unobtainable.intersection_update(missing)
-        self._absent_digests.intersection_update(missing)
-        if self._absent_digests != self._classified_digests:
-            self._classified_digests = set(self._absent_digests)
-            self._pruned_digests = self._absent_digests - self._storage.log.list_required_blobs()
+        self._absent_digests.intersection_update([*missing, *self._confirmed_digests])
+        absent_digests, watermark = self._absent_digests.intersection(missing), self._storage.state.watermark
+        # A replica that lags retains blobs that its peers have rightly deleted.
+        is_current = all(report.watermark <= watermark for report in self._peers.reports.values())
+        if is_current and absent_digests != self._classified_digests:
+            self._pruned_digests = absent_digests - self._storage.log.list_required_blobs()
+            for digest in sorted(absent_digests - self._classified_digests - self._pruned_digests):
+                log_event("blob_lost", digest=digest)
+            self._classified_digests = absent_digests
         missing = [digest for digest in missing if digest not in self._pruned_digests]
         deadline = get_loop_time() + MAINTENANCE_INTERVAL_SECONDS
         # Blobs that no peer had last time must not hold up the others, and none may hold up the pruning.
@@ -302,6 +286,20 @@ class Blobs:
             item for item in digests if item in log.retained_blobs
         } - self._files.digests
         return sorted(self._possibly_missing)
+
+    def _list_obtainable(self, entry: LogEntry) -> Sequence[str]:
+        """Return the blobs of `entry`, without the lost ones if it is known to be committed."""
+        is_confirmed = any(report.head_digest == entry.digest for report in self._peers.reports.values())
+        if not is_confirmed and not self._storage.log.has_entry(entry.index, entry.digest):
+            return entry.blobs
+        self._confirmed_digests = entry.blobs
+        return list(filterfalse(self._is_lost, entry.blobs))
+
+    def _is_committed(self, digest: str) -> bool:
+        return digest in self._storage.log.retained_blobs or digest in self._confirmed_digests
+
+    def _is_lost(self, digest: str) -> bool:
+        return digest in self._absent_digests
 
     def _list_unretained(self) -> set[str]:
         return set(self._files.digests).difference(self._storage.log.retained_blobs)
@@ -338,11 +336,9 @@ class Blobs:
         return await self._read_file(digest)
 
     async def _read_file(self, digest: str) -> bytes:
-        is_stored = digest in self._files.digests
         try:
             return await self._files.read_blob(digest)
         except DataUnavailableError:
-            self.has_found_damage |= is_stored and digest in self._storage.log.retained_blobs
             self._possibly_missing.add(digest)
             raise
 
@@ -359,6 +355,7 @@ class Blobs:
                 undecided_names.append(name)
             else:
                 self._unobtainable.discard(digest)
+                self._absent_digests.discard(digest)
                 self._possibly_unneeded.add(digest)
                 log_event("blob_fetched", digest=digest, peer=name)
                 return True, []
@@ -371,11 +368,12 @@ class Blobs:
             await self._files.write_blob(digest, content)
             self._possibly_unneeded.add(digest)
             return
-        names = self._peers.list_sources()
+        # A blob of an unacknowledged round may return, with the next leader's merge.
+        names, is_committed = self._peers.list_sources(), self._is_committed(digest)
         is_copied, undecided_names = await self._request_blob(digest, names)
         if is_copied:
             return
-        if not undecided_names and len(names) == len(self._peers.names):
+        if is_committed and not undecided_names and len(names) == len(self._peers.names):
             self._absent_digests.add(digest)
         # An operator may copy the file from a backup.
         await self._files.refresh_digest(digest)
@@ -383,6 +381,8 @@ class Blobs:
         if digest not in self._unobtainable:
             self._unobtainable.add(digest)
             log_event("blob_unobtainable", digest=digest)
+        if self._is_lost(digest):
+            raise BlobLostError(f"no replica has an intact copy of blob {digest}")
         raise DataUnavailableError(f"no reachable replica has an intact copy of blob {digest}")
 
 

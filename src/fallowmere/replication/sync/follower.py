@@ -56,7 +56,6 @@ class Follower:
 
     async def catch_up(self) -> None:
         """Load every write that this replica may have acknowledged before its start."""
-        await self._blobs.are_files_verified.wait()
         # A write that an earlier process staged may still be on its way to etcd. Behind the barrier it gets
         # another revision than it was staged for, and the leader then does not count that acknowledgement.
         await self._client.write_changes({BARRIER_KEY: b""}, BARRIER_TIMEOUT_SECONDS)
