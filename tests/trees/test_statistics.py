@@ -1,11 +1,10 @@
 """A bank's private statistics of an entity."""
 
-from dataclasses import replace
+from dataclasses import astuple, replace
 
 import numpy as np
 
 from fallowmere.trees.statistics import (
-    FOLD_COUNT,
     EntityStatistics,
     History,
     choose_entity,
@@ -20,9 +19,7 @@ def draw_history(has_stolen_cards=True, row_count=20_000):
     hashes = rng.integers([3, 1000, 1000], size=(row_count, 3)).astype(np.uint32)
     rates = 0.01 + 0.05 * (hashes[:, CHANNEL] == 0) + 0.4 * has_stolen_cards * (hashes[:, CARD] < 30)
     frauds = (rng.random(row_count) < rates).astype(np.float32)
-    return History(
-        hashes, frauds, np.ones_like(frauds), rng.integers(FOLD_COUNT, size=row_count, dtype=np.int32)
-    )
+    return History(hashes, frauds, np.ones_like(frauds), rng.permutation(row_count).astype(np.uint64))
 
 
 def test_entity_is_the_column_whose_rare_values_predict_fraud():
@@ -41,6 +38,20 @@ def test_row_does_not_read_the_labels_of_its_fold():
     )
     np.testing.assert_allclose(before[is_changed], after[is_changed], atol=1e-5)
     assert np.abs(before - after)[~is_changed].max() > 0.5
+
+
+def test_row_without_its_copies_gets_the_columns_of_a_new_row():
+    history = draw_history()
+    index = int(history.frauds.argmax())
+    is_other = np.arange(len(history.keys)) != index
+    others = History(*(array[is_other] for array in astuple(history)))
+    expected = EntityStatistics.from_history(others, CARD).compute_columns(history.hashes[[index]])
+    # The training table has the row twice.
+    twice = History(*(np.concatenate([array, array[[index]]]) for array in astuple(history)))
+    actual = EntityStatistics.from_history(twice, CARD).compute_columns(
+        history.hashes[[index]], copies=twice.sum_copies(history.keys[[index]])
+    )
+    np.testing.assert_allclose(actual, expected, atol=0.01)
 
 
 def test_new_rows_get_the_history_of_their_card():

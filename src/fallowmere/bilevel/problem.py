@@ -47,6 +47,7 @@ FLOOR_LOGIT = "floor_logit"  # The logarithm of what is added to every row's odd
 RANGE_LIMITS = "range_limits"  # Each numeric column's largest scaled value, then what replaces a larger one.
 CATEGORY_SUBSTITUTES = "category_substitutes"  # The id that replaces all of each categorical column, or -1.
 ENTITY_BINS = "entity_bins"  # The bytes of `trees.entity_bins`: the bank's private statistics for the FOREST.
+HISTORY_BINS = "history_bins"  # The same for each row that they contain, without that row. See `Rows.keys`.
 
 # Optional among the initial parameters: a head that stays fixed, toward which private heads are shrunk.
 HEAD_PRIOR = "head_prior"
@@ -67,7 +68,8 @@ RATE_CALIBRATION = "rate_calibration"
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)
 EXPORTED_BLOCKS = (
-    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, CATEGORY_SUBSTITUTES, *MEMBER_BLOCKS, ENTITY_BINS),
+    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, CATEGORY_SUBSTITUTES, *MEMBER_BLOCKS),
+    *(ENTITY_BINS, HISTORY_BINS),
     *(WEIGHTING, NOISE, CORRECTION, SOURCE_WEIGHTS, OFFSET_MEANS, HEAD_PRECISION, BANK_COUNT, ROW_SKETCH),
 )
 

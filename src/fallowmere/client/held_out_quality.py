@@ -10,6 +10,7 @@ from fallowmere.checked_files import DamagedFileError, add_json_digest, read_che
 from fallowmere.data.bank import BankData
 from fallowmere.data.indexing.index import BankIndex
 from fallowmere.files import write_atomically
+from fallowmere.models.row_identity import add_row_keys
 from fallowmere.training.blobs import SharedModel
 from fallowmere.training.quality import (
     BankQuality,
@@ -31,7 +32,7 @@ def write_held_out_quality(
     rows = BankData.from_index(index, model.scaling).held_out.read(MAX_ROW_COUNT)
     quality = None
     if has_both_classes(labels := rows.label > 0):
-        scores = model.restore_architecture().score(parameters, rows)
+        scores = model.restore_architecture().score(parameters, add_row_keys(rows))
         quality = compute_bank_quality(labels, scores)
     write_atomically(state_directory / QUALITY_FILE_NAME, add_json_digest(msgspec.json.encode(quality)))
 

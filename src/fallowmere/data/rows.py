@@ -105,6 +105,7 @@ class Rows:
         label: [n] 0 or 1. All 0 for rows that were read without labels.
         hashes: Like `categorical`, before the vocabulary has replaced them by ids. Only a bank's private
             statistics read them.
+        keys: [n] or None. If set, those statistics omit the row itself (`fallowmere.models.row_identity`).
     """
 
     numeric: NDArray[np.float32]
@@ -113,6 +114,7 @@ class Rows:
     source: NDArray[np.int64]
     label: NDArray[np.float32]
     hashes: NDArray[np.uint32] | None = None
+    keys: NDArray[np.uint64] | None = None
 
     def __len__(self) -> int:
         return len(self.label)
@@ -125,6 +127,7 @@ class Rows:
             self.source[index],
             self.label[index],
             None if self.hashes is None else self.hashes[index],
+            None if self.keys is None else self.keys[index],
         )
 
 

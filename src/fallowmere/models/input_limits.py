@@ -17,6 +17,7 @@ from fallowmere.data.rows import Rows, concatenate_rows
 from fallowmere.models.indices import rank_keys
 from fallowmere.models.logistic import apply_sigmoid, fit_logistic, fit_shift
 from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits, select_values
+from fallowmere.models.row_identity import add_row_keys
 
 TRAIN_ROW_COUNTS, TRUSTED_ROW_COUNTS = (10_000, 50_000), (500, 2000)  # Fraud labels, and legitimate rows.
 MIN_REFERENCE_ROWS, MAX_REFERENCE_ROWS = 500, 1000
@@ -78,7 +79,7 @@ def fit_input_limits(bank: BankData, compute_logits: LogitFunction) -> Arrays:
 
 def _draw_rows(table: StratifiedRows, counts: tuple[int, int], rng: np.random.Generator) -> Rows:
     available_counts = [int(table.cache.count_records(label).sum()) for label in (1, 0)]
-    return table.sample(rng, *map(min, counts, available_counts))
+    return add_row_keys(table.sample(rng, *map(min, counts, available_counts)))
 
 
 def _fix_columns(

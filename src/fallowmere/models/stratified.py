@@ -30,6 +30,7 @@ from fallowmere.models.base_rate import Enrichment, LogitHistogram, estimate_enr
 from fallowmere.models.input_limits import LogitFunction, fit_input_limits
 from fallowmere.models.logistic import apply_sigmoid as apply_sigmoid
 from fallowmere.models.logistic import fit_shift as fit_shift
+from fallowmere.models.row_identity import add_row_keys
 
 POSITIVE_SHARE = 0.08
 TRAIN_BATCH = (32, 160)  # Frauds and legitimate rows.
@@ -205,7 +206,7 @@ class StratifiedProblem:
         """Return the logits of fixed samples of both tables."""
         train, trusted = (table.read(MAX_CALIBRATION_ROWS) for table in (self.bank.train, self.bank.trusted))
         train_logits, trusted_logits = (
-            self.classifier.compute_logits(parameters, rows) for rows in (train, trusted)
+            self.classifier.compute_logits(parameters, add_row_keys(rows)) for rows in (train, trusted)
         )
         counts = self.bank.train.positive_count + 1, self.bank.train.negative_count + 1
         return CalibrationRows(

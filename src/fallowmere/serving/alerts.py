@@ -15,6 +15,7 @@ from fallowmere.data.files.watcher import read_complete_table, watch_bank_table
 from fallowmere.data.reader import SCORING_ROW_COUNT, iterate_rows
 from fallowmere.data.rows import Rows
 from fallowmere.errors import InputError
+from fallowmere.models.row_identity import add_row_keys
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.serving.paired_bootstrap import Labels
 from fallowmere.serving.score_chunks import (
@@ -106,9 +107,13 @@ def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> flo
     """Return the threshold at which `alert_rate` of the bank's rows are alerts of its own `model`.
 
     The rows are those of the test table, on which nothing is fitted. If it is too small, they are a sample of
-    the training table.
+    the training table. Each is scored as a new row, without its own label in the entity statistics.
     """
-    score_rows = prepare_scorer(model.restore_architecture(), model.parameters)
+    scorer = prepare_scorer(model.restore_architecture(), model.parameters)
+
+    def score_rows(rows: Rows) -> Vector:
+        return scorer(add_row_keys(rows))
+
     scores = _score_test_table(model, bank, score_rows)
     if alert_rate * len(scores) < MIN_ALERT_COUNT:
         train = bank.open_data(model).train

@@ -67,10 +67,10 @@ class EvaluationRows:
         return day_count if day_count >= _MIN_DAY_COUNT else None
 
     def compute_scores(self, model: SharedModel) -> StoredVector:
-        """Return the scores that `fallowmere predict` gives to the rows."""
+        """Return the scores that `fallowmere predict` gives to new rows with the features of these."""
         schema = model.header.schema
         batches = self.read_batches(schema.feature_columns, schema=schema, is_scoring=True)
-        return store_parts(Scorer(model).score_batches(batches), np.float32)
+        return store_parts(Scorer(model, omits_own_labels=True).score_batches(batches), np.float32)
 
     def write_rows(self, output_path: Path) -> int:
         """Write the rows with all their columns, and return their number."""

@@ -9,6 +9,7 @@ from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.reader import encode_batch
 from fallowmere.errors import InputError
 from fallowmere.models.base_rate import MIN_CALIBRATED_FRAUD_COUNT, RateInterval, estimate_rate_interval
+from fallowmere.models.row_identity import add_row_keys
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.blobs import SharedModel
@@ -30,7 +31,7 @@ def _describe_tables(model: SharedModel, bank: LocalBank) -> list[str]:
         bank.personalize_model(model),
         bank.open_data(model),
     )
-    train, trusted = (table.read(MAX_CALIBRATION_ROWS) for table in (data.train, data.trusted))
+    train, trusted = (add_row_keys(table.read(MAX_CALIBRATION_ROWS)) for table in (data.train, data.trusted))
     if not len(train):
         return ["Fraud rate: unknown, because the training table has no rows."]
     train_scores, trusted_scores = (architecture.score(parameters, rows) for rows in (train, trusted))

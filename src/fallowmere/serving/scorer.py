@@ -7,13 +7,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import Arrays, Vector
+from fallowmere.bilevel.problem import HISTORY_BINS, Arrays, Vector
 from fallowmere.data.formats.columns import encode_categories
 from fallowmere.data.formats.tables import Batch
 from fallowmere.data.reader import encode_batch, split_records
 from fallowmere.data.rows import Records, Rows, Spelling
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.model import Model
+from fallowmere.models.row_identity import add_row_keys
 from fallowmere.serving.parallel import map_batches
 from fallowmere.serving.reasons import ColumnReader, Reason, compute_effects, select_reasons
 from fallowmere.training.blobs import SharedModel
@@ -47,11 +48,14 @@ def prepare_scorer(architecture: Model, parameters: Arrays) -> Callable[[Rows], 
 class Scorer:
     """Raises `InputError` unless the parameters of `model` fit its architecture. Threads may share it.
 
+    With `omits_own_labels`, a copy of one of the bank's training rows gets the score of a new row.
+
     Attributes:
         can_fork: False for a custom model, whose libraries may not survive a fork, and for one that warns.
     """
 
-    def __init__(self, model: SharedModel) -> None:
+    def __init__(self, model: SharedModel, omits_own_labels: bool = False) -> None:
+        self._omits_own_labels = omits_own_labels and HISTORY_BINS in model.parameters
         self._schema, self._scaling = model.header.schema, model.scaling
         self._score_rows = prepare_scorer(architecture := model.restore_architecture(), model.parameters)
         is_version_one = model.scaling.vocabulary is None
@@ -70,6 +74,7 @@ class Scorer:
     def score_records(self, records: Records) -> Vector:
         """Return the score of each of the nonempty `records`."""
         parts = split_records(records, self._schema, self._scaling)
+        parts = map(add_row_keys, parts) if self._omits_own_labels else parts
         return np.concatenate(list(map(self._score_rows, parts)), dtype=np.float32)
 
     def score_batches(self, batches: Iterable[Batch]) -> Iterator[Vector]:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fallowmere.trees.binning import Words, bin_numbers
 from fallowmere.trees.kernels import Bins
-from fallowmere.trees.statistics import LOG_COUNT_OFFSET, EntityStatistics, Keys, create_pairs
+from fallowmere.trees.statistics import LOG_COUNT_OFFSET, EntityStatistics, History, Keys, create_pairs
 
 _Packed = list[tuple[memoryview, memoryview]]
 
@@ -49,6 +49,25 @@ def unpack_entity_bins(packed: NDArray[Any] | None, entity: int, column_count: i
         BinTable(column, np.frombuffer(keys, "<u8").copy(), np.frombuffer(bins, np.uint8), unseen_bin)
         for (column, unseen_bin), (keys, bins) in zip(columns, stored, strict=True)
     ]
+
+
+def pack_history_bins(statistics: EntityStatistics, history: History) -> NDArray[Any]:
+    """Return the keys and the bins of the rows of `history` whose bins change if they omit themselves."""
+    keys, indices = np.unique(history.keys, return_index=True)
+    new_bins, bins = (
+        bin_numbers(statistics.compute_columns(history.hashes[indices], copies=copies))
+        for copies in (None, history.sum_copies(keys))
+    )
+    is_changed = (bins != new_bins).any(axis=1)
+    packed = keys[is_changed].astype("<u8").tobytes(), bins[is_changed].tobytes()
+    return np.frombuffer(msgspec.msgpack.encode(packed), np.uint8)
+
+
+def unpack_history_bins(packed: NDArray[Any], table_count: int) -> tuple[Keys, Bins]:
+    """Return the ascending keys and the [key, table] bins of `pack_history_bins`, or raise `ValueError`."""
+    key_bytes, bins = msgspec.msgpack.decode(packed.data, type=tuple[memoryview, memoryview])
+    keys = np.frombuffer(key_bytes, "<u8").copy()
+    return keys, np.frombuffer(bins, np.uint8).reshape(len(keys), table_count)
 
 
 def _list_columns(entity: int, column_count: int) -> list[tuple[int, int]]:

@@ -5,6 +5,7 @@ columns that mean the same at every bank. The values and their sums never leave 
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,8 @@ from fallowmere.trees.binning import MAX_CATEGORY_RANK, Words
 from fallowmere.trees.kernels import Floats, Integers
 
 FOLD_COUNT = 3
+# More rows with equal features are different transactions, and one label hardly changes their statistics.
+_MAX_COPY_COUNT = 4
 _PRIOR_FRAUD_COUNT = 1.0
 # With fewer rows outside its most frequent values, the trees read a column well enough as a category.
 _MIN_TAIL_SHARE = 0.1
@@ -29,13 +32,41 @@ class History:
     Attributes:
         hashes: [row, categorical column] hashes of the values, not vocabulary ids.
         frauds: The number of frauds that each row stands for, out of `weights` rows.
-        folds: Below FOLD_COUNT. A row's statistics omit its own fold, so they never contain its label.
+        keys: Hashes of the rows' features. A copy of a row in any table has the same key.
     """
 
     hashes: Words
     frauds: Floats
     weights: Floats
-    folds: Integers
+    keys: Keys
+
+    @cached_property
+    def folds(self) -> Integers:
+        """The result of `assign_folds`."""
+        return assign_folds(self.keys)
+
+    def sum_copies(self, keys: Keys) -> Floats:
+        """Return [row, 2]: the frauds and the weights that copies of the rows `keys` add to the sums."""
+        distinct, indices, counts = np.unique(self.keys, return_inverse=True, return_counts=True)
+        sums = np.column_stack([np.bincount(indices, values) for values in (self.frauds, self.weights)])
+        sums[counts > _MAX_COPY_COUNT] = 0
+        positions, is_found = find_keys(distinct, keys)
+        result = np.zeros((len(keys), 2), np.float32)
+        result[is_found] = sums[positions]
+        return result
+
+
+def assign_folds(keys: Keys) -> Integers:
+    """Return the fold of each row. The trees train on statistics that omit a row's fold, and so its label."""
+    return (keys % np.uint64(FOLD_COUNT)).astype(np.int32)
+
+
+def find_keys(ascending: Keys, keys: Keys) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """Return the index in `ascending` of each of `keys` that it contains, and which of `keys` those are."""
+    positions = np.searchsorted(ascending, keys)
+    is_found = positions < len(ascending)
+    is_found[is_found] = ascending[positions[is_found]] == keys[is_found]
+    return positions[is_found], is_found
 
 
 @dataclass(frozen=True, eq=False)
@@ -77,13 +108,18 @@ class EntityStatistics:
         tables = tuple(_Table.from_history(keys, history) for keys in pairs)
         return cls(entity, _compute_fraud_rate(history), tables)
 
-    def compute_columns(self, hashes: Words, folds: Integers | None = None) -> Floats:
+    def compute_columns(
+        self, hashes: Words, folds: Integers | None = None, copies: Floats | None = None
+    ) -> Floats:
         """Return each pair's `log(frauds / expected frauds)`, and then the entity's log row count.
 
-        `folds` must be given for rows of the history, and omitted for new rows.
+        Rows on which trees are trained need `folds`. Other rows that may be in the history need `copies`,
+        the result of `History.sum_copies`, to get the columns of a new row.
         """
         pairs = zip(self.tables, create_pairs(hashes, self.entity), strict=True)
         sums = [table.get_sums(keys, FOLD_COUNT if folds is None else folds) for table, keys in pairs]
+        if copies is not None:
+            sums = [(pair_sums - np.float32(1 - 1 / FOLD_COUNT) * copies).clip(0) for pair_sums in sums]
         ratios = [_compute_log_ratios(pair_sums, self.fraud_rate) for pair_sums in sums]
         return np.column_stack([*ratios, np.log1p(sums[self.entity][:, 1]) - LOG_COUNT_OFFSET])
 

@@ -9,13 +9,14 @@ from fallowmere.bilevel.problem import Arrays
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.evaluation import HeldOutNoisyRows
 from fallowmere.models.fraud.problem import FraudProblem
-from fallowmere.models.fraud.tree_member import get_hashes, restore_nulls
+from fallowmere.models.fraud.tree_member import restore_nulls
 from fallowmere.models.fraud.tree_rows import LabelledRows, label_fitted_rows
+from fallowmere.models.row_identity import compute_row_keys, get_hashes
 from fallowmere.trees.bank import MAX_FRAUD_MASS, TrainingRows
 from fallowmere.trees.binning import bin_rows
 from fallowmere.trees.gain_test import NetworkResiduals
 from fallowmere.trees.kernels import Bins
-from fallowmere.trees.statistics import FOLD_COUNT, EntityStatistics
+from fallowmere.trees.statistics import EntityStatistics, assign_folds
 
 # In a large consortium a bank takes part in few rounds, whose uploads read about 2,000 rows each.
 _CONSORTIUM_ROW_COUNT, _MIN_ROW_COUNT = 6_000_000, 20_000
@@ -58,14 +59,21 @@ def create_tree_inputs(
 
 
 def bin_tree_inputs(inputs: TreeInputs, category_ranks: Bins, entity: int | None) -> BinnedInputs:
-    """Add the statistics of `entity` as columns, and bin all rows. A noisy row's omit its own fold."""
+    """Add the statistics of `entity` as columns, and bin all rows.
+
+    A trusted row omits its fold like a noisy one, because the training table may have a copy of it.
+    """
     labelled, held_out = inputs.labelled, inputs.held_out
     numbers, held_out_numbers = labelled.numbers, restore_nulls(held_out)
     if entity is not None:
-        statistics, folds = EntityStatistics.from_history(labelled.create_history(), entity), labelled.folds
-        folds = np.pad(folds, (0, len(numbers) - len(folds)), constant_values=FOLD_COUNT)
-        numbers = np.hstack([numbers, statistics.compute_columns(labelled.hashes, folds)])
-        held_out_numbers = np.hstack([held_out_numbers, statistics.compute_columns(get_hashes(held_out))])
+        statistics = EntityStatistics.from_history(history := labelled.create_history(), entity)
+        columns = statistics.compute_columns(labelled.hashes, assign_folds(labelled.keys))
+        copies = history.sum_copies(compute_row_keys(held_out))
+        held_out_columns = statistics.compute_columns(get_hashes(held_out), copies=copies)
+        numbers, held_out_numbers = (
+            np.hstack([numbers, columns]),
+            np.hstack([held_out_numbers, held_out_columns]),
+        )
     scale = np.float32(MAX_FRAUD_MASS / max(float(labelled.weights @ labelled.targets), MAX_FRAUD_MASS))
     bins = bin_rows(numbers, labelled.ids, category_ranks)
     return BinnedInputs(

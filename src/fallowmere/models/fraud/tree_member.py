@@ -2,40 +2,33 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 
-from fallowmere.bilevel.problem import ENTITY_BINS, FOREST, Arrays, Matrix, Vector
-from fallowmere.data.row_keys import mix_columns
+from fallowmere.bilevel.problem import ENTITY_BINS, FOREST, HISTORY_BINS, Arrays, Matrix, Vector
 from fallowmere.data.rows import Rows
 from fallowmere.errors import InputError
 from fallowmere.models.fraud.entity_lookup import EntityLookup
 from fallowmere.models.fraud.flat_forest import FlatForest
-from fallowmere.trees.binning import Words, bin_rows
-from fallowmere.trees.entity_bins import BinTable, pack_entity_bins, unpack_entity_bins
+from fallowmere.models.row_identity import compute_row_keys, get_hashes
+from fallowmere.trees.binning import bin_rows
+from fallowmere.trees.entity_bins import (
+    BinTable,
+    pack_entity_bins,
+    pack_history_bins,
+    unpack_entity_bins,
+    unpack_history_bins,
+)
 from fallowmere.trees.forest import Forest, unpack_forest
-from fallowmere.trees.kernels import Integers
-from fallowmere.trees.statistics import FOLD_COUNT, EntityStatistics, History, create_pairs
+from fallowmere.trees.kernels import Bins
+from fallowmere.trees.statistics import EntityStatistics, History, Keys, assign_folds, create_pairs, find_keys
 
 
 def restore_nulls(rows: Rows) -> Matrix:
     """Return the scaled values of `rows`, with NaN for null."""
     count = rows.numeric.shape[1] // 2
     return np.where(rows.numeric[:, count:] > 0, np.float32(np.nan), rows.numeric[:, :count])
-
-
-def get_hashes(rows: Rows) -> Words:
-    """Return the hashes of the categories. Rows that were not made from records have only their ids."""
-    return rows.categorical if rows.hashes is None else rows.hashes
-
-
-def assign_folds(rows: Rows) -> Integers:
-    """Return the fold of each training row. Its features decide, so it is the same in every sample."""
-    keys = mix_columns(
-        np.zeros(len(rows), np.uint64), np.hstack([rows.numeric.view(np.uint32), get_hashes(rows)])
-    )
-    return (keys % np.uint64(FOLD_COUNT)).astype(np.int32)
 
 
 def read_members(
@@ -63,13 +56,27 @@ class TreeMember:
         self._forest, tables = read_members(parameters, numeric_count, categorical_count)
         self._lookup = EntityLookup(tables) if tables else None
         self._flat_forest = _flatten_forest(self._forest)
+        self._packed_history, self._table_count = parameters.get(HISTORY_BINS), len(tables)
+
+    @cached_property
+    def _history_bins(self) -> tuple[Keys, Bins]:
+        if self._packed_history is None:  # The shared head, or one that 8324d74 has fitted.
+            return np.zeros(0, np.uint64), np.zeros((0, self._table_count), np.uint8)
+        try:
+            return unpack_history_bins(self._packed_history, self._table_count)
+        except ValueError as error:
+            raise InputError(f"model block {HISTORY_BINS!r} is invalid: {error}") from error
 
     def compute_logits(self, rows: Rows) -> Vector:
-        """Return the forest's logits of new rows."""
+        """Return the forest's logits. Rows without `keys` count as new ones."""
         forest, numbers = self._forest, restore_nulls(rows)
         bins, numeric_count = bin_rows(numbers, rows.categorical, forest.category_ranks), numbers.shape[1]
         if self._lookup and forest.entity is not None:
             entity_bins = self._lookup.find_bins(create_pairs(get_hashes(rows), forest.entity))
+            if rows.keys is not None:
+                keys, history_bins = self._history_bins
+                positions, is_found = find_keys(keys, rows.keys)
+                entity_bins[is_found] = history_bins[positions]
             bins = np.concatenate([bins[:, :numeric_count], entity_bins, bins[:, numeric_count:]], axis=1)
         return self._flat_forest.compute_logits(bins)
 
@@ -96,11 +103,12 @@ class BankTrees:
         return cls(forest, history, EntityStatistics.from_history(history, forest.entity))
 
     def compute_logits(self, rows: Rows, is_training: bool) -> Vector:
-        """Return the logits of new rows, or of training rows, whose statistics omit their own fold."""
+        """Return the logits of `rows`. Their statistics omit their copies, or their fold if `is_training`."""
         numbers = restore_nulls(rows)
-        if self.statistics is not None:
-            folds = assign_folds(rows) if is_training else None
-            numbers = np.hstack([numbers, self.statistics.compute_columns(get_hashes(rows), folds)])
+        if self.statistics is not None and self.history is not None:
+            keys = compute_row_keys(rows)
+            omitted = (assign_folds(keys), None) if is_training else (None, self.history.sum_copies(keys))
+            numbers = np.hstack([numbers, self.statistics.compute_columns(get_hashes(rows), *omitted)])
         bins = bin_rows(numbers, rows.categorical, self.forest.category_ranks)
         return _flatten_forest(self.forest).compute_logits(bins)
 
@@ -108,4 +116,7 @@ class BankTrees:
         """Return what the bank's export needs besides the shared blocks."""
         if self.statistics is None or self.history is None:
             return {}
-        return {ENTITY_BINS: pack_entity_bins(self.statistics, self.history.hashes)}
+        return {
+            ENTITY_BINS: pack_entity_bins(self.statistics, self.history.hashes),
+            HISTORY_BINS: pack_history_bins(self.statistics, self.history),
+        }

@@ -17,11 +17,11 @@ from fallowmere.models.fraud.label_delay import estimate_reporting_curves
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.recency import TREE_RATE, compute_recency_weights
 from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, NoisyRows
-from fallowmere.models.fraud.tree_member import assign_folds, get_hashes, restore_nulls
+from fallowmere.models.fraud.tree_member import restore_nulls
+from fallowmere.models.row_identity import compute_row_keys, get_hashes
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.trees.binning import Words
-from fallowmere.trees.kernels import Integers
-from fallowmere.trees.statistics import History
+from fallowmere.trees.statistics import History, Keys
 
 MAX_CELL_COUNT = 12_000_000  # Rows times columns. A table of up to 21 columns gives its whole cache.
 MAX_FRAUD_SHARE = 0.2  # Of those rows.
@@ -37,7 +37,7 @@ class LabelledRows:
     Attributes:
         numbers: The scaled values, with NaN for null.
         ids, hashes: The vocabulary ids of the categories, and their hashes.
-        folds: Those of the noisy rows.
+        keys: See `History`.
         create_history: Returns the noisy rows, or more of them. The trusted rows calibrate the scores, so no
             statistic has their labels.
         disagreement: See `fallowmere.bilevel.default.outliers`.
@@ -49,7 +49,7 @@ class LabelledRows:
     targets: Vector
     miss_rates: Vector
     weights: Vector
-    folds: Integers
+    keys: Keys
     create_history: Callable[[], History]
     disagreement: float | None
 
@@ -78,9 +78,9 @@ def label_fitted_rows(
         miss_rate = missed_count / (missed_count + weights[:fraud_count] @ targets[:fraud_count] + 1)
         miss_rates[fraud_count : len(noisy)] = _add_delays(bank.train, noisy[fraud_count:], miss_rate)
     hashes, is_noisy = get_hashes(rows), slice(len(noisy))
-    folds = assign_folds(rows[is_noisy])
+    keys = compute_row_keys(rows)
     create_history: Callable[[], History] = partial(
-        History, hashes[is_noisy], (targets * weights)[is_noisy], noisy_weights, folds
+        History, hashes[is_noisy], (targets * weights)[is_noisy], noisy_weights, keys[is_noisy]
     )
     if max_row_count < _MAX_HISTORY_ROW_COUNT and noisy_weights.max(initial=0) > 1:
         create_history = partial(_draw_history, bank.train, rows.source[:fraud_count], targets[:fraud_count])
@@ -93,7 +93,7 @@ def label_fitted_rows(
         targets,
         miss_rates,
         weights,
-        folds,
+        keys,
         create_history,
         fit.disagreement,
     )
@@ -121,7 +121,7 @@ def _draw_history(table: StratifiedRows, sources: NDArray[np.int64], posteriors:
     sums, counts = (np.bincount(indices, values, MAX_SOURCE_COUNT) for values in (posteriors, None))
     means = ((sums + 0.5) / (counts + 1)).astype(np.float32)
     frauds = rows.label * weights * means[rows.source % MAX_SOURCE_COUNT]
-    return History(get_hashes(rows), frauds, weights, assign_folds(rows))
+    return History(get_hashes(rows), frauds, weights, compute_row_keys(rows))
 
 
 def _compute_posteriors(
