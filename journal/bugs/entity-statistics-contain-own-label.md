@@ -10,7 +10,8 @@ trees learned to read that. Calibration, thresholds and `evaluate` scored the ba
 
 **Fix.** A hash of a row's features identifies it in any table.
 
-- The trees train on trusted rows without their fold, as on noisy rows.
+- The trees train on trusted rows without their fold, as on noisy rows. They omit the copy of a row that the other table holds out: with right statistics,
+  their average precision on rows that they had fitted was still 0.24, against 0.13 on new ones.
 - Every other use of the bank's rows subtracts the row's copies from the sums. An export cannot subtract, because it has only bins, so the block `history_bins`
   has the bins of each training row without itself. `predict`, the scorer and ONNX do not read it.
 
@@ -21,7 +22,7 @@ the history would remove most of its frauds beside an enriched trusted table.
 
 **Cost.** A bank's export with an entity grows by up to 9 bytes, plus one for each categorical column, for each of at most 564,000 training rows.
 
-**Open.** A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network and
-the trees still train on the noisy copy of a held-out trusted row.
+**Open.** A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network
+still trains on the copy of a row that the other table holds out.
 
 **Tests.** `tests/stages/test_own_labels.py`, `test_row_without_its_copies_gets_the_columns_of_a_new_row`.

@@ -9,7 +9,7 @@ import pytest
 from fallowmere.api import load_scorer
 from fallowmere.data.files.snapshot import take_snapshot
 from fallowmere.models.logistic import apply_sigmoid
-from fallowmere.serving.evaluate import EvaluationRows
+from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
 from fallowmere.serving.export import export_model, load_export, read_export
 from fallowmere.training.quality import compute_bank_quality
 from tests.stages.test_mixture import run_with_trees
@@ -62,11 +62,24 @@ def test_new_rows_get_the_requested_alerts_and_calibrated_scores(directory, expo
     assert 0.75 < scores.sum() / rows["probability"].to_numpy().sum() < 1.25
 
 
-def test_evaluation_of_training_rows_is_that_of_new_rows(directory, export_directory):
-    model, precisions = load_export(export_directory), []
-    for path in (directory / "bank-0/validation.parquet", directory.parent / "new-bank-0.parquet"):
-        rows = EvaluationRows(take_snapshot(path), model.header.schema)
-        quality = compute_bank_quality(rows.read_labels("label"), rows.compute_scores(model))
-        precisions.append(quality.average_precision)
-    assert precisions[0] < 1.4 * precisions[1]
-    assert precisions[1] > 0.1
+def test_held_out_rows_score_no_better_than_the_true_probabilities(directory, export_directory):
+    model, ratios = load_export(export_directory), []
+    new_rows = EvaluationRows(take_snapshot(directory.parent / "new-bank-0.parquet"), model.header.schema)
+    for rows in (select_held_out_rows(directory / "bank-0", [model], [None]), new_rows):
+        labels = rows.read_labels("label")
+        probabilities = rows.read_numbers("probability", np.ones_like(labels))
+        actual, best = (
+            compute_bank_quality(labels, scores).average_precision
+            for scores in (rows.compute_scores(model), probabilities)
+        )
+        ratios.append(actual / best)
+    assert ratios[0] < 1
+    assert ratios[1] > 0.35
+
+
+def test_evaluation_omits_the_label_of_a_training_row(directory, export_directory):
+    model, table = load_export(export_directory), take_snapshot(directory / "bank-0/train.parquet")
+    rows = EvaluationRows(table, model.header.schema)
+    labels, scores = rows.read_labels("label"), rows.compute_scores(model)
+    leaked_scores = load_scorer(export_directory).score_rows(pq.read_table(table.path))[0]
+    assert scores[labels].mean() < 0.8 * leaked_scores[labels].mean()

@@ -15,7 +15,7 @@ from fallowmere.trees.kernels import Floats, Integers
 
 FOLD_COUNT = 3
 # More rows with equal features are different transactions, and one label hardly changes their statistics.
-_MAX_COPY_COUNT = 4
+MAX_COPY_COUNT = 4
 _PRIOR_FRAUD_COUNT = 1.0
 # With fewer rows outside its most frequent values, the trees read a column well enough as a category.
 _MIN_TAIL_SHARE = 0.1
@@ -49,7 +49,7 @@ class History:
         """Return [row, 2]: the frauds and the weights that copies of the rows `keys` add to the sums."""
         distinct, indices, counts = np.unique(self.keys, return_inverse=True, return_counts=True)
         sums = np.column_stack([np.bincount(indices, values) for values in (self.frauds, self.weights)])
-        sums[counts > _MAX_COPY_COUNT] = 0
+        sums[counts > MAX_COPY_COUNT] = 0
         positions, is_found = find_keys(distinct, keys)
         result = np.zeros((len(keys), 2), np.float32)
         result[is_found] = sums[positions]

@@ -21,7 +21,7 @@ from fallowmere.models.fraud.tree_member import restore_nulls
 from fallowmere.models.row_identity import compute_row_keys, get_hashes
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.trees.binning import Words
-from fallowmere.trees.statistics import History, Keys
+from fallowmere.trees.statistics import MAX_COPY_COUNT, History, Keys
 
 MAX_CELL_COUNT = 12_000_000  # Rows times columns. A table of up to 21 columns gives its whole cache.
 MAX_FRAUD_SHARE = 0.2  # Of those rows.
@@ -68,6 +68,15 @@ def label_fitted_rows(
     trusted = bank.trusted.cache.read_records(MAX_CALIBRATION_ROWS)
     weights = np.pad(noisy_weights, (0, len(trusted)), constant_values=1)
     rows = bank.train.transform_records(np.concatenate([noisy, trusted]))
+    keys, is_stopping = compute_row_keys(rows), np.pad(noisy["is_stopping_row"] > 0, (0, len(trusted)))
+    # Trees memorize rows, so they must not read a held-out row of one table through its copy in the other.
+    is_kept = ~is_stopping
+    is_kept[: len(noisy)] &= ~_find_copies(
+        keys[: len(noisy)], compute_row_keys(bank.held_out.read(MAX_CALIBRATION_ROWS))
+    )
+    is_kept[len(noisy) :] = ~_find_copies(keys[len(noisy) :], keys[is_stopping])
+    noisy, noisy_weights = noisy[is_kept[: len(noisy)]], noisy_weights[is_kept[: len(noisy)]]
+    rows, keys, weights = rows[is_kept], keys[is_kept], weights[is_kept]
     fraud_count = int(noisy["label"].sum())
     scored = rows[: min(fraud_count + MISS_RATE_ROW_COUNT, len(noisy))]
     posteriors = _compute_posteriors(network, point, context, sample, fit, scored)
@@ -78,7 +87,6 @@ def label_fitted_rows(
         miss_rate = missed_count / (missed_count + weights[:fraud_count] @ targets[:fraud_count] + 1)
         miss_rates[fraud_count : len(noisy)] = _add_delays(bank.train, noisy[fraud_count:], miss_rate)
     hashes, is_noisy = get_hashes(rows), slice(len(noisy))
-    keys = compute_row_keys(rows)
     create_history: Callable[[], History] = partial(
         History, hashes[is_noisy], (targets * weights)[is_noisy], noisy_weights, keys[is_noisy]
     )
@@ -99,15 +107,23 @@ def label_fitted_rows(
     )
 
 
+def _find_copies(keys: Keys, originals: Keys) -> NDArray[np.bool_]:
+    """Return which of `keys` are in `originals`, except for frequent combinations of the features."""
+    is_copy = np.isin(keys, originals)
+    for part in (keys[is_copy], originals):
+        distinct, counts = np.unique(part, return_counts=True)
+        is_copy[is_copy] = ~np.isin(keys[is_copy], distinct[counts > MAX_COPY_COUNT])
+    return is_copy
+
+
 def _draw_records(
     table: StratifiedRows, max_row_count: int, max_fraud_share: float
 ) -> tuple[Records, Vector]:
-    """Return fixed records that are not held out, frauds first, and the table's rows that each stands for."""
+    """Return fixed records, frauds first, and the table's rows that each stands for."""
     max_count = min(MAX_CELL_COUNT // len(table.schema.feature_columns), max_row_count)
     fraud_count = min(int(table.cache.count_records(1).sum()), int(max_fraud_share * max_count))
     legitimate_count = min(int(table.cache.count_records(0).sum()), max_count - fraud_count)
     records = table.cache.sample_classes(np.random.default_rng(0), fraud_count, legitimate_count)
-    records = records[records["is_stopping_row"] == 0]
     weights = np.divide(
         [table.negative_count, table.positive_count], np.maximum([legitimate_count, fraud_count], 1)
     )
@@ -117,6 +133,8 @@ def _draw_records(
 def _draw_history(table: StratifiedRows, sources: NDArray[np.int64], posteriors: Vector) -> History:
     """Return a history in which a fraud label counts as the mean of the `posteriors` of its source."""
     records, weights = _draw_records(table, _MAX_HISTORY_ROW_COUNT, _MAX_HISTORY_FRAUD_SHARE)
+    is_kept = records["is_stopping_row"] == 0
+    records, weights = records[is_kept], weights[is_kept]
     rows, indices = table.transform_records(records), sources % MAX_SOURCE_COUNT
     sums, counts = (np.bincount(indices, values, MAX_SOURCE_COUNT) for values in (posteriors, None))
     means = ((sums + 0.5) / (counts + 1)).astype(np.float32)
