@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.client.approvals import Approvals, ApprovalWatcher, approve_run, get_approvals_path
-from fallowmere.client.bank_run import store_run
+from fallowmere.client.bank_run import find_run, get_provisioned_run, store_run
 from fallowmere.config import load_node
+from fallowmere.errors import InputError
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.provisioning.provision import get_bundle_directory, provision
-from fallowmere.runs.spec import StageSpec, encode_spec
+from fallowmere.runs.spec import StageSpec, compute_spec_digest, encode_spec, list_builtin_stages
 from fallowmere.training.settings import TrainingSettings
 from tests.support.bundles import create_run
 from tests.support.commands import run_command
@@ -121,3 +122,101 @@ def test_approve_names_a_wrong_bundle_and_an_unknown_or_ambiguous_run(tmp_path):
     assert "needs no approval" in run_command("approve", node.bundle_directory, "ffff1")
     server_bundle = get_bundle_directory(tmp_path, "aggregator-0")
     assert "not of a bank" in run_command("approve", server_bundle, "ffff1", exit_code=1)
+
+
+def provision_bank_with_unknown_stages(directory, model):
+    """Return a bank whose bundle does not say whether its run is masked, as 8324d74 wrote all of them."""
+    node = provision_bank(directory, training=TrainingSettings(model=model))
+    if model == "small":
+        path = node.bundle_directory / "run.toml"
+        path.write_text(path.read_text().replace("masks_uploads = true\n", ""))
+    return load_node(node.bundle_directory)
+
+
+def receive_bundle_spec(node, aggregation):
+    spec = replace(node.run.get_spec(), stages=list_builtin_stages(aggregation))
+    store_run(node, spec.id, (text := encode_spec(spec)).encode())
+    return find_run(node, spec.id, compute_spec_digest(text))
+
+
+@pytest.mark.parametrize("model", ["small", "tests.support.table_model:create_model"])
+@pytest.mark.parametrize(("aggregation", "expected_count"), [("masked", 0), ("plain", 3)])
+def test_bundles_run_is_judged_by_its_committed_stages(tmp_path, model, aggregation, expected_count):
+    node = provision_bank_with_unknown_stages(tmp_path, model)
+    append_settings(node, f'[approval]\nmodels = ["{model}"]\n')
+    run = get_provisioned_run(node)
+    run.check_approval()
+    assert not Approvals(node).get_policy(run.id, "default").unmasked_stages
+    assert find_run(node, run.id, 64 * "0") is None
+    run = receive_bundle_spec(node, aggregation)
+    assert run.is_provisioned
+    assert len(approve_run(node, run.spec)) == expected_count
+    assert len(Approvals(node).get_policy(16 * "a", "default").unmasked_stages) == expected_count
+
+
+def test_run_that_was_committed_as_masked_never_becomes_plain(tmp_path):
+    node = provision_bank_with_unknown_stages(tmp_path, "small")
+    assert not Approvals(node).requires_masks(receive_bundle_spec(node, "plain").spec, "training")
+    spec = receive_bundle_spec(node, "masked").spec
+    with pytest.raises(InputError, match="was masked"):
+        receive_bundle_spec(node, "plain")
+    assert Approvals(node).requires_masks(spec, "training")
+
+
+def test_stages_approved_under_format_version_1_cover_only_the_bundles_run(tmp_path):
+    node = provision_bank(tmp_path)
+    append_settings(node, "[approval]\n")
+    get_approvals_path(node).parent.mkdir(exist_ok=True)
+    get_approvals_path(node).write_text(
+        'format_version = 1\n[names.default]\nmodels = []\nunmasked_stages = ["training"]\n'
+        '[names.baseline]\nmodels = []\nunmasked_stages = ["training"]\n'
+    )
+    plain_spec = replace(SPEC, stages=EXCEPTIONAL_SPEC.stages)
+    for _ in range(2):
+        assert Approvals(node).list_objections(plain_spec)
+        assert not Approvals(node).list_objections(replace(plain_spec, id=node.run.get_spec().id))
+        assert not Approvals(node).list_objections(replace(plain_spec, name="baseline"))
+        approve_run(node, EXCEPTIONAL_SPEC)
+    approve_run(node, plain_spec)
+    assert not Approvals(node).list_objections(plain_spec)
+
+
+def test_deleting_the_lines_of_an_approval_withdraws_it(tmp_path):
+    node = provision_bank(tmp_path)
+    append_settings(node, '[approval]\nmodels = ["small"]\nmax_local_steps = 10\n')
+    spec = replace(SPEC, training=TrainingSettings(model="full", local_steps=12))
+    objections = approve_run(node, spec)
+    path = get_approvals_path(node)
+    path.write_text("".join(path.read_text().partition("[names.default]")[:2]))
+    assert len(objections) == 2
+    assert Approvals(node).list_objections(spec) == objections
+
+
+def test_approval_stores_only_what_it_prints(tmp_path):
+    node = provision_bank(tmp_path)
+    spec = replace(SPEC, rounds=RoundSettings(cohort_size=2, quorum=1))
+    assert approve_run(node, spec) == ["its cohort_size is 2, and min_bank_count is 3"]
+    append_settings(node, "[approval]\nmax_local_steps = 1\n")
+    policy = Approvals(node).get_policy(spec.id, spec.name)
+    assert (policy.min_bank_count, policy.max_local_steps) == (2, 1)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "text", "key"),
+    [
+        ("node.toml", '[approval]\ncolumns.categoricals = ["channel"]\n', "categoricals"),
+        ("node.toml", '[approval.columns]\nNumeric = ["amount"]\n', "Numeric"),
+        ("node.toml", "[approvals]\n", "approvals"),
+        ("approvals.toml", '[names.default]\ncolumns.labels = ["fraud"]\n', "labels"),
+        ("approvals.toml", "[name.default]\n", "name"),
+        ("approvals.toml", "format_version = 3\n", "format_version"),
+    ],
+)
+def test_unknown_key_of_a_policy_is_an_error(tmp_path, file_name, text, key):
+    node = provision_bank(tmp_path)
+    node.state_directory.mkdir(exist_ok=True)
+    directory = node.bundle_directory if file_name == "node.toml" else node.state_directory
+    with (directory / file_name).open("a") as file:
+        file.write(text)
+    with pytest.raises(InputError, match=rf"\b{key}\b"):
+        Approvals(node)

@@ -3,18 +3,20 @@
 import logging
 from contextlib import suppress
 from pathlib import Path
-from typing import get_args
+from typing import Literal, get_args
 
 import msgspec
 import tomli_w
 from msgspec.structs import replace
 
+from fallowmere.client.bundle_spec import is_committed_as_masked
 from fallowmere.config import NODE_FILE_NAME, NodeConfig, NodeSettings
 from fallowmere.errors import InputError
 from fallowmere.files import wait_for_lock, write_atomically
 from fallowmere.runs.approval import (
     DEFAULT_MIN_BANK_COUNT,
     ApprovalPolicy,
+    Exemption,
     list_columns_by_role,
     list_unmasked_stages,
 )
@@ -30,11 +32,12 @@ _INVALID_FILE_OBJECTION = f"the bank's {NODE_FILE_NAME} or {APPROVALS_FILE_NAME}
 _logger = logging.getLogger(__name__)
 
 
-class _Exemptions(msgspec.Struct, frozen=True, kw_only=True):
-    """The content of `approvals.toml`: what the bank has approved in addition, by the name of the model."""
+class Exemptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The content of `approvals.toml`: what the bank has approved in addition, by model name and run id."""
 
-    format_version: int = 1
-    names: dict[str, ApprovalPolicy] = {}
+    format_version: Literal[1, 2] = 1
+    names: dict[str, Exemption] = {}
+    runs: dict[str, Exemption] = {}
 
 
 class Approvals:
@@ -49,14 +52,15 @@ class Approvals:
         self._table = convert_table(read_toml(node_path), NodeSettings, node_path).approval
         self._bundle_spec = node.run.get_spec()
         self._masks_uploads = bool(node.run.provisioned and node.run.provisioned.masks_uploads)
-        self._exemptions = _read_exemptions(get_approvals_path(node)).names
+        self._masks_uploads |= is_committed_as_masked(node)
+        self.exemptions = _read_exemptions(node, has_table=self._table is not None)
         policy = self._table or ApprovalPolicy()
         self._policy = replace(
             policy,
             columns=list_columns_by_role(node.run.schema) | policy.columns,
             min_bank_count=policy.min_bank_count or min(DEFAULT_MIN_BANK_COUNT, node.run.get_policy().quorum),
         )
-        for exemption in self._exemptions.values():
+        for exemption in self.exemptions.names.values():
             self._policy = replace(self._policy, columns=self._policy.combine(exemption).columns)
 
     def get_policy(self, run_id: str, name: str) -> ApprovalPolicy:
@@ -64,7 +68,7 @@ class Approvals:
 
         Without an `[approval]` table, starting the client with a bundle approves that bundle's run.
         """
-        policy = self._get_explicit_policy(name)
+        policy = self._get_explicit_policy(run_id, name)
         if not self._is_approved_by_bundle(run_id):
             return policy
         exemption = policy.create_exemption(self._bundle_spec)
@@ -82,7 +86,7 @@ class Approvals:
         return (
             self._masks_uploads
             and self._is_approved_by_bundle(spec.id)
-            and stage not in self._get_explicit_policy(spec.name).unmasked_stages
+            and stage not in self._get_explicit_policy(spec.id, spec.name).unmasked_stages
             and not list_unmasked_stages(resolve_stages(self._bundle_spec))
         )
 
@@ -93,8 +97,9 @@ class Approvals:
             return policy.list_scoring_objections(spec.schema, spec.training.model)
         return policy.list_objections(spec)
 
-    def _get_explicit_policy(self, name: str) -> ApprovalPolicy:
-        return self._policy.combine(self._exemptions[name]) if name in self._exemptions else self._policy
+    def _get_explicit_policy(self, run_id: str, name: str) -> ApprovalPolicy:
+        policy = self._policy.combine(self.exemptions.names.get(name, Exemption()))
+        return policy.combine(self.exemptions.runs.get(run_id, Exemption()))
 
     def _is_approved_by_bundle(self, run_id: str) -> bool:
         return self._table is None and run_id == self._bundle_spec.id
@@ -155,14 +160,29 @@ def approve_run(node: NodeConfig, spec: RunSpec) -> list[str]:
     path = get_approvals_path(node)
     path.parent.mkdir(parents=True, exist_ok=True)
     with wait_for_lock(path.with_suffix(".lock")):
-        policy, names = Approvals(node).get_policy(spec.id, spec.name), _read_exemptions(path).names
+        approvals = Approvals(node)
+        policy, stored = approvals.get_policy(spec.id, spec.name), approvals.exemptions
         if objections := policy.list_objections(spec):
-            exemption = policy.create_exemption(spec)
-            names[spec.name] = names[spec.name].combine(exemption) if spec.name in names else exemption
-            table = msgspec.to_builtins(_Exemptions(names=names), order="deterministic")
+            exemption = stored.names.get(spec.name, Exemption()).combine(policy.create_exemption(spec))
+            stored = replace(stored, format_version=2, names=stored.names | {spec.name: exemption})
+            table = msgspec.to_builtins(stored, order="deterministic")
             write_atomically(path, tomli_w.dumps(table).encode(), is_private=False)
     return objections
 
 
-def _read_exemptions(path: Path) -> _Exemptions:
-    return convert_table(read_toml(path), _Exemptions, path) if path.exists() else _Exemptions()
+def _read_exemptions(node: NodeConfig, has_table: bool) -> Exemptions:
+    """Read `approvals.toml`. `has_table` says whether `node.toml` has `[approval]`.
+
+    The release that wrote version 1 made such a bank approve unmasked stages for its bundle's run, even if
+    that was masked. They stay approved for that run alone.
+    """
+    path, spec = get_approvals_path(node), node.run.get_spec()
+    stored = convert_table(read_toml(path), Exemptions, path) if path.exists() else Exemptions()
+    exemption = stored.names.get(spec.name)
+    if stored.format_version > 1 or not has_table or spec.training.algorithm != "default" or not exemption:
+        return stored
+    return replace(
+        stored,
+        names=stored.names | {spec.name: replace(exemption, unmasked_stages=frozenset())},
+        runs=stored.runs | {spec.id: Exemption(unmasked_stages=exemption.unmasked_stages)},
+    )

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from fallowmere.client.approvals import Approvals
+from fallowmere.client.bundle_spec import get_bundle_spec, is_committed_spec_missing, store_committed_spec
 from fallowmere.client.storage import (
     CACHE_DIRECTORY_NAME,
     RUNS_DIRECTORY_NAME,
@@ -146,13 +147,13 @@ def get_run_directory(node: NodeConfig, run_id: str) -> Path:
 
 def get_provisioned_run(node: NodeConfig) -> BankRun:
     """Return the run of the bundle of the bank `node`."""
-    return BankRun(node, node.run.get_spec(), node.state_directory)
+    return BankRun(node, get_bundle_spec(node), node.state_directory)
 
 
 def find_run(node: NodeConfig, run_id: str, spec_digest: str | None = None) -> BankRun | None:
     """Return the bundle's run, or one that `store_run` has stored with a text that has `spec_digest`."""
     if (provisioned := get_provisioned_run(node)).id == run_id:
-        return provisioned
+        return None if spec_digest and is_committed_spec_missing(node, spec_digest) else provisioned
     directory = get_run_directory(node, run_id)
     try:
         text = (directory / SPEC_FILE_NAME).read_bytes()
@@ -181,6 +182,9 @@ def store_run(node: NodeConfig, run_id: str, spec_text: Buffer) -> BankRun:
     spec = decode_spec(bytes(spec_text))
     if spec.id != run_id:
         raise InputError(f"the catalog gives run {run_id} the spec of run {spec.id}")
+    if run_id == node.run.get_spec().id:
+        store_committed_spec(node, bytes(spec_text))
+        return get_provisioned_run(node)
     directory = get_run_directory(node, run_id)
     directory.mkdir(parents=True, exist_ok=True)
     write_atomically(directory / SPEC_FILE_NAME, spec_text)

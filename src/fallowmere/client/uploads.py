@@ -70,7 +70,7 @@ class UploadBuilder:
             if stage not in approval.unmasked_stages or self._requires_masks(stage):
                 raise InputError(
                     f"round {base.round + 1} of run {self._run.id} is not masked, and the bank's "
-                    f"unmasked_stages does not list its stage {stage!r}"
+                    f"unmasked_stages, under [approval] in node.toml, does not list its stage {stage!r}"
                 )
             plain = self._trainer.train_on_view(view, private_state, attempt, work_share, has_lost_state)
             return None if is_abstention(plain[0]) else Upload(*plain)

@@ -1,6 +1,6 @@
 """A bank's decision on which runs it takes part in. It needs only the spec: nothing is imported or read."""
 
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 from msgspec import Meta, Struct
@@ -12,6 +12,7 @@ BUILTIN_MODELS = frozenset({"small", "full"})
 # From a sum of two uploads, either bank can compute the other's.
 DEFAULT_MIN_BANK_COUNT = 3
 DEFAULT_MAX_LOCAL_STEPS = 1000
+_COLUMN_ROLES = tuple(name for name in Schema.__struct_fields__ if name != "label_delay_days")
 
 
 def list_columns_by_role(schema: Schema) -> dict[str, frozenset[str]]:
@@ -23,8 +24,8 @@ def list_columns_by_role(schema: Schema) -> dict[str, frozenset[str]]:
     }
 
 
-class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    """What a bank accepts without being asked.
+class Exemption(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """What a bank accepts in addition to a policy. A field that has its default value allows nothing.
 
     Attributes:
         columns: By role. The role decides what leaves the bank: the census lists the values of a categorical
@@ -36,9 +37,36 @@ class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """
 
     columns: dict[str, frozenset[str]] = {}
-    models: frozenset[str] = BUILTIN_MODELS
+    models: frozenset[str] = frozenset()
     unmasked_stages: frozenset[str] = frozenset()
     min_bank_count: Annotated[int, Meta(ge=1)] | None = None
+    max_local_steps: Annotated[int, Meta(ge=0)] = 0
+
+    def __post_init__(self) -> None:
+        if unknown_roles := sorted(self.columns.keys() - _COLUMN_ROLES):
+            raise ValueError(
+                f"columns has the unknown key {unknown_roles[0]!r}; its keys are {', '.join(_COLUMN_ROLES)}"
+            )
+
+    def combine(self, other: "Exemption") -> Self:
+        """Return a copy that also allows whatever `other` allows."""
+        no_columns = frozenset[str]()
+        return type(self)(
+            columns={
+                role: self.columns.get(role, no_columns) | other.columns.get(role, no_columns)
+                for role in self.columns | other.columns
+            },
+            models=self.models | other.models,
+            unmasked_stages=self.unmasked_stages | other.unmasked_stages,
+            min_bank_count=min(filter(None, (self.min_bank_count, other.min_bank_count)), default=None),
+            max_local_steps=max(self.max_local_steps, other.max_local_steps),
+        )
+
+
+class ApprovalPolicy(Exemption, frozen=True, kw_only=True):
+    """What a bank accepts without being asked."""
+
+    models: frozenset[str] = BUILTIN_MODELS
     max_local_steps: Annotated[int, Meta(ge=1)] = DEFAULT_MAX_LOCAL_STEPS
 
     def list_objections(self, spec: RunSpec) -> list[str]:
@@ -66,34 +94,21 @@ class ApprovalPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         ]
         return objections + ([] if model in self.models else [f"it uses the model {model!r}"])
 
-    def combine(self, other: "ApprovalPolicy") -> "ApprovalPolicy":
-        """Return the policy that allows whatever this one or `other` allows."""
-        no_columns = frozenset[str]()
-        return ApprovalPolicy(
-            columns={
-                role: self.columns.get(role, no_columns) | other.columns.get(role, no_columns)
-                for role in self.columns | other.columns
-            },
-            models=self.models | other.models,
-            unmasked_stages=self.unmasked_stages | other.unmasked_stages,
-            min_bank_count=min(filter(None, (self.min_bank_count, other.min_bank_count)), default=None),
-            max_local_steps=max(self.max_local_steps, other.max_local_steps),
-        )
-
-    def create_exemption(self, spec: RunSpec) -> "ApprovalPolicy":
-        """Return the least policy that removes all objections to `spec` when it is combined with this one."""
+    def create_exemption(self, spec: RunSpec) -> Exemption:
+        """Return the exemption that removes all objections to `spec`, and allows nothing else."""
         new_columns = {
             role: columns.difference(self.columns.get(role, ()))
             for role, columns in list_columns_by_role(spec.schema).items()
         }
         bank_count = spec.rounds.cohort_size
         is_small = bank_count is not None and bank_count < (self.min_bank_count or 1)
-        return ApprovalPolicy(
+        step_count = spec.training.local_step_count
+        return Exemption(
             columns={role: columns for role, columns in new_columns.items() if columns},
             models=frozenset({spec.training.model}) - self.models,
             unmasked_stages=frozenset(list_unmasked_stages(spec)) - self.unmasked_stages,
-            min_bank_count=(spec.rounds.quorum or bank_count) if is_small else None,
-            max_local_steps=spec.training.local_step_count,
+            min_bank_count=bank_count if is_small else None,
+            max_local_steps=step_count if step_count > self.max_local_steps else 0,
         )
 
 
