@@ -17,6 +17,7 @@ from fallowmere.codec import simd
 from fallowmere.codec.kernels import LANES, MAX_TERM, NORM_LANES, STEPS, Codes, Floats, generate_sign_words
 from fallowmere.codec.layout import BLOCK_SIZE
 from fallowmere.codec.simd import ROWS
+from fallowmere.kernel_cache import compile_cached
 
 _Block = Any  # A pointer to `ROWS` vectors.
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -29,10 +30,8 @@ _FLOATS_OUT = types.float32[::1]
 def _compile_kernel(*argument_types: object) -> Callable[[_Function], _Function]:
     """Compile an entry point for `argument_types` now, or without them a helper when it is first called."""
     if argument_types:
-        decorator = numba.njit([argument_types], cache=True, nogil=True, error_model="numpy")
-    else:
-        decorator = numba.njit(no_cpython_wrapper=True, error_model="numpy")
-    return cast(Callable[[_Function], _Function], decorator)
+        return lambda function: compile_cached(function, argument_types)
+    return cast(Callable[[_Function], _Function], numba.njit(no_cpython_wrapper=True, error_model="numpy"))
 
 
 _generate_sign_words = _compile_kernel()(generate_sign_words)

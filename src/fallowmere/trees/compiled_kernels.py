@@ -1,25 +1,16 @@
 """The loops over rows and histogram cells. No fast-math, so a replay gives the same bits."""
 
-from collections.abc import Callable
-from typing import Any, TypeVar, cast
-
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fallowmere.kernel_cache import compile_cached
 from fallowmere.trees.kernels import Bins, Flags, Floats, Integers
 
 # Rows descend a tree in groups, so that the processor overlaps their dependent loads.
 _GROUP_SIZE = 64
 
-_Function = TypeVar("_Function", bound=Callable[..., Any])
 
-
-def _compile_kernel(function: _Function) -> _Function:
-    return cast(_Function, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
-
-
-@_compile_kernel
+@compile_cached
 def find_leaves(bins: Bins, columns: Integers, children: Integers, is_right: Flags, depth: int) -> Integers:
     """Return the leaf of each row of `bins` in a tree with the arrays of `Tree`."""
     nodes = np.zeros(len(bins), np.int32)
@@ -32,7 +23,7 @@ def find_leaves(bins: Bins, columns: Integers, children: Integers, is_right: Fla
     return nodes
 
 
-@_compile_kernel
+@compile_cached
 def assign_cells(
     cells: Integers,
     starts: Integers,
@@ -60,7 +51,7 @@ def assign_cells(
         starts[index + 1] = cells[index, -1] + 1
 
 
-@_compile_kernel
+@compile_cached
 def add_to_histograms(
     histograms: NDArray[np.complex64],
     bins: Bins,
@@ -81,7 +72,7 @@ def add_to_histograms(
                 histograms[slot, np.uint32(cells[index, bins[row, np.uint32(columns[index])]])] += value
 
 
-@_compile_kernel
+@compile_cached
 def find_best_prefix(
     histogram: Floats, order: NDArray[np.intp], penalty: float, parent_penalty: float, min_hessian: float
 ) -> tuple[float, int]:
@@ -104,7 +95,7 @@ def find_best_prefix(
     return best_gain, best_length
 
 
-@_compile_kernel
+@compile_cached
 def split_column(
     histogram: Floats, is_categorical: bool, penalty: float, category_penalty: float, min_hessian: float
 ) -> tuple[float, Flags]:
@@ -138,7 +129,7 @@ def split_column(
     return best_gain, is_right
 
 
-@_compile_kernel
+@compile_cached
 def compute_gains(
     histograms: Floats,
     starts: Integers,
