@@ -18,14 +18,12 @@ from fallowmere.data.held_out import find_held_out_rows
 from fallowmere.data.reader import write_batches
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
+from fallowmere.serving.day_counts import count_covered_days
 from fallowmere.serving.paired_bootstrap import Labels
 from fallowmere.serving.progress import track_batches
 from fallowmere.serving.score_chunks import StoredVector, join_parts, store_parts
 from fallowmere.serving.scorer import Scorer
 from fallowmere.training.blobs import SharedModel
-
-# The rows of one day span a little less than that.
-_MIN_DAY_COUNT = 0.9
 
 
 @dataclass(frozen=True)
@@ -55,16 +53,9 @@ class EvaluationRows:
         return join_parts(parts, np.float64)
 
     def count_days(self, column_name: str) -> float | None:
-        """Return the days that the times in a column span, or None if they span less than one."""
-        first_day, last_day, has_only_dates = np.inf, -np.inf, True
-        for batch in self.read_batches([column_name]):
-            days = convert_times(batch, column_name) / SECONDS_PER_DAY
-            days = days[np.isfinite(days)]
-            first_day, last_day = days.min(initial=first_day), days.max(initial=last_day)
-            has_only_dates &= bool((days % 1 == 0).all())
-        # A date stands for its whole day.
-        day_count = float(last_day - first_day) + has_only_dates
-        return day_count if day_count >= _MIN_DAY_COUNT else None
+        """Return the days that the times in a column cover, or None if they cover less than one."""
+        batches = self.read_batches([column_name])
+        return count_covered_days(convert_times(batch, column_name) / SECONDS_PER_DAY for batch in batches)
 
     def compute_scores(self, model: SharedModel) -> StoredVector:
         """Return the scores that `fallowmere predict` gives to new rows with the features of these."""
