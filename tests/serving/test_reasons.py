@@ -3,7 +3,9 @@
 import json
 import shutil
 from dataclasses import replace
+from functools import partial
 from unittest.mock import ANY
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -73,6 +75,33 @@ def test_effect_is_the_change_of_the_log_odds_against_an_unknown_value(directory
     odds_ratio = scored.scores[index] / (1 - scored.scores[index]) / (neutral / (1 - neutral))
     (reason,) = (reason for reason in scored.reasons[index] if reason.column == "merchant")
     assert reason.effect == pytest.approx(np.log(odds_ratio), abs=1e-3)
+
+
+def test_segment_is_compared_with_an_unknown_one(directory, scored):
+    scorer, rows = load_scorer(directory / "model"), TABLE[:2000].to_pydict()
+    unknown = scorer.score_rows(rows | {"channel": ["wallet"] * 2000}, reason_count=20)
+    assert not [reason for reasons in unknown.reasons for reason in reasons if reason.column == "channel"]
+    index = int(np.flatnonzero(CAUSE_MASKS["segment"])[0])
+    (reason,) = (reason for reason in scored.reasons[index] if reason.column == "channel")
+    score, neutral = scored.scores[index], unknown.scores[index]
+    # Unknown segments are spread over several spare heads, which differ by their initial values.
+    assert reason.effect == pytest.approx(np.log(score / (1 - score) / (neutral / (1 - neutral))), abs=0.05)
+
+
+@pytest.mark.parametrize(
+    ("column", "expected"),
+    [
+        (pa.array([UUID(int=2**127).bytes], pa.uuid()), str(UUID(int=2**127))),
+        (pa.array([b"printable bytes!"], pa.uuid()), str(UUID(bytes=b"printable bytes!"))),
+        (pa.array([UUID(int=2**127).bytes]), str(UUID(int=2**127))),
+        (pa.array(["Café".encode()]), "Café"),
+    ],
+)
+def test_binary_value_of_a_reason_is_its_text(column, expected):
+    schema = Schema(numeric=(), categorical=(), label="fraud", source="source", segment="shop")
+    read_column = partial(read_feature, pa.table({"shop": column}), schema, 1)
+    ((reason,),) = select_reasons(np.ones((1, 1), np.float32), read_column, {"shop": "shop"}, 1)
+    assert reason.value == expected
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])

@@ -3,6 +3,7 @@
 import logging
 import os
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
 from fallowmere.client.model_store import read_version
-from fallowmere.data.formats.columns import get_scalar_column
+from fallowmere.data.formats.columns import get_output_column
 from fallowmere.data.rows import Records, create_record_dtype
 from fallowmere.errors import InputError
 from fallowmere.serving.export import Export, find_export_file, read_export
@@ -22,6 +23,11 @@ from fallowmere.serving.memory_tables import convert_stream, list_names, read_fe
 from fallowmere.serving.reasons import ColumnReader, Reason, match_own_names
 from fallowmere.serving.scorer import Scorer
 from fallowmere.serving.small_tables import SmallTableEncoder
+
+# Reading a damaged export at every call would take a hundred times as long as scoring a row.
+DAMAGED_RETRY_SECONDS = 5.0
+
+_Signature = tuple[int, ...] | None
 
 _logger = logging.getLogger(__name__)
 
@@ -71,6 +77,13 @@ class _LoadedExport(NamedTuple):
     scorer: Scorer
     version: str
     encoder: SmallTableEncoder | None
+    signature: _Signature
+
+
+class _LoadFailure(NamedTuple):
+    signature: _Signature
+    message: str
+    retry_time: float
 
 
 class ExportScorer:
@@ -78,8 +91,8 @@ class ExportScorer:
 
     def __init__(self, path: Path) -> None:
         self._path = find_export_file(path.absolute())
-        self._signature = self._read_signature()
         self._loaded = self._load_export()
+        self._failure = _LoadFailure(self._loaded.signature, "", 0.0)
         self._load_lock = threading.Lock()
 
     def score_rows(self, table: Any, reason_count: int = 0) -> ScoredRows:
@@ -91,7 +104,7 @@ class ExportScorer:
             InputError: `table` lacks a feature column, or has a value that its column does not allow.
         """
         self._follow_export()
-        export, scorer, version, encoder = self._loaded
+        export, scorer, version, encoder, _ = self._loaded
         if not isinstance(reason_count, int | np.integer) or reason_count < 0:
             raise InputError(f"reason_count must be a whole number from 0, not {reason_count!r}")
         schema, table = export.model.header.schema, convert_stream(table)
@@ -101,7 +114,7 @@ class ExportScorer:
             parts = [(small_records, partial(read_feature, table, schema, len(small_records)))]
         else:
             batches = read_memory_batches(table, schema)
-            parts = ((scorer.encode_batch(batch), partial(get_scalar_column, batch)) for batch in batches)
+            parts = ((scorer.encode_batch(batch), partial(get_output_column, batch)) for batch in batches)
         scores, reasons = [np.empty(0, np.float32)], []
         for records, read_column in parts:
             scores.append(scorer.score_records(records))
@@ -114,24 +127,31 @@ class ExportScorer:
         )
 
     def _follow_export(self) -> None:
-        """Load a changed file once. If it is unusable, the previous model stays in use."""
-        if self._read_signature() == self._signature:
+        """Load a changed file. While it is unusable, the previous model stays in use."""
+        if _read_signature(self._path) == self._loaded.signature:
             return
-        # Without the lock, a slow load of one version could replace a later one for good.
+        # Without the lock, a slow load of one version could replace a later one.
         with self._load_lock:
-            if (signature := self._read_signature()) == self._signature:
+            signature, failure = _read_signature(self._path), self._failure
+            if signature == self._loaded.signature or (
+                signature == failure.signature and time.monotonic() < failure.retry_time
+            ):
                 return
             try:
                 self._loaded = self._load_export()
-            except InputError as error:
-                _logger.warning("still scoring with version %s: %s", self._loaded.version, error)
-            finally:
-                self._signature = signature
+                self._failure = _LoadFailure(self._loaded.signature, "", 0.0)
+            except (InputError, OSError, MemoryError) as error:
+                is_damaged = isinstance(error, InputError) and not isinstance(error.__cause__, OSError)
+                retry_time = time.monotonic() + is_damaged * DAMAGED_RETRY_SECONDS
+                self._failure = _LoadFailure(signature, str(error) or repr(error), retry_time)
+                if (signature, self._failure.message) != (failure.signature, failure.message):
+                    version, message = self._loaded.version, self._failure.message
+                    _logger.warning("still scoring with version %s: %s", version, message)
 
     def _load_export(self) -> _LoadedExport:
-        # `current` may be switched between the two reads.
+        # `current` may be switched between these reads.
         path = self._path.resolve()
-        export, stored = read_export(path), read_version(path.parent)
+        signature, export, stored = _read_signature(path), read_export(path), read_version(path.parent)
         if export.bank is None:
             _logger.warning("%r has the uncalibrated shared head; export a bank's model", str(self._path))
         scorer, schema, scaling = Scorer(export.model), export.model.header.schema, export.model.scaling
@@ -139,14 +159,16 @@ class ExportScorer:
         scorer.score_records(np.zeros(1, create_record_dtype(schema)))
         is_version_one = scaling.vocabulary is None or scaling.has_version_one_spellings
         encoder = None if is_version_one else SmallTableEncoder(schema)
-        return _LoadedExport(export, scorer, stored.record.label if stored else export.digest, encoder)
+        version = stored.record.label if stored else export.digest
+        return _LoadedExport(export, scorer, version, encoder, signature)
 
-    def _read_signature(self) -> tuple[int, ...] | None:
-        try:
-            status = self._path.stat()
-        except OSError:
-            return None
-        return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+def _read_signature(path: Path) -> _Signature:
+    try:
+        status = path.stat()
+    except OSError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 def load_scorer(model_path: str | os.PathLike[str]) -> ExportScorer:

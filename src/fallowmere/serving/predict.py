@@ -16,11 +16,10 @@ from fallowmere.data.checking.reservoir import Reservoir
 from fallowmere.data.files.output_paths import check_output_path
 from fallowmere.data.files.snapshot import TableSnapshot
 from fallowmere.data.files.watcher import read_complete_table, watch_table
-from fallowmere.data.formats.columns import ColumnError, get_scalar_column
+from fallowmere.data.formats.columns import ColumnError, get_output_column
 from fallowmere.data.formats.tables import Batch, list_column_names, read_batches
 from fallowmere.data.reader import SCORE_COLUMN, SCORE_FIELD, write_batches
 from fallowmere.data.rows import Records
-from fallowmere.data.values.categories import is_uuid_type
 from fallowmere.errors import InputError
 from fallowmere.serving.export import list_export_files, read_export
 from fallowmere.serving.parallel import map_batches
@@ -74,7 +73,7 @@ class AlertColumns:
         parts = []
         for start in range(0, len(scores), REASON_ROW_COUNT) if self.reason_count else ():
             indices = np.arange(start, min(start + REASON_ROW_COUNT, len(scores)))
-            read_column = partial(get_scalar_column, batch.take_rows(indices))
+            read_column = partial(get_output_column, batch.take_rows(indices))
             is_selected = scores[indices] >= self.min_reason_score
             rows = scorer.find_reasons(read_column, records[indices], is_selected, names, self.reason_count)
             parts.append(list(self._convert_reasons(rows)))
@@ -142,7 +141,7 @@ def _write_scores(
     column_names = list(dict.fromkeys([*schema.feature_columns, *key_names]))
     first_batch = next(read_batches(table, column_names, schema=schema), None) if key_names else None
     key_fields = [
-        pa.field(name, pa.string() if first_batch is None else _get_key_column(first_batch, name).type)
+        pa.field(name, pa.string() if first_batch is None else get_output_column(first_batch, name).type)
         for name in key_names
     ]
     reservoir = Reservoir(schema)
@@ -181,13 +180,9 @@ def _write_scores(
     return PredictionReport(row_count, find_disagreements(reservoir.records, schema, model.scaling))
 
 
-def _get_key_column(batch: Batch, name: str) -> pa.Array:
-    return batch.columns[name] if is_uuid_type(batch.columns[name].type) else get_scalar_column(batch, name)
-
-
 def _convert_key(batch: Batch, field: pa.Field) -> pa.Array:
     try:
-        column = _get_key_column(batch, field.name)
+        column = get_output_column(batch, field.name)
         if column.type == field.type:
             return column
         converted = column.cast(field.type)

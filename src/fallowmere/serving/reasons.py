@@ -12,10 +12,12 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
+from fallowmere.data.encoding.group_ranks import list_spare_ranks
 from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.reader import SCORING_ROW_COUNT
 from fallowmere.data.rows import Rows
 from fallowmere.data.schema import Schema, normalize_column_name
+from fallowmere.data.values.categories import is_binary_type, spell_uuids
 
 # A column that raises the odds by less than a tenth is no reason.
 MIN_EFFECT = 0.1
@@ -23,7 +25,7 @@ MIN_EFFECT = 0.1
 _UNKNOWN_HASH = 0
 _MIN_SCORE, _MAX_SCORE = np.finfo(np.float32).tiny, 1 - np.finfo(np.float32).epsneg
 
-# Returns a feature column of the rows as `get_scalar_column` does, given its name in the schema.
+# Returns a feature column of the rows as `get_output_column` does, given its name in the schema.
 ColumnReader: TypeAlias = Callable[[str], pa.Array]
 
 
@@ -84,6 +86,9 @@ def match_own_names(schema: Schema, available: Sequence[str]) -> dict[str, str]:
 def _list_values(column: pa.Array) -> list[Any]:
     """Return Python values. A time that Python cannot hold, such as one in nanoseconds, is its text."""
     values: list[Any]
+    column = spell_uuids(column)
+    if is_binary_type(column.type):
+        return [value if value is None else value.decode(errors="replace") for value in column.to_pylist()]
     if column.type == pa.float32():  # 0.1 would otherwise become 0.10000000149011612.
         column = column.cast(pa.string()).cast(pa.float64())
     try:
@@ -97,7 +102,7 @@ def _create_variants(rows: Rows, schema: Schema, scaling: Scaling) -> Rows:
     """Return each row once for each feature column, which is neutral there, and then unchanged.
 
     A neutral number is the consortium's mean, or null in a column that is mostly null. A neutral category is
-    one that the model does not know, in the largest segment.
+    one that the model does not know.
     """
     numeric_count, variant_count = len(schema.numeric), len(schema.feature_columns) + 1
     variants = rows[np.repeat(np.arange(len(rows)), variant_count)]
@@ -114,5 +119,16 @@ def _create_variants(rows: Rows, schema: Schema, scaling: Scaling) -> Rows:
     split_variants(variants.categorical)[:, numeric_count + indices, indices] = indices
     if variants.hashes is not None:
         split_variants(variants.hashes)[:, numeric_count + indices, indices] = _UNKNOWN_HASH
-    split_variants(variants.segment)[:, numeric_count + schema.segment_index] = 0
+    split_variants(variants.segment)[:, numeric_count + schema.segment_index, 0] = _find_neutral_segments(
+        rows.segment, scaling
+    )
     return variants
+
+
+def _find_neutral_segments(ranks: NDArray[np.int64], scaling: Scaling) -> NDArray[np.int64]:
+    """Return the rank of an unknown segment for each of `ranks`: itself, if it is that of an unknown one."""
+    if scaling.segment_buckets is None or scaling.is_upgraded:
+        # Such a model gives an unknown segment the head of a known one, so the largest stands for it.
+        return np.zeros_like(ranks)
+    spare_ranks = list_spare_ranks(scaling.segment_buckets)
+    return np.where(np.isin(ranks, spare_ranks), ranks, spare_ranks.start)

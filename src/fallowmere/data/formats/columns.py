@@ -200,6 +200,11 @@ def list_spellings(batch: Batch, name: str, values: pa.Array) -> Iterator[list[s
     yield convert_times_to_utc(remove_format_characters(texts))
 
 
+def get_output_column(batch: Batch, name: str) -> pa.Array:
+    """Return `get_scalar_column`, except that a UUID keeps its type."""
+    return batch.columns[name] if is_uuid_type(batch.columns[name].type) else get_scalar_column(batch, name)
+
+
 def get_scalar_column(batch: Batch, name: str) -> pa.Array:
     """Return the column `name` in a plain type that Arrow's kernels accept."""
     column = batch.columns[name]

@@ -3,7 +3,7 @@
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fallowmere.data.values.categories import format_uuid, is_binary_type, is_uuid_type
+from fallowmere.data.values.categories import spell_uuids
 from fallowmere.data.values.column_scans import is_text_type
 
 # Text that starts with apostrophes and then a formula is escaped too, so that the escape can be undone.
@@ -14,14 +14,7 @@ _SIGNED_WORD = r"^'*\s*[-+][\w.,' -]*([eE]\+\d+)?$"
 
 def format_csv_column(column: pa.Array) -> tuple[pa.Array, int]:
     """Return `column` for a CSV file, and the number of values that got a leading apostrophe."""
-    is_uuid = is_uuid_type(column.type)
-    if pa.types.is_dictionary(column.type):
-        column = column.dictionary_decode()
-    if isinstance(column, pa.ExtensionArray):
-        column = column.storage
-    if is_binary_type(column.type):
-        values = column.to_pylist()
-        column = pa.array([value and (format_uuid(value, is_uuid) or value) for value in values], pa.binary())
+    column = spell_uuids(column)
     if not is_text_type(column.type):
         return column, 0
     text = column.cast(pa.string())

@@ -310,6 +310,10 @@ def match_column(path: Path, name: str, available: Sequence[str]) -> str | None:
 
 def replace_view(column: pa.Array) -> pa.Array:
     """Return `column` without a view type, for which Arrow lacks kernels."""
+    if pa.types.is_dictionary(column.type) and (values := replace_view(column.dictionary)).type != (
+        column.type.value_type
+    ):
+        return pa.DictionaryArray.from_arrays(column.indices, values)
     if pa.types.is_string_view(column.type):
         return column.cast(pa.string())
     return column.cast(pa.binary()) if pa.types.is_binary_view(column.type) else column

@@ -194,3 +194,16 @@ def _has_thousands_separator(index: int, text: str, mark: str, name: str, marks:
         )
     is_address = IPV4_ADDRESS.fullmatch(text) and not marks.has_value(name, _POINT_GROUPED_ID)
     return file_mark is not None and not is_address
+
+
+def spell_uuids(column: pa.Array) -> pa.Array:
+    """Return `column` without a dictionary or extension type, and with each UUID as the bytes of its text."""
+    is_uuid = is_uuid_type(column.type)
+    if pa.types.is_dictionary(column.type):
+        column = column.dictionary_decode()
+    if isinstance(column, pa.ExtensionArray):
+        column = column.storage
+    if not is_binary_type(column.type):
+        return column
+    values = column.to_pylist()
+    return pa.array([value and (format_uuid(value, is_uuid) or value) for value in values], pa.binary())
