@@ -16,7 +16,8 @@ def count_connections(port):
     rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
     # Other tests may use the same port number on other loopback addresses.
     address = f"{socket.inet_aton(HOST)[::-1].hex().upper()}:{port:04X}"
-    return sum(row[1] == address and row[3] == "01" for row in rows)
+    # The file is no snapshot, so it can list a connection twice.
+    return len({row[2] for row in rows if row[1] == address and row[3] == "01"})
 
 
 @pytest.mark.usefixtures("long_timeouts")

@@ -30,7 +30,7 @@ from fallowmere.transport.revocation_requests import Revocation
 from fallowmere.transport.routes import HELLO_PATH, REVOCATIONS_PATH
 from fallowmere.transport.wire import VERSION_HEADER
 from tests.guards.consortium import BUDGET_BYTES, COORDINATOR, Bank, Upload, fill_payload, get_reason
-from tests.support.deployment import run_command
+from tests.support.deployment import WAIT_TIMEOUT_SECONDS, run_command
 
 INVALID_PAYLOADS = {
     "nan": (lambda payload, layout: fill_payload(payload, layout, np.nan), Reason.NON_FINITE),
@@ -237,7 +237,9 @@ async def test_bank_that_ignores_its_budget(open_round, unused_banks):
             admitted_bytes += len(invalid_upload.payload)
             await bank.disconnect(server)
             server = {"leaf": "root", "root": "leaf"}[server]
-            await asyncio.wait_for(bank.wait_for_assignment(server), 5)
+            # Before half of the budget is spent, a late grant is a stall of the machine.
+            timeout_seconds = 5 if admitted_bytes > BUDGET_BYTES / 2 else WAIT_TIMEOUT_SECONDS
+            await asyncio.wait_for(bank.wait_for_assignment(server), timeout_seconds)
     assert BUDGET_BYTES / 2 < admitted_bytes <= BUDGET_BYTES
     for _ in range(10_000):
         await bank.send_offer(open_round.upload)
