@@ -1,5 +1,7 @@
 """Rows that are appended to a CSV file are read by themselves, with the result of reading the whole file."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -105,6 +107,17 @@ def test_result_is_that_of_the_whole_file(path, start):
         for index, appended in enumerate([text, format_rows(3)]):
             append_text(path, appended)
             assert describe_index(path, f".{ending}") == describe_index(path, f".{ending} {index}"), ending
+
+
+@pytest.mark.parametrize("change_metadata", [Path.touch, lambda path: path.write_bytes(path.read_bytes())])
+def test_unchanged_bytes_keep_all_rows_after_an_append(path, change_metadata):
+    path.write_text(HEADER + format_rows(0))
+    describe_index(path)
+    append_text(path, format_rows(1))
+    expected = describe_index(path)
+    wait_for_tick()
+    change_metadata(path)
+    assert describe_index(path) == expected
 
 
 def test_edit_of_an_earlier_row_is_noticed(path):

@@ -100,12 +100,7 @@ class ChunkedTable:
         """
         chunks, file = self.list_chunks(version.path, ends), self._open_file(version.path)
         layouts = [
-            _describe_layout(
-                file,
-                self._names,
-                chunk.row_group,
-                chunk.byte_range.stop if chunk.byte_range else version.size,
-            )
+            _describe_layout(file, self._names, chunk.row_group, chunk.byte_range or range(version.size))
             for chunk in chunks
         ]
         digest, *prefixes = hash_prefixes(version, [version.size, *(end for end, _ in layouts)])
@@ -210,11 +205,12 @@ def _open_file(snapshot: TableSnapshot, schema: Schema, names: Sequence[str], pa
 
 
 def _describe_layout(
-    file: TableFile, names: Sequence[str], row_group: int | None, text_end: int
+    file: TableFile, names: Sequence[str], row_group: int | None, text_range: range
 ) -> tuple[int, object]:
     """Return where the columns `names` of a chunk end, and the metadata with which they are decoded."""
     if not isinstance(reader := file.reader, ParquetFile):
-        return text_end, None
+        # An appended part and the whole file end at the same byte.
+        return text_range.stop, text_range.start or None
     end, metadata = 0, reader.metadata.row_group(row_group)
     layout: list[object] = [metadata.num_rows]
     for name in names:
