@@ -11,6 +11,7 @@ from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.parents import adapt_parent
 from fallowmere.runs.spec import RunSpec, decode_spec, find_committed_spec
 from fallowmere.training.descriptions import find_warm_start_digest
+from fallowmere.training.job import create_learner
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import ServerState
 
@@ -56,10 +57,17 @@ def _recompute_round(
     if (header := replayer.read_header(record)) is None:
         raise _MissingEvidenceError("its state")
     baseline = _require_model(replayer, spec.baseline_model) if spec.baseline_model else None
-    if header.masking:
-        trainer.cohort_size = header.masking.cohort_size
-    # The count may have been changed since.
-    trainer.round_count = spec.rounds.count
+    # The number of banks, the cohort and the count may have changed since round 0.
+    is_large = bool(header.dimensions and header.dimensions.is_large)
+    trainer = ServerTrainer(
+        spec.training,
+        spec.schema,
+        create_learner(spec.training, spec.schema, is_large),
+        round_count=spec.rounds.count,
+        masked_stages=[stage.name for stage in spec.stages if stage.aggregation == "masked"],
+        cohort_size=header.masking.cohort_size if header.masking else trainer.cohort_size,
+    )
+    trainer.key_fingerprint = spec.key_fingerprint
     return any(
         describes_result(record, trainer.create_initial_round(header.budget_bytes, parent, baseline))
         for parent in _iterate_parents(spec, replayer, read_run_records)
