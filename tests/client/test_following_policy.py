@@ -155,3 +155,15 @@ async def test_concurrent_runs_share_a_connection_and_keep_their_own_state(tmp_p
                     assignment = next(item for item in events[events.index(event) :: -1] if "view" in item)
                     assert (assignment["run"], assignment["grant"]) == (event["run"], event["grant"])
             assert {event["run"] for event in events} > {first_run, *runs}
+
+
+async def test_custom_model_that_is_installed_after_the_clients_start_is_exported(tmp_path, code_directory):
+    bank_directory = tmp_path / "bank code"
+
+    def hide_model(_):
+        os.environ["PYTHONPATH"] = os.environ["PYTHONPATH"].replace(str(code_directory), str(bank_directory))
+
+    async with start_following(tmp_path, ("bank-a",), prepare=hide_model, model=MODEL) as deployment:
+        await deployment.wait_until(lambda: deployment.list_events("bank-a", "run_failed"))
+        bank_directory.symlink_to(code_directory)
+        await deployment.wait_for_version(1)

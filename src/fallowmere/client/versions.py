@@ -15,7 +15,7 @@ import msgspec
 from fallowmere.checked_files import DamagedFileError, read_with_digest_file
 from fallowmere.client.bank_run import BankRun
 from fallowmere.client.child_processes import create_child_command, create_child_environment
-from fallowmere.client.export_server import export_server
+from fallowmere.client.export_server import ExportServer, export_server
 from fallowmere.client.model_store import ModelStore, StoredVersion, VersionRecord
 from fallowmere.client.own_model import is_head_superseded
 from fallowmere.client.session import Session
@@ -28,6 +28,7 @@ from fallowmere.events import log_event
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.memory import create_memory_file
 from fallowmere.protocol import participant
+from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.catalog import CatalogVersion
 from fallowmere.training.origin import ModelOrigin
 
@@ -107,7 +108,11 @@ class VersionInstaller:
                 origin=ModelOrigin(run.id, run.spec.name, run.spec.parent_digest, version.time),
                 alert_rate=run.node.alert_rate,
             )
-            await _run_export(request, model_blob, EXPORT_NICENESS if self.store.read_current() else 0)
+            # The server has the import paths of the client's start, which may precede a custom model.
+            server = export_server.get() if run.spec.training.model in BUILTIN_MODELS else None
+            await _run_export(
+                request, model_blob, EXPORT_NICENESS if self.store.read_current() else 0, server
+            )
             addition = asyncio.create_task(asyncio.to_thread(self.store.add_version, self._create_record()))
             try:
                 stored = await asyncio.shield(addition)
@@ -197,8 +202,10 @@ def _list_signatures(data_directory: Path) -> list[str]:
         return []
 
 
-async def _run_export(request: ExportRequest, model_blob: Buffer, niceness: int) -> None:
-    argument, server = msgspec.json.encode(request).decode(), export_server.get()
+async def _run_export(
+    request: ExportRequest, model_blob: Buffer, niceness: int, server: ExportServer | None
+) -> None:
+    argument = msgspec.json.encode(request).decode()
     with _create_memory_file() as stdin, _create_memory_file() as stdout:
         stdin.write(model_blob)
         stdin.flush()
