@@ -205,3 +205,19 @@ def test_slow_load_in_one_thread_does_not_undo_a_rollback(export_directory, link
         wait([second_call := executor.submit(scorer.score_rows, TABLE)], timeout=1)
         may_return.set()
     assert second_call.result().version == scorer.score_rows(TABLE).version == expected_version
+
+
+def test_predict_reads_row_groups_whose_dictionaries_overflow_their_index_type(export_directory, tmp_path):
+    values = [f"card-{index}" for index in range(10 * len(TABLE))]
+    table = replace_column(pa.concat_tables([TABLE] * 10), "card type", values)
+    parts = [
+        replace_column(part, "card type", part["card type"].cast(pa.dictionary(pa.int8(), pa.string())))
+        for part in (table.slice(start, len(TABLE)) for start in range(0, len(table), len(TABLE)))
+    ]
+    with pq.ParquetWriter(tmp_path / "table.parquet", parts[0].schema) as writer:
+        for part in parts:
+            writer.write_table(part)
+    scorer = load_scorer(export_directory)
+    expected = scorer.score_rows(table).scores
+    np.testing.assert_array_equal(predict_scores(export_directory, tmp_path / "table.parquet"), expected)
+    np.testing.assert_array_equal(scorer.score_rows(pa.concat_tables(parts)).scores, expected)

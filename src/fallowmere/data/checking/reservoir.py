@@ -56,9 +56,8 @@ class Reservoir:
     def _encode_pending(self) -> None:
         for _, group in groupby(self._pending, lambda batch: batch.columns.schema):
             batches = list(group)
-            for columns in (
-                pa.Table.from_batches([item.columns for item in batches]).combine_chunks().to_batches()
-            ):
+            table = pa.Table.from_batches([_decode_dictionaries(item.columns) for item in batches])
+            for columns in table.combine_chunks().to_batches():
                 row_numbers = np.concatenate([item.row_numbers for item in batches])
                 joined = replace(batches[0], columns=columns, row_numbers=row_numbers)
                 self._contents += encode_batch(joined, self._schema).tobytes()
@@ -69,3 +68,12 @@ class Reservoir:
             kept = np.argpartition(keys, self._capacity)[: self._capacity]
             self._contents = bytearray(np.frombuffer(self._contents, self._dtype).take(kept).tobytes())
             self._keys, self._threshold = bytearray(keys[kept].tobytes()), float(keys[kept].max())
+
+
+def _decode_dictionaries(columns: pa.RecordBatch) -> pa.RecordBatch:
+    """The dictionaries of several batches may together have more values than their index type allows."""
+    arrays = [
+        array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
+        for array in columns.columns
+    ]
+    return pa.record_batch(arrays, columns.schema.names)
