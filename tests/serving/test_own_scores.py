@@ -17,6 +17,7 @@ SCHEMA = Schema(numeric=("amount",), categorical=(), label="fraud", source="orig
 POSITIONS = np.arange(50)
 ORDER = np.random.default_rng(0).permutation(50)
 IDS = 9_000_000_000 + 7 * POSITIONS[::-1]
+CASED_IDS = [f"{'aA'[index % 2]}-{index // 2}" for index in POSITIONS]
 SCORES = POSITIONS / 100
 
 
@@ -40,8 +41,14 @@ def read_scores(tmp_path):
         ({"transaction_id": IDS.astype(float)}, {"Transaction ID": IDS.astype(str)}),
         ({"beleg": [f"b-{value}" for value in IDS]}, {"beleg": [f"b-{value}" for value in IDS]}),
         ({"index": POSITIONS, "txn_id": IDS}, {"index": np.argsort(ORDER), "txn_id": IDS}),
+        ({"beleg": [f"b-{value}" for value in IDS]}, {"beleg": [f"B-{value}" for value in IDS]}),
+        ({"txn_id": [f"b-{value}" for value in IDS]}, {"txn_id": [f"B-{value}" for value in IDS]}),
+        ({"beleg": CASED_IDS}, {"beleg": CASED_IDS}),
     ],
-    ids=["same", "other spelling and type", "unknown name", "beside row numbers"],
+    ids=[
+        *("same", "other spelling and type", "unknown name", "beside row numbers"),
+        *("unknown name in upper case", "upper case", "distinct only by case"),
+    ],
 )
 @pytest.mark.parametrize("mask", [None, POSITIONS % 3 == 0], ids=["all rows", "held-out rows"])
 def test_scores_in_another_order_are_joined_on_the_id(read_scores, row_columns, score_columns, mask):
@@ -64,6 +71,9 @@ def test_declared_or_named_id_decides_between_two_candidates(read_scores):
         ({"id": POSITIONS // 2}, {"id": POSITIONS // 2}, "more than once"),
         ({"beleg": IDS}, {"beleg": IDS + 7}, "column 'beleg': no score for 1 row"),
         ({"Txn Ref": IDS}, {"reference": IDS}, "'reference' of .* 'Txn Ref' of .* another order"),
+        ({"Txn Ref": IDS}, {"reference": [*IDS[:-1], 5]}, "'reference' of .* another order"),
+        ({"Txn Ref": IDS}, {"reference": [*IDS[:-1], IDS[0]]}, "'reference' of .* another order"),
+        ({"beleg": [*IDS[:-1], IDS[0]]}, {"beleg": IDS}, "'beleg' in another order"),
         ({"index": POSITIONS}, {"index": POSITIONS}, "'index' in another order"),
         ({"amount": SCORES}, {"amount": SCORES}, "'amount' in another order"),
         ({"fraud": POSITIONS % 9 == 0}, {"fraud": POSITIONS % 9 == 0}, "'fraud' in another order"),
@@ -101,3 +111,8 @@ def test_ids_are_joined_in_their_canonical_spelling(read_scores, first_id):
 def test_repeated_ids_in_the_order_of_the_rows_are_paired_by_position(read_scores, mask):
     scores = read_scores({"id": POSITIONS // 2 * 1.0}, {"id": POSITIONS // 2}, order=POSITIONS, mask=mask)
     np.testing.assert_array_equal(scores, SCORES if mask is None else SCORES[mask])
+
+
+def test_row_numbers_with_another_start_and_one_changed_id_are_in_order(read_scores):
+    columns = {"index": POSITIONS, "Txn Ref": IDS}, {"index": POSITIONS + 1, "other_ref": [*IDS[:-1], 5]}
+    np.testing.assert_array_equal(read_scores(*columns, order=POSITIONS), SCORES)

@@ -127,9 +127,15 @@ class _Pairing:
 
     def join_rows(self, name: str) -> StoredVector:
         """Join on the column `name` in bounded memory. Its values may repeat if they are already in order."""
+        # Ids that differ only in the case of A-Z are distinct if both tables spell them alike.
+        with suppress(JoinError):
+            return self._join_on_spelling(name, keeps_case=True)
+        return self._join_on_spelling(name, keeps_case=False)
 
+    def _join_on_spelling(self, name: str, keeps_case: bool) -> StoredVector:
         def read_ids(batches: Iterator[Batch]) -> Iterator[pa.Array]:
-            return _convert_batches(batches, name, self.rows.schema)
+            parts = _convert_batches(batches, name, self.rows.schema)
+            return parts if keeps_case else map(pc.ascii_lower, parts)
 
         rows = self.rows
         row_ids = IdColumn(rows.path, self.row_count, read_ids(rows.read_batches([name])))
@@ -152,7 +158,8 @@ class _Pairing:
             expected, actual = self._read_column(name)
         except (ColumnError, DuplicateColumnError):
             return False
-        return bool(len(expected.unique()) == len(expected) < 2 * pc.is_in(expected, actual).true_count)
+        shared_count = pc.is_in(pc.ascii_lower(expected), pc.ascii_lower(actual)).true_count
+        return bool(len(expected.unique()) == len(expected) < 2 * shared_count)
 
     def _pair_by_position(self) -> StoredVector | None:
         if self.score_count == self.row_count:
@@ -193,7 +200,7 @@ class _Pairing:
         for name in score_names:
             with suppress(ColumnError, DuplicateColumnError):
                 actual = _convert_column(read_batches(self.scores, [name]), name, schema)
-                for row_name in row_names if len(actual.unique()) == len(actual) else ():
+                for row_name in row_names if _is_mostly_distinct(actual) else ():
                     with suppress(ColumnError, DuplicateColumnError):
                         expected = self._read_row_column(row_name, self.score_count == self.row_count)
                         if _is_reordered(actual, expected):
@@ -237,8 +244,26 @@ def _digest_texts(parts: Iterator[pa.Array]) -> tuple[bytes, bytes]:
     return lengths.digest(), contents.digest()
 
 
+def _is_mostly_distinct(values: pa.Array) -> bool:
+    return len(values) < 2 * len(values.unique())
+
+
 def _is_reordered(first: pa.Array, second: pa.Array) -> bool:
-    return bool(not first.equals(second) and first.sort().equals(second.sort()))
+    """Return whether the columns have the same values in another order. A few ids may differ."""
+    first, second = pc.ascii_lower(first), pc.ascii_lower(second)
+    if first.equals(second):
+        return False
+    if first.sort().equals(second.sort()):
+        return True
+    if not _is_mostly_distinct(first):
+        return False
+    # Row numbers that begin at 0 in one table and at 1 in the other are in order.
+    with suppress(pa.ArrowInvalid):
+        if len(pc.subtract(first.cast(pa.int64()), second.cast(pa.int64())).unique()) == 1:
+            return False
+    is_shared = pc.is_in(first, second)
+    moved_count = pc.and_(is_shared, pc.not_equal(first, second)).true_count
+    return bool(moved_count > is_shared.false_count + pc.is_in(second, first).false_count)
 
 
 def _is_same_name(first: str, second: str) -> bool:
