@@ -142,7 +142,7 @@ async def test_status_forgets_the_earlier_run(consortium):
     await finish_first_run(consortium)
     assert (await consortium.fetch_status())[1]["state"] == "finished"
     await consortium.stop_members(*consortium.servers)
-    assert (await consortium.fetch_status())[1]["state"] == "finished"
+    assert "was the last round" in (await consortium.fetch_status())[1]["explanation"]
     await consortium.provision_run(3, seed=1)
     exit_code, status = await consortium.fetch_status()
     assert (exit_code, status["state"], status["committed_rounds"]) == (1, "unreachable", 0)

@@ -205,7 +205,7 @@ async def test_revoked_bank_is_listed_until_it_is_readmitted(local_run, has_laun
 
 
 def test_revoked_bank_is_not_listed_as_finished():
-    banks = assess_run(round_count=40, revoked_names=frozenset(BANKS[:1])).banks
+    banks = assess_run(round_count=40, leader_name="leader", revoked_names=frozenset(BANKS[:1])).banks
     assert [bank.state for bank in banks[:2]] == ["revoked", "finished"]
 
 

@@ -1,6 +1,7 @@
 """The cached history, against scripted coordinators."""
 
 from collections import Counter
+from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -8,9 +9,11 @@ import pytest
 
 from fallowmere.config import CoordinatorConfig
 from fallowmere.monitoring.live_run import CACHE_FILE_NAME, LiveRun
+from fallowmere.monitoring.overview import create_overview
 from fallowmere.monitoring.progress import assess_progress
-from fallowmere.monitoring.servers import ServerHealth, ServerReport
+from fallowmere.monitoring.servers import Monitor, ServerHealth, ServerReport
 from fallowmere.protocol.settings import RoundSettings
+from fallowmere.runs.requests import ServiceStatus
 from fallowmere.transport.identity import Role
 from tests.monitoring.observations import create_leader, create_records
 from tests.support.bundles import create_run
@@ -89,14 +92,30 @@ async def test_contradicted_end_is_unknown_until_a_coordinator_confirms_it(tmp_p
     monitor.operator.run = create_run(rounds=RoundSettings(count=24), coordinators=coordinators)
     await LiveRun(monitor).fetch_observation()
     for head_round, expected_state, expected_text in [
-        (None, "finished", "no coordinator confirms"),
+        (None, "unreachable", "was the last round"),
         (5, "no_leader", "restored from a backup"),
         (None, "unreachable", "restored from a backup"),
-        (24, "finished", "round limit"),
-        (None, "finished", "no coordinator confirms"),
+        (24, "no_leader", "was the last round"),
+        (None, "unreachable", "was the last round"),
     ]:
         health = ServerHealth("a", Role.COORDINATOR, False, head_round, "", head_round is not None)
         monitor.fetch_reports = AsyncMock(return_value=[ServerReport(health)])
         progress = assess_progress(await LiveRun(monitor).fetch_observation())
         assert progress.state == expected_state
         assert expected_text in progress.explanation
+
+
+@pytest.mark.parametrize("run_prefix", [None, "aaaa"])
+async def test_cache_says_nothing_of_the_service_or_of_another_run(tmp_path, run_prefix):
+    scripted = ScriptedMonitor(tmp_path, create_records(24))
+    scripted.operator.run = create_run(rounds=RoundSettings(count=24))
+    leader = replace((await scripted.fetch_reports())[0], service=ServiceStatus())
+    scripted.fetch_reports = AsyncMock(return_value=[leader])
+    assert (await LiveRun(scripted).fetch_observation()).service is not None
+
+    monitor = Monitor(scripted.operator, {}, run_prefix)
+    monitor._fetch_body = AsyncMock(side_effect=ConnectionRefusedError)
+    overview = create_overview(await LiveRun(monitor).fetch_observation())
+    assert (overview.state, overview.service, overview.needs_servers) == ("unreachable", None, True)
+    expected = (run_prefix, 0) if run_prefix else (scripted.operator.run.get_spec().id, 24)
+    assert (overview.run_id, overview.committed_rounds) == expected

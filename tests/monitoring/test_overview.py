@@ -1,5 +1,7 @@
 """The conclusions of `status`, the dashboard and the report, for scripted states."""
 
+from types import SimpleNamespace
+
 import aiohttp
 import pytest
 
@@ -9,6 +11,7 @@ from fallowmere.monitoring.refusals import describe_refusal
 from fallowmere.monitoring.servers import describe_failure
 from fallowmere.protocol.refusals import Reason
 from fallowmere.protocol.status import Participation, Phase
+from fallowmere.runs.status import RunStatus
 from tests.monitoring.observations import (
     BANKS,
     DEAD_SERVERS,
@@ -126,15 +129,16 @@ def test_declining_bank_does_not_hide_missing_banks():
     assert "no usable update from 1 connected bank" in overview.explanation
 
 
-def test_time_left_is_a_bound_if_the_run_stops_by_itself():
+def test_rounds_and_time_left_of_a_run_that_stops_by_itself_are_no_bounds():
     assert get_figures(assess_run(create_leader())) == {
         "Rounds": "40",
         "Elapsed": "20 s",
         "Time left": "about 30 s",
     }
-    assert get_figures(assess_run(create_leader(), None))["Time left"].startswith("up to ")
     history = create_history(40, get_metrics=lambda number: {"horizon": 46.3})
-    assert get_figures(assess_run(create_leader(), None, history=history))["Time left"] == "up to 6 s"
+    *_, rounds, _, time_left = list_key_figures(assess_run(create_leader(), None, history=history))
+    assert rounds.note.startswith("of 52 planned so far")
+    assert (time_left.value, "planned so far" in time_left.note) == ("about 6 s", True)
 
 
 @pytest.mark.parametrize(("round_count", "expected_seconds"), [(160, 60), (170, 3585), (400, 7220)])
@@ -145,14 +149,28 @@ def test_time_left_includes_future_waits_for_budget(round_count, expected_second
     )
 
 
-def test_exited_servers_are_an_outage_only_before_the_final_round():
-    finished, unfinished = assess_run(round_count=40), assess_run(round_count=41)
+def test_exited_servers_are_an_outage_unless_a_local_run_has_finished():
+    cached = assess_run(round_count=40)
+    assert (cached.state, len(cached.server_alerts), cached.needs_servers) == ("unreachable", 2, True)
+    finished, unfinished = assess_run(round_count=40, is_stored=True), assess_run(round_count=41)
     assert (finished.state, finished.server_alerts) == ("finished", [])
     assert {finished.describe_health(server) for server in finished.servers} == {"stopped"}
     assert (unfinished.state, len(unfinished.server_alerts)) == ("unreachable", 2)
     assert "committed 5 min ago" in unfinished.explanation
     assert assess_run(is_stored=True).state == "stopped"
     assert assess_run(servers=[DEAD_SERVERS[0], HEALTHY_SERVERS[1]]).state == "no_leader"
+
+
+def test_service_whose_runs_have_ended_reports_its_dead_servers():
+    overview = assess_run(round_count=40, leader_name="leader", servers=[HEALTHY_SERVERS[0], DEAD_SERVERS[1]])
+    assert (overview.state, len(overview.server_alerts)) == ("finished", 1)
+    assert list(map(overview.describe_health, overview.servers)) == ["healthy", "down"]
+
+
+def test_age_of_a_cancelled_run_ends_with_its_last_round():
+    service = SimpleNamespace(runs=[SimpleNamespace(id="run", status=RunStatus.CANCELLED)], schedules=[])
+    overview = assess_run(leader_name="leader", run_id="run", service=service)
+    assert (overview.state, overview.elapsed_seconds) == ("cancelled", 20)
 
 
 def test_bank_that_joined_after_the_start_is_listed():

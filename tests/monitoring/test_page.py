@@ -4,9 +4,11 @@ import pytest
 from playwright.async_api import expect
 
 from fallowmere.monitoring.history import History, RoundPoint
+from fallowmere.monitoring.observation import RunResult
 from fallowmere.monitoring.page import render_page
 from fallowmere.monitoring.plots import draw_plots
 from fallowmere.protocol.status import Participation
+from fallowmere.training.quality import BankQuality
 from tests.monitoring.observations import (
     DEAD_SERVERS,
     HEALTHY_SERVERS,
@@ -79,3 +81,23 @@ async def test_round_times_are_legible_after_a_long_wait_or_a_clock_step(times, 
     assert all(
         f">{label}</text>" in plots["Round time and aborts"] for label in ["seconds", *expected_labels]
     )
+
+
+async def test_stalled_run_shows_beside_one_that_trains(page):
+    stalled = create_stalled_observation().leader
+    other_leaders = {"stalled-run": stalled, "healthy-run": create_leader()}
+    await open_page(page, create_observation(create_leader(), other_leaders=other_leaders))
+    await expect(page.get_by_label("Stalled runs")).to_have_text(
+        "Run stalled-run: Stalled for 1 min 35 s: too few banks."
+    )
+    await expect(page.get_by_role("status")).to_have_class("banner warning")
+
+
+async def test_bank_with_few_frauds_has_no_figure(page):
+    banks = {"many": BankQuality(0.2, 0.3, 0.01, 0.01, 200), "few": BankQuality(0.9, 0.8, 0.01, 0.01, 6)}
+    result = RunResult(224, 1.8, 72_000_000, banks)
+    observation = create_observation(round_count=40, banks=tuple(banks), is_stored=True, result=result)
+    await open_page(page, observation)
+    await expect(page.locator('[data-label="Average precision"]')).to_have_text(["-", "0.200"])
+    await expect(page.locator('[data-label="Frauds caught"]')).to_have_text(["-", "30.0%"])
+    await expect(page.get_by_label("Spread over banks")).not_to_contain_text("0.8")

@@ -29,8 +29,8 @@ def command(
 ) -> None:
     """Show whether the run advances, what it lacks, and how good the model is.
 
-    TARGET is the operator's bundle, or a RUN_DIR. Exits with status 1 if no coordinator leads while a run
-    or a schedule has not ended. With a bank's bundle, it shows that bank's runs, budget and versions.
+    TARGET is the operator's bundle, or a RUN_DIR. Exits with status 1 if no coordinator leads, unless
+    TARGET is a finished local run. With a bank's bundle, it shows that bank's runs, budget and versions.
     """
     if (target / NODE_FILE_NAME).is_file():
         node = load_node(target, state_directory=state_directory)
@@ -62,6 +62,7 @@ def _echo_bank_status(node: NodeConfig, as_json: bool) -> None:
 
 def _iterate_summary_lines(overview: Overview) -> Iterator[str]:
     yield from (overview.progress, overview.explanation, *overview.server_alerts)
+    yield from (f"Run {run_id}: {headline}." for run_id, headline in overview.stalled_runs.items())
     if overview.service and len(overview.service.runs) > 1:
         yield f"This is run {overview.run_id} of model {overview.run_name}; --run selects another."
     if names := overview.absent_banks:

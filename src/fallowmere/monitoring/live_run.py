@@ -18,7 +18,6 @@ from fallowmere.protocol.records import compute_record_digest
 from fallowmere.provisioning.bundles import read_revoked_names
 from fallowmere.replication.reports import get_majority
 from fallowmere.runs.migration import describe_record_differences
-from fallowmere.runs.requests import ServiceStatus
 from fallowmere.runs.spec import describe_spec_differences
 from fallowmere.transport.identity import Role
 from fallowmere.transport.refusal_counts import RefusalsByPeer
@@ -34,7 +33,6 @@ class _Cache(msgspec.Struct):
     format_version: Literal[4] = 4
     spec_id: str = ""
     submitted_run: str | None = None
-    service: ServiceStatus | None = None
     history: History = msgspec.field(default_factory=History)
     answer_times: dict[str, float] = {}
     refusals: dict[str, RefusalsByPeer] = {}
@@ -62,10 +60,12 @@ class LiveRun:
         reports = await self._monitor.fetch_reports()
         now, servers = time.time(), [report.health for report in reports]
         leaders = [report for report in reports if report.leader or report.epoch is not None]
-        leader_name = leader = None
+        leader_name = leader = service = None
+        other_leaders = {}
         if leaders:
             report = max(leaders, key=lambda report: report.epoch or 0)
-            leader_name, leader, self._cache.service = report.health.name, report.leader, report.service
+            leader_name, leader, service = report.health.name, report.leader, report.service
+            other_leaders = report.other_leaders
         if (submitted_run := self._monitor.submitted_run) != self._cache.submitted_run:
             self._cache.submitted_run, self._cache.history = submitted_run, History()
             self._saved_at = -math.inf
@@ -91,13 +91,14 @@ class LiveRun:
         observation = Observation(
             run=describe_run(self._monitor.operator.run, cache.history.spec if submitted_run else None),
             run_id=submitted_run or self._spec.id,
-            service=cache.service,
+            service=service,
             time=now,
             history=cache.history,
             is_history_contradicted=cache.is_history_contradicted,
             servers=servers,
             leader_name=leader_name,
             leader=leader,
+            other_leaders=other_leaders,
             uptime_seconds=max(report.uptime_seconds for report in reports),
             waiting_bank_counts={report.health.name: report.waiting_bank_count for report in reports},
             banks_ahead={

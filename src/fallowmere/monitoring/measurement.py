@@ -11,7 +11,7 @@ import msgspec
 from fallowmere.bilevel.default.monitor import DECAY, REFERENCE_FRAUD_RATE
 from fallowmere.intervals import Interval, compute_count_interval, compute_share_interval
 from fallowmere.monitoring.history import History
-from fallowmere.monitoring.observation import Observation
+from fallowmere.monitoring.observation import Observation, RunResult
 from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC
 from fallowmere.training.quality import MAX_FALSE_POSITIVE_RATE, BankQuality
 
@@ -23,6 +23,8 @@ RECENT_ROUND_COUNT = 10
 # Under this multiple of the recall of random scores, a model is of no use.
 MIN_TRAINED_LIFT = 3.0
 MIN_CAUGHT_COUNT, MIN_UNTRAINED_FRAUD_COUNT = 3, 50
+# With fewer frauds, a bank's average precision is mostly noise.
+MIN_FRAUD_COUNT = 20
 # The probability that random scores pass for better than random.
 MAX_FALSE_ALARM_RATE = 0.005
 # A model is untrained only if the interval of its recall is below this.
@@ -93,6 +95,18 @@ class _RandomScores(NamedTuple):
     caught_count: float
     caught_variance: float
     average_precision: float
+
+
+def select_measured_banks(result: RunResult | None) -> dict[str, BankQuality]:
+    """Return the banks that have enough scored frauds. Without a count, only a test table is taken to."""
+    if result is None:
+        return {}
+    unknown_count = 0 if result.is_held_out else MIN_FRAUD_COUNT
+    return {
+        name: bank
+        for name, bank in result.banks.items()
+        if (bank.fraud_count or unknown_count) >= MIN_FRAUD_COUNT
+    }
 
 
 def find_measurement(observation: Observation) -> Measurement | None:

@@ -45,7 +45,8 @@ class Observation:
 
     Attributes:
         run: The deployment, with the settings of the observed run `run_id`.
-        service: All runs, schedules and models, as the leader has last listed them.
+        service: All runs, schedules and models, if a leader lists them now.
+        other_leaders: The open round of each other running run, by its id.
         time: The Unix time of the observation.
         is_history_contradicted: All coordinators that answered last lack rounds of `history`.
         is_stored: It was read from the directory of a local run whose servers do not run.
@@ -71,6 +72,7 @@ class Observation:
     servers: list[ServerHealth]
     leader_name: str | None = None
     leader: LeaderStatus | None = None
+    other_leaders: dict[str, LeaderStatus] = field(default_factory=dict)
     is_history_contradicted: bool = False
     is_stored: bool = False
     is_launching: bool = False
@@ -95,8 +97,15 @@ class Observation:
         )
 
     @property
+    def is_leaderless(self) -> bool:
+        """Whether the servers were asked and none leads, so that `history` may be outdated."""
+        return not (self.is_stored or self.leader_name or self.leader)
+
+    @property
     def needs_servers(self) -> bool:
-        """Whether the observed run, another run or a schedule has not ended."""
+        """Whether the observed run, another run or a schedule is not known to have ended."""
+        if self.is_leaderless:
+            return True
         entries: tuple[RunEntry | ScheduleEntry, ...] = (
             (*self.service.runs, *self.service.schedules) if self.service else ()
         )
@@ -171,5 +180,6 @@ class Observation:
             return self.result.wall_seconds
         if not (rounds := self.history.rounds):
             return None
-        is_running = not (self.has_finished or self.is_stored)
+        has_ended = self.has_finished or (self.entry and self.entry.status.has_ended)
+        is_running = not (has_ended or self.is_stored)
         return rounds[-1].time - rounds[0].time + (self.seconds_since_commit if is_running else 0)

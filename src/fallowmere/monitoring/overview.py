@@ -9,7 +9,7 @@ from fallowmere.monitoring.banks import BankRow, BankState, list_banks
 from fallowmere.monitoring.forecast import estimate_remaining_seconds, get_round_limit
 from fallowmere.monitoring.formatting import format_duration, format_interval
 from fallowmere.monitoring.observation import Observation
-from fallowmere.monitoring.progress import RunState, assess_progress
+from fallowmere.monitoring.progress import RunState, assess_progress, find_stalled_runs
 from fallowmere.monitoring.quality import ModelQuality, Verdict, assess_quality
 from fallowmere.monitoring.refusals import sum_refusals
 from fallowmere.monitoring.servers import ServerHealth
@@ -30,6 +30,7 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     progress: str
     explanation: str
     server_alerts: list[str]
+    stalled_runs: dict[str, str]
     quality: ModelQuality
     committed_rounds: int
     round_limit: int
@@ -67,12 +68,12 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
         return f"{counts.total():,} of {format_count(len(self.banks), 'bank')} {predicate}"
 
     def describe_health(self, server: ServerHealth) -> str:
-        """Return one word for `server`. It is `down` or `unhealthy` only if the run needs it."""
+        """Return one word for `server`. Those of a local run that is not in progress are `stopped`."""
         if server.is_healthy:
             return "healthy"
         if self.server_alerts:
             return "unhealthy" if server.is_reachable else "down"
-        return "idle" if server.is_reachable else "stopped"
+        return "stopped"
 
 
 class KeyFigure(NamedTuple):
@@ -95,6 +96,7 @@ def create_overview(observation: Observation) -> Overview:
         progress=progress.headline,
         explanation=progress.explanation,
         server_alerts=_list_server_alerts(observation),
+        stalled_runs=find_stalled_runs(observation),
         quality=assess_quality(observation),
         committed_rounds=observation.committed_rounds,
         round_limit=round_limit,
@@ -132,7 +134,7 @@ def list_key_figures(overview: Overview) -> list[KeyFigure]:
     is_finished = overview.state is RunState.FINISHED
     note = format_count(overview.aborted_attempts, "aborted attempt")
     if not is_finished:
-        note = f"of {'at most ' if overview.may_end_early else ''}{overview.round_limit:,}; {note}"
+        note = f"of {overview.round_limit:,}{' planned so far' * overview.may_end_early}; {note}"
     figures.append(KeyFigure("Rounds", f"{overview.committed_rounds:,}", note))
     if overview.elapsed_seconds is not None:
         seconds = overview.typical_round_seconds
@@ -148,12 +150,12 @@ def list_key_figures(overview: Overview) -> list[KeyFigure]:
 def _describe_time_left(overview: Overview) -> KeyFigure:
     if overview.remaining_seconds is None:
         return KeyFigure("Time left", "unknown", "until rounds advance")
-    value = f"{'up to' if overview.may_end_early else 'about'} {format_duration(overview.remaining_seconds)}"
-    return KeyFigure("Time left", value, "with any waits for budget")
+    note = "for the rounds planned so far, " * overview.may_end_early + "with any waits for budget"
+    return KeyFigure("Time left", f"about {format_duration(overview.remaining_seconds)}", note)
 
 
 def _list_server_alerts(observation: Observation) -> list[str]:
-    if not observation.needs_servers or observation.is_stored:
+    if observation.is_stored:
         return []
     alerts = []
     for server in sorted(observation.servers, key=lambda server: server.is_reachable):

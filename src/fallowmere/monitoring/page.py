@@ -13,6 +13,7 @@ import jinja2
 from fallowmere.files import write_atomically
 from fallowmere.monitoring.banks import BankState
 from fallowmere.monitoring.formatting import format_duration, format_megabytes, format_time
+from fallowmere.monitoring.measurement import select_measured_banks
 from fallowmere.monitoring.observation import Observation
 from fallowmere.monitoring.observer import fetch_observation
 from fallowmere.monitoring.overview import MAX_NAMED_BANKS, create_overview, list_key_figures
@@ -51,6 +52,7 @@ def render_page(observation: Observation, plots: "list[Plot]", refresh_seconds: 
         figures=list_key_figures(overview),
         state_counts={state: state_counts[state] for state in BankState if state in state_counts},
         plots=plots,
+        measured_banks=select_measured_banks(observation.result),
         service_tables=list_service_tables(observation.service, MAX_LISTED_COUNT)
         if observation.service
         else [],

@@ -11,7 +11,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, MaxNLocator
 
 from fallowmere.bilevel.default.monitor import REFERENCE_FRAUD_RATE
-from fallowmere.monitoring.measurement import PRECISION_METRIC
+from fallowmere.monitoring.measurement import PRECISION_METRIC, select_measured_banks
 from fallowmere.monitoring.observation import Observation
 
 LOSS_METRIC = "outer_loss"
@@ -39,7 +39,7 @@ class Plot:
 def draw_plots(observation: Observation) -> list[Plot]:
     """Return every plot for which `observation` has data."""
     history = observation.history
-    has_bank_quality = bool(observation.result and observation.result.banks)
+    has_bank_quality = bool(select_measured_banks(observation.result))
     has_loss = history.find_metric(LOSS_METRIC) is not None
     candidates = [
         ("Spread over banks", _plot_spread, has_bank_quality),
@@ -72,8 +72,9 @@ def _draw_svg(plot: Callable[[Axes, Observation], None], observation: Observatio
 
 
 def _plot_spread(axes: Axes, observation: Observation) -> None:
-    assert observation.result is not None
-    banks = sorted(observation.result.banks.values(), key=lambda bank: -bank.average_precision)
+    banks = sorted(
+        select_measured_banks(observation.result).values(), key=lambda bank: -bank.average_precision
+    )
     axes.stairs([bank.average_precision for bank in banks], fill=True, color=_PALE_BLUE, label="model")
     axes.stairs([bank.fraud_rate for bank in banks], fill=True, color=_GREY, label="random scores")
     axes.set(xlabel="banks, best first", ylabel="average precision")

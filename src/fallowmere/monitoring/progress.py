@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fallowmere.monitoring.formatting import format_duration, format_megabytes, format_time
+from fallowmere.monitoring.history import History
 from fallowmere.monitoring.observation import Observation
 from fallowmere.plurals import format_count
 from fallowmere.protocol.settings import CONVERGED_METRIC
@@ -51,6 +52,8 @@ def assess_progress(observation: Observation) -> Progress:
     if conflict := observation.run_conflict:
         explanation = f"{conflict[0].upper()}{conflict[1:]}."
         return Progress(RunState.NO_LEADER, "Not training: the coordinators store another run", explanation)
+    if observation.is_leaderless:
+        return _describe_outage(observation)
     if observation.has_finished:
         return _describe_end(observation)
     if observation.is_launching:
@@ -61,23 +64,38 @@ def assess_progress(observation: Observation) -> Progress:
             f"Stopped after round {observation.committed_rounds:,}",
             "The run has not finished, and no server runs. Repeat `fallowmere simulate` to resume it.",
         )
-    if progress := _describe_inactive_run(observation):
-        return progress
-    if observation.leader is None:
-        return _describe_outage(observation)
-    return _describe_open_round(observation, observation.leader)
+    is_stopped = observation.entry and observation.entry.status in (RunStatus.FAILED, RunStatus.CANCELLED)
+    if observation.leader is None or is_stopped:
+        return _describe_inactive_run(observation)
+    return _describe_open_round(observation, observation.leader, observation.history.typical_round_seconds)
 
 
-def _describe_inactive_run(observation: Observation) -> Progress | None:
-    """Return why a run that has not finished has no open round, unless the cause is an outage."""
+def find_stalled_runs(observation: Observation) -> dict[str, str]:
+    """Return the headline of each stalled run other than the observed one, by its id."""
+    headlines = {}
+    for run_id, leader in observation.other_leaders.items():
+        other = Observation(
+            run=observation.run,
+            time=observation.time,
+            history=History(),
+            servers=[],
+            leader=leader,
+            budget_waits=observation.budget_waits,
+        )
+        progress = _describe_open_round(other, leader, leader.typical_round_seconds * (leader.round > 2))
+        if progress.state is RunState.STALLED:
+            headlines[run_id] = progress.headline
+    return headlines
+
+
+def _describe_inactive_run(observation: Observation) -> Progress:
+    """Return why a run that has not finished has no open round at the leader."""
     entry, after_round = observation.entry, f"after round {observation.committed_rounds:,}"
     status = entry.status if entry else None
     if entry and status is RunStatus.FAILED:
         return Progress(RunState.FAILED, f"Failed {after_round}", f"The cause: {entry.failure}.")
     if status is RunStatus.CANCELLED:
         return Progress(RunState.CANCELLED, f"Cancelled {after_round}", "It has produced no version.")
-    if observation.leader or observation.leader_name is None:
-        return None
     if status is RunStatus.PAUSED:
         return Progress(RunState.PAUSED, f"Paused {after_round}", "`fallowmere run resume` continues it.")
     if status is RunStatus.QUEUED:
@@ -93,12 +111,6 @@ def _describe_end(observation: Observation) -> Progress:
         explanation = "Training reached its round limit"
     if history.rounds:
         explanation += f" at {format_time(history.rounds[-1].time)}"
-    is_confirmed = any(
-        server.role is Role.COORDINATOR and server.round == history.committed_rounds
-        for server in observation.servers
-    )
-    if not (is_confirmed or observation.leader or observation.is_stored):
-        explanation += ". This was observed earlier; no coordinator confirms it now"
     headline = f"Finished after {format_count(observation.committed_rounds, 'round')}"
     return Progress(RunState.FINISHED, headline, f"{explanation}.")
 
@@ -112,6 +124,9 @@ def _describe_outage(observation: Observation) -> Progress:
             last_commit += (
                 " The coordinators that answered last lack it: they lag, or were restored from a backup."
             )
+        elif observation.has_finished:
+            last_commit += f" It was the last round of run {observation.run_id}."
+    last_commit += " Only a leader knows the present runs, schedules and versions."
     if not any(server.is_reachable for server in observation.servers):
         cause = "The servers are stopped, or this machine cannot reach them."
         return Progress(RunState.UNREACHABLE, "No server answers", cause + last_commit)
@@ -122,7 +137,7 @@ def _describe_outage(observation: Observation) -> Progress:
     return Progress(RunState.NO_LEADER, "Not training: no coordinator leads", cause + last_commit)
 
 
-def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Progress:
+def _describe_open_round(observation: Observation, leader: LeaderStatus, typical_seconds: float) -> Progress:
     open_seconds = observation.open_seconds
     leader = _add_budget_waits(leader, observation.budget_waits)
     if leader.resume_seconds is not None:
@@ -153,7 +168,7 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus) -> Prog
     cause, explanation = shortage or _describe_work(leader)
     if leader.attempt:
         explanation += f" This round has had {format_count(leader.attempt, 'aborted attempt')}."
-    if typical_seconds := observation.history.typical_round_seconds:
+    if typical_seconds:
         timeout_seconds = max(STALL_SECONDS, STALL_ROUND_COUNT * typical_seconds)
         timeout_seconds *= 1 if shortage else SLOW_ROUND_FACTOR
     else:

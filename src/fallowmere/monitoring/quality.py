@@ -6,26 +6,26 @@ import msgspec
 
 from fallowmere.monitoring.formatting import format_interval
 from fallowmere.monitoring.measurement import (
+    MIN_FRAUD_COUNT,
     PRECISION_METRIC,
     RECENT_ROUND_COUNT,
     Basis,
     Measurement,
     find_measurement,
     measure_banks,
+    select_measured_banks,
 )
-from fallowmere.monitoring.observation import Observation
+from fallowmere.monitoring.observation import Observation, RunResult
 from fallowmere.monitoring.selection import Selection, describe_selection, find_selection
 from fallowmere.plurals import format_count
 from fallowmere.protocol.settings import CONVERGED_METRIC
-from fallowmere.training.quality import BankQuality, summarize_quality
+from fallowmere.training.quality import summarize_quality
 
 VALIDATION_LOSS_METRIC = "validation_loss"
 # Only the default algorithm of format version 1 reported this.
 VERSION_ONE_METRIC = "diverged"
 # A model is undertrained if its latest rounds made more than this share of the fall in validation loss.
 MAX_RECENT_GAIN_SHARE = 0.1
-# With fewer frauds, a bank's average precision is mostly noise.
-MIN_FRAUD_COUNT = 20
 
 
 class Verdict(StrEnum):
@@ -82,7 +82,7 @@ def assess_quality(observation: Observation) -> ModelQuality:
     if measurement:
         sentences.append(_describe_measurement(measurement))
         if not lack_of_evidence and observation.result and observation.result.banks:
-            sentences.append(_describe_spread(observation.result.banks, measurement.basis))
+            sentences.append(_describe_spread(observation.result, measurement.basis))
     if selection := find_selection(observation.history):
         sentences.append(describe_selection(selection))
     return ModelQuality(verdict, conclusion, " ".join(filter(None, sentences)), measurement, selection)
@@ -171,12 +171,8 @@ def _has_ended_early(observation: Observation) -> bool:
     return recent_gain > MAX_RECENT_GAIN_SHARE * total_gain
 
 
-def _describe_spread(banks: dict[str, BankQuality], basis: Basis) -> str:
-    """Describe the banks that have enough frauds. Without a count, only a test table is taken to."""
-    unknown_count = MIN_FRAUD_COUNT if basis is Basis.TEST else 0
-    measured = {
-        name: bank for name, bank in banks.items() if (bank.fraud_count or unknown_count) >= MIN_FRAUD_COUNT
-    }
+def _describe_spread(result: RunResult, basis: Basis) -> str:
+    measured = select_measured_banks(result)
     sentences = []
     if len(measured) > 1:
         precisions = [bank.average_precision for bank in measured.values()]
@@ -187,7 +183,7 @@ def _describe_spread(banks: dict[str, BankQuality], basis: Basis) -> str:
         )
     if weak_count := sum(measure_banks([bank], basis).shows_untrained_model for bank in measured.values()):
         sentences.append(f"At {format_count(weak_count, 'bank')} the model is close to random.")
-    if unmeasured_count := len(banks) - len(measured):
+    if unmeasured_count := len(result.banks) - len(measured):
         sentences.append(
             f"The quality at {format_count(unmeasured_count, 'bank')} with fewer than {MIN_FRAUD_COUNT} "
             "scored frauds is unknown."

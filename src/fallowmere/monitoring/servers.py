@@ -67,7 +67,7 @@ class ServerReport:
 
     Attributes:
         leader: The open round, at the leader and while the run has one.
-        epoch, service: Only at the leader.
+        epoch, service, other_leaders: Only at the leader.
         origin: The digest of a coordinator's first record, if the observed run began with it.
         uptime_seconds: The age of a coordinator's process.
         waiting_bank_count: The banks that wait for work at an aggregator.
@@ -81,6 +81,7 @@ class ServerReport:
     refusals: RefusalsByPeer | None = None
     epoch: int | None = None
     service: ServiceStatus | None = None
+    other_leaders: dict[str, LeaderStatus] = field(default_factory=dict)
     origin: str | None = None
     run_conflict: str | None = None
     uptime_seconds: float = 0.0
@@ -152,6 +153,8 @@ class Monitor:
 
     def _choose_run(self, statuses: list[CoordinatorStatus]) -> None:
         if not statuses:
+            if (prefix := self._run_prefix) and not self._observed_run.startswith(prefix):
+                self.submitted_run = None if self._provisioned_run.startswith(prefix) else prefix
             return
         status = max(
             statuses,
@@ -207,11 +210,13 @@ class Monitor:
                 details.leaders.get(run_id),
                 None,
             )
+        leaders = {self._provisioned_run: details.leader, **details.leaders}
         return ServerReport(
             ServerHealth(server.name, Role.COORDINATOR, is_serving, head_round, note),
             leader,
             epoch=epoch,
             service=details.service,
+            other_leaders={key: item for key, item in leaders.items() if item and key != self._observed_run},
             origin=origin,
             run_conflict=conflict,
             uptime_seconds=status.uptime_seconds,
