@@ -1,7 +1,7 @@
 import asyncio
 import random
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 
@@ -133,3 +133,16 @@ def test_merged_window_holds_the_greater_count_at_every_time(seed):
     merged.merge_charges(other)
     for now in range(100, 201):
         assert merged.get_total(now) == max(window.get_total(now) for window in separate)
+
+
+@pytest.mark.parametrize("restored_name", ["state", "copy"])
+def test_larger_count_wins_after_the_meter_or_its_copy_is_restored(tmp_path, restored_name):
+    (tmp_path / "state").mkdir()
+    path, backup = tmp_path / restored_name / METER_FILE_NAME, None
+    for _ in range(5):
+        with closing(Meter(tmp_path / "state", create_policy(), copy_directory=tmp_path / "copy")) as meter:
+            meter.count_bytes(BUDGET_BYTES // 5)
+        path.write_bytes(backup := backup or path.read_bytes())
+    meter = Meter(tmp_path / "state", create_policy(), copy_directory=tmp_path / "copy")
+    with closing(meter), pytest.raises(FallowmereError, match="exceed the budget"):
+        meter.count_bytes(1)

@@ -93,6 +93,11 @@ class Meter:
         if record.unsettled_bytes:
             self._window.charge(record.unsettled_bytes, self._read_clock())
             log_event("meter_recovered", unsettled_bytes=record.unsettled_bytes)
+        if (copy := self._files.read_copy()) and copy.clock > record.clock:
+            # The state directory was rolled back.
+            shift = self._clock_offset - copy.clock + _get_stored_uptime(copy, self._boot_id)
+            charges = [(clock + shift, byte_count) for clock, byte_count in copy.charges]
+            self._window.merge_charges([*charges, (self._read_clock(), copy.unsettled_bytes)])
 
     def catch_up(self, charges: Iterable[tuple[float, int]]) -> None:
         """Take in the ledger's `charges`, as pairs of age in seconds and bytes."""

@@ -69,10 +69,10 @@ class MeterFiles:
         try:
             record = read_meter(self._state_directory)
         except InputError:
-            if (copy := self._read_copy()) is None:
+            if (copy := self.read_copy()) is None:
                 raise
             return copy
-        if record.boot_id or (copy := self._read_copy()) is None:
+        if record.boot_id or (copy := self.read_copy()) is None:
             return record
         # The total is that of one state directory, and so of one run.
         return msgspec.structs.replace(copy, total_bytes=0)
@@ -95,7 +95,8 @@ class MeterFiles:
             with suppress(OSError):
                 write_atomically(self._copy_directory / METER_FILE_NAME, self._content)
 
-    def _read_copy(self) -> MeterRecord | None:
+    def read_copy(self) -> MeterRecord | None:
+        """Return the copy, unless that is absent or damaged."""
         if self._copy_directory is not None:
             with suppress(OSError, InputError):
                 return _read_meter_file(self._copy_directory / METER_FILE_NAME)
