@@ -561,3 +561,15 @@ def test_extract_declares_the_counts_of_its_full_table(location):
     write_train(location[0], create_table().replace_schema_metadata({key: "[-1, 5]"}))
     with pytest.raises(InputError, match="class_row_counts must be"):
         open_index(*location)
+
+
+def test_run_that_begins_on_earlier_rows_says_why(location, monkeypatch, caplog):
+    monkeypatch.setattr(watcher, "QUIET_SECONDS", 0.0)
+    directory = location[0]
+    with BankIndexer(*location) as bank_indexer:
+        earlier = bank_indexer.get_complete_index()
+        (directory / "train.complete").touch()
+        wait_for_tick()
+        pq.write_table(create_table(seed=1), directory / "train.parquet")
+        assert bank_indexer.get_newest_index().train.table_digest == earlier.train.table_digest
+    assert "train.complete was not touched" in caplog.text

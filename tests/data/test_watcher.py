@@ -115,6 +115,16 @@ def test_marker_outlasts_a_long_pause(path, clock, is_deleted_first):
     assert (read_complete_table(table_watcher, count_rows), clock.seconds) == (40, 120)
 
 
+def test_deleted_marker_is_forgotten_once_the_table_has_stayed_unchanged(path, clock):
+    touch_marker(marker_path := path.with_suffix(".complete"))
+    table_watcher = watch_bank_table(path.parent, "test")
+    marker_path.unlink()
+    append_bytes(path, b"".join(PARTS))
+    with pytest.raises(TableChangedError, match="was not touched or deleted"):
+        read_complete_table(table_watcher, count_rows)
+    assert read_complete_table(table_watcher, count_rows) == 40
+
+
 @pytest.mark.parametrize("is_presumed_complete", [False, True])
 def test_writer_that_has_the_file_open_is_awaited(path, clock, caplog, is_presumed_complete):
     with path.open("ab") as file, path.open("rb"):

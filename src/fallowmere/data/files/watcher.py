@@ -93,7 +93,7 @@ class TableWatcher:
             InputError: The table cannot be listed, and that is no phase of a write.
         """
         state = self.observe_table()
-        self.is_being_written = self._has_changed
+        self.cause, self.is_being_written = "", self._has_changed
         if isinstance(state, InputError):
             self.cause = str(state)
             if self._has_changed and time.monotonic() - self._changed_at < QUIET_SECONDS:
@@ -104,7 +104,9 @@ class TableWatcher:
             return state
         marker_path = completion.get_marker_path(state.path)
         lead_ns = completion.find_marker_lead(state, marker_path)
-        self._had_marker |= lead_ns is not None
+        # A deleted marker shows a writer for as long as any reader waits for one.
+        is_recent = time.monotonic() - self._changed_at < TIMEOUT_SECONDS + QUIET_SECONDS
+        self._had_marker = lead_ns is not None or (self._had_marker and is_recent)
         if self._had_marker and (lead_ns is None or lead_ns < 0 or not state.files):
             self.is_being_written = True
             self.cause = (

@@ -70,6 +70,10 @@ class IndexLoader:
         is_complete = len(snapshots) == len(self.watchers)
         return create_entries(snapshots, self._schema, self._cache_directory) if is_complete else []
 
+    def describe_incomplete_table(self) -> str:
+        """Return why the latest `poll_entries` returned nothing."""
+        return "; ".join(item.cause for item in self.watchers if item.cause)
+
     def use_first_index(self, use: IndexUser[_Result]) -> _Result:
         """Return `use` of an index that may be provisional, and omits files that are added during its build.
 

@@ -107,7 +107,10 @@ class BankIndexer:
         """
         deadline = time.monotonic() + watcher.QUIET_SECONDS + 2 * _POLL_SECONDS
         with interrupt_on(self.closed):
-            while not self._adopt_complete_tables() and time.monotonic() < deadline:
+            while not self._adopt_complete_tables():
+                if time.monotonic() >= deadline:
+                    self._report_failure(self._loader.describe_incomplete_table())
+                    break
                 check_interruption(_POLL_SECONDS)
         self.get_index()
         # The first run leaves this file, so that each later one gets other legitimate rows.
