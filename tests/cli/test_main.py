@@ -32,7 +32,7 @@ def test_signing_request_loads_no_kernels(tmp_path):
     assert "numba" not in result.stderr
 
 
-def test_user_without_a_writable_kernel_cache_gets_advice(tmp_path):
+def test_user_without_a_writable_kernel_cache_can_train(tmp_path):
     data_directory = write_bank(tmp_path / "data" / "bank").parent
     (tmp_path / "file").touch()
     variables = {
@@ -40,12 +40,8 @@ def test_user_without_a_writable_kernel_cache_gets_advice(tmp_path):
         "NUMBA_CACHE_DIR": str(tmp_path / "file" / "cache"),
     }
     arguments = ("simulate", data_directory, "--output", tmp_path / "run", "--model=full", "--algorithm=noop")
-    result = run_python("-m", "fallowmere", *arguments, env=os.environ | variables)
-    assert result.returncode == 1
-    assert "Traceback" not in result.stderr
-    assert result.stderr.splitlines()[-1].startswith(
-        "Error: there is no writable directory for the compiled kernels"
-    )
+    result = run_python("-m", "fallowmere", *arguments, "--rounds=2", env=os.environ | variables)
+    assert result.returncode == 0, result.stderr
 
 
 def test_client_starts_without_pandas_and_can_still_import_it():

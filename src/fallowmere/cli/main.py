@@ -55,14 +55,6 @@ class _LazyGroup(click.Group):
             return super().invoke(ctx)
         except (FallowmereError, OSError) as error:
             raise click.ClickException(str(error)) from error
-        except RuntimeError as error:
-            # numba has no error class for this.
-            if "no locator available" not in str(error):
-                raise
-            raise click.ClickException(
-                "there is no writable directory for the compiled kernels; "
-                "set HOME or NUMBA_CACHE_DIR to a directory that this user may write"
-            ) from error
 
 
 @click.group(cls=_LazyGroup, name="fallowmere")
