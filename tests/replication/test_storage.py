@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import itertools
 import os
 import re
 import sqlite3
@@ -193,31 +192,6 @@ def test_log_never_returns_a_record_that_changed_on_disk(tmp_path):
     path.write_bytes(path.read_bytes().replace(b"state-1", b"state-7"))
     with pytest.raises(OSError, match="corrupt"):
         log.read_records(1, 1)
-
-
-@pytest.mark.parametrize("finished_runs", [None, 2])
-def test_each_run_keeps_its_recent_blobs_and_only_a_setting_deletes_its_states(tmp_path, finished_runs):
-    log = CommitLog(
-        tmp_path, COMMIT_RECORD_CODEC, RetentionSettings(recent_rounds=2, finished_runs=finished_runs)
-    )
-    heads = {}
-    for round_number, run in itertools.product(range(4), "abcp"):
-        model = f"model-{run}" if round_number == 3 and run != "p" else None
-        changes = {"run_id": run, "model": model, "is_snapshot": round_number == 0}
-        record = create_record(
-            heads.get(run), 1, f"{run}{round_number}", f"view-{run}{round_number}", **changes
-        )
-        tail = log.index.tail
-        assert log.append_records([COMMIT_RECORD_CODEC.encode_body(record, tail.index + 1, tail.digest)]) == 1
-        heads[run] = log.index.tail.entry.body
-    log.close()
-    expected = {f"{run}{number}" for run in "abcp" for number in range(4)}
-    expected |= {f"view-{run}{number}" for run in "abcp" for number in (2, 3)} | {
-        f"model-{run}" for run in "abc"
-    }
-    if finished_runs:
-        expected -= {"a0", "a1", "a2", "view-a2"}
-    assert (set(log.index.retained_blobs), log.index.open_streams) == (expected, {"p"})
 
 
 def test_retained_blobs_follow_the_policy(tmp_path):

@@ -22,6 +22,7 @@ from fallowmere.masking.seals import Release
 from fallowmere.masking.verification import PayloadOpener, Rejection, Verifier
 from fallowmere.protocol.records import Contribution
 from fallowmere.replication.errors import PeerError
+from fallowmere.replication.log.expiries import EXPIRY_PREFIX, Expiries, decode_expiries, encode_expiries
 from fallowmere.transport.masking_keys import NodeKey
 from tests.masking.schedules import BANK_KEYS, BANKS, LAYOUT, QUORUM, mask_indicator
 from tests.simulation.consensus import Workload
@@ -115,12 +116,13 @@ class StreamWorkload(Workload):
             open_epoch_masking(own_name, replica, leadership, holders, UncertifiedKeys()) as masking,
             open_task_group() as tasks,
         ):
+            expiry_lock = asyncio.Lock()
             for slot in RUN_SLOTS:
-                tasks.create_task(self._lead_runs(replica, leadership, masking, slot))
+                tasks.create_task(self._lead_runs(replica, leadership, masking, slot, expiry_lock))
             await leadership.wait_until_lost()
             await leadership.read_head("")
 
-    async def _lead_runs(self, replica, leadership, masking, slot):
+    async def _lead_runs(self, replica, leadership, masking, slot, expiry_lock):
         number = max(sum(stream.startswith(slot) for stream in leadership.list_streams()) - 1, 0)
         while True:
             stream = f"{slot}{number}"
@@ -139,6 +141,16 @@ class StreamWorkload(Workload):
             await leadership.write({}, masking.discard_run(stream))
             self.outcome.coverage["ended_run"] += 1
             number += 1
+            if kept_count := self.replicas.retention.finished_runs:
+                async with expiry_lock:
+                    await self._expire_runs(leadership, kept_count)
+
+    async def _expire_runs(self, leadership, kept_count):
+        rounds = decode_expiries(await leadership.read_prefix(EXPIRY_PREFIX)).final_rounds
+        heads = [await leadership.read_head(item) for item in leadership.list_streams() if item not in rounds]
+        heads = sorted((head for head in heads if head.model), key=lambda head: head.log_index)
+        if expired := {head.run_id: head.round for head in heads[:-kept_count]}:
+            await leadership.write(encode_expiries(Expiries(rounds | expired, legacy_entry_count=0)))
 
     async def _commit_masked(self, leadership, masking, parent, **changes):
         model = self._rng.randbytes(8) if parent and parent.round + 1 == ROUND_COUNT else None

@@ -63,7 +63,11 @@ PLANTED_BUGS = {
     ),
     "finished_run_expires_at_once": (
         (ExpiryScript, "finished_runs"),
-        mutate("log.index:LogIndex._append_summary", "> self._retention.finished_runs", "> 0"),
+        mutate(
+            "log.index:LogIndex._expire_stream",
+            "self.expiries.final_rounds.get(stream)",
+            "None if stream in self.open_streams else self.get_head_round(stream)",
+        ),
     ),
     "archive_check_omits_records": (
         (ArchiveScript, "archive"),

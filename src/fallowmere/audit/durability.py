@@ -1,6 +1,6 @@
 """Promise 1: a round is stored on a majority before it is committed, and never lost or rewritten."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from fallowmere.audit.chain import Chain
@@ -9,6 +9,9 @@ from fallowmere.audit.files import BLOB_DIRECTORY_NAME, STAGED_FILE_NAME, read_v
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
 from fallowmere.audit.settings_history import SettingsHistory
+from fallowmere.protocol.records import CommitRecord
+from fallowmere.protocol.settings import is_final_round
+from fallowmere.runs.spec import find_committed_spec
 
 
 def check_commits(chain: Chain, leaders: LeaderEvidence, findings: Findings) -> None:
@@ -42,8 +45,25 @@ def check_seen_rounds(chain: Chain, bank: str, log: NodeLog, findings: Findings)
         )
 
 
+def is_finished_run(records: Sequence[CommitRecord], round_count: int | None) -> bool:
+    """Return whether `records` end with a final model, and not with an interim version or without a model.
+
+    Only the first model of a run that began without `rounds.count` can be an interim version.
+    """
+    if not records or (head := records[-1]).model is None:
+        return False
+    spec = find_committed_spec(records)
+    if spec is None or spec.rounds.count is not None or any(record.model for record in records[:-1]):
+        return True
+    return any(is_final_round(count, head.round, head.metrics) for count in (None, round_count))
+
+
 def check_blobs(
-    chain: Chain, replica_directories: Mapping[str, Path], settings: SettingsHistory, findings: Findings
+    chain: Chain,
+    replica_directories: Mapping[str, Path],
+    settings: SettingsHistory,
+    round_count: int | None,
+    findings: Findings,
 ) -> None:
     """Hash every copy of the blobs that were retained, and of the states that are kept for good.
 
@@ -58,7 +78,7 @@ def check_blobs(
             rounds_by_blob.update(dict.fromkeys(record.blobs, record.round))
         elif record.is_state_permanent or not chain.records[record.round + 1].is_snapshot:
             rounds_by_blob[record.state] = record.round
-    if settings.may_delete_finished_runs and chain.records and chain.records[-1].model is not None:
+    if settings.may_delete_finished_runs and is_finished_run(chain.records, round_count):
         paths = (item / BLOB_DIRECTORY_NAME / chain.records[0].state for item in replica_directories.values())
         if not all(path.exists() for path in paths):
             findings.add_gap("the states of a finished run, which retention.finished_runs may have deleted")

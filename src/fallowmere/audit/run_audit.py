@@ -104,7 +104,13 @@ class RunAudit:
         directories = deployment.layout.get_role_directory(Role.COORDINATOR).glob("*/")
         check_acknowledgements(chain, logs, [path.name for path in directories], findings[Promise.DURABILITY])
         durability.check_commits(chain, leaders, findings[Promise.DURABILITY])
-        durability.check_blobs(chain, deployment.replica_directories, settings, findings[Promise.DURABILITY])
+        durability.check_blobs(
+            chain,
+            deployment.replica_directories,
+            settings,
+            self.config.rounds.count,
+            findings[Promise.DURABILITY],
+        )
         rounds.check_contribution_lists(records, settings, findings[Promise.AT_MOST_ONCE])
         rounds.check_quorum(records, leaders, self.config, settings, findings[Promise.QUORUM])
         check_releases(

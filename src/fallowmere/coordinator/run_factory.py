@@ -16,7 +16,7 @@ from fallowmere.coordinator.run_store import RunStore
 from fallowmere.coordinator.stored_run import StoredRunCheck, draw_stream
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.records import CommitRecord, RunIdentity
-from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.settings import Policy, RetentionSettings
 from fallowmere.replication.leadership import Commit, Leadership
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.entries import RunEntry
@@ -25,6 +25,7 @@ from fallowmere.runs.parents import adapt_parent
 from fallowmere.runs.spec import RunSpec, decode_spec, encode_spec, resolve_run_policy
 from fallowmere.runs.stages import resolve_stages
 from fallowmere.runs.state import ServiceState
+from fallowmere.runs.status import RunStatus
 from fallowmere.runs.submissions import check_spec, inherit_key
 from fallowmere.stages.states import TREE_STAGE
 from fallowmere.training.descriptions import compute_tensor_digest
@@ -88,6 +89,11 @@ class RunFactory:
         self._replica = replica
         self._provisioned_trainer = self._create_trainer(resolve_stages(stored_run.spec))
 
+    @property
+    def retention(self) -> RetentionSettings:
+        """The `[retention]` of this coordinator's bundle."""
+        return self._node.run.retention
+
     def get_policy(self, spec: RunSpec) -> Policy:
         """Return the policy of `spec`. The provisioned run follows the `[rounds]` of the bundle."""
         if spec.id == self.stored_run.spec.id:
@@ -118,7 +124,7 @@ class RunFactory:
             _StoreLog(epoch.leadership, epoch.store, self.get_policy(spec)),
             identity,
             epoch.masking,
-            self._node.run.retention.payloads,
+            self.retention.payloads,
             lambda: has_trees and spec.name not in epoch.store.state.models,
         )
 
@@ -135,6 +141,9 @@ class RunFactory:
             identity = RunIdentity(entry.stream, entry.id, state.specs[entry.spec_digest])
             committer = await self.create_committer(state.get_spec(entry), identity, epoch)
             head = await epoch.leadership.read_head(entry.stream)
+            if entry.status is RunStatus.FINISHED and entry.failure:
+                # Its extension was refused.
+                committer.policy = replace(committer.policy, round_count=head.round)
         if head.model is None or not committer.policy.is_final_round(head.round, head.metrics):
             await committer.load_state(head)
         return committer, head

@@ -89,6 +89,11 @@ class RunStore:
         """Read what the earlier epochs have stored."""
         self.state = decode_state(await self._leadership.read_prefix(_PREFIX))
 
+    async def read_settled_state(self) -> ServiceState:
+        """Return `state` at a moment without a write of it. Otherwise the log may be ahead of it."""
+        async with self._lock:
+            return self.state
+
     async def update_state(self, change: Change) -> ServiceState:
         """Store the result of `change` and return it. An exception of `change` stores nothing."""
 

@@ -13,6 +13,7 @@ from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.epoch import EpochRunner
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.coordinator.rounds import RecordSigner, RoundDriver
+from fallowmere.coordinator.run_expiry import RunExpiry
 from fallowmere.coordinator.run_factory import EpochResources, RunFactory
 from fallowmere.coordinator.run_index import RunIndex
 from fallowmere.coordinator.run_store import RunStore, run_to_completion
@@ -31,6 +32,7 @@ from fallowmere.runs.lifecycle import (
     control_run,
     fail_run,
     import_run,
+    refuse_extension,
     restore_finished_run,
     select_next_run,
     start_run,
@@ -77,6 +79,7 @@ class RunService:
         self._replica = replica
         self._leadership = leadership
         self._resources = EpochResources(leadership, self.store, masking, self._plan_budget)
+        self._expiry = RunExpiry(replica, leadership, self.store, factory.retention.finished_runs)
         self._closed_streams: set[str] = set()
         self._timers = PeriodTimers()
         self._tasks: dict[str, asyncio.Task[None]] = {}
@@ -89,6 +92,7 @@ class RunService:
         """Load the stored runs. Begin or import the provisioned run, and apply a raised `rounds.count`."""
         stored_run, store = self._factory.stored_run, self.store
         await store.load_state()
+        await self._expiry.load_expiries()
         head = None if stored_run.stream is None else await self._leadership.read_head(stored_run.stream)
         if not store.state.runs:
             identity = await stored_run.create_identity(head)
@@ -100,9 +104,14 @@ class RunService:
                 await store.update_state(lambda _: import_run(identity.spec, head, release=""))
         assert head is not None
         run = stored_run.spec.id
-        if store.state.runs[run].status is RunStatus.FINISHED and not stored_run.policy.is_final_round(
-            head.round, head.metrics
-        ):
+        if store.state.runs[run].status is not RunStatus.FINISHED:
+            return
+        is_extended = not stored_run.policy.is_final_round(head.round, head.metrics)
+        if head.run_id in self._expiry.expiries.final_rounds:
+            await store.update_state(partial(refuse_extension, run_id=run, is_requested=is_extended))
+            if is_extended:
+                log_event("extension_refused", run=run, cause=store.state.runs[run].failure)
+        elif is_extended:
             await self.apply_event(run, RunEvent.EXTEND)
 
     async def run(
@@ -119,6 +128,7 @@ class RunService:
                     self._loading_runs.add(entry.id)
                     self._launch_run(entry, group)
             group.create_task(self._reconcile_runs(group))
+            group.create_task(self._expiry.run())
             await self._progress.wait_until(lambda: not self._loading_runs, TAKEOVER_WAIT_SECONDS)
             runner = await create_runner()
             self.runner = runner

@@ -16,6 +16,7 @@ from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.checkpoints import Checkpoints
 from fallowmere.replication.errors import DamagedRecordError
 from fallowmere.replication.log.entry import EntryCodec, LogEntry
+from fallowmere.replication.log.expiries import Expiries
 from fallowmere.replication.log.index import EntrySummary, LogIndex, LogTail
 
 COMMIT_FILE_NAME = "commits.jsonl"
@@ -52,10 +53,16 @@ class CommitLog:
 
     Args:
         mirrored_index: The index of the mirror's entry, which is checksummed and has a known format.
+        expiries: Those in the mirror.
     """
 
     def __init__(
-        self, directory: Path, codec: EntryCodec, retention: RetentionSettings, mirrored_index: int = -1
+        self,
+        directory: Path,
+        codec: EntryCodec,
+        retention: RetentionSettings,
+        mirrored_index: int = -1,
+        expiries: Expiries | None = None,
     ) -> None:
         self._codec = codec
         self._mirrored_index = mirrored_index
@@ -65,7 +72,7 @@ class CommitLog:
         self._checkpoints = Checkpoints(directory)
         self._synchronized_tail: LogTail | None = None
         sync_directory(directory)
-        self._load_records(sys.maxsize)
+        self._load_records(sys.maxsize, expiries or Expiries())
 
     def close(self) -> None:
         """Close the file, without the unwritten bytes that a full disk may have left in its buffer."""
@@ -121,7 +128,14 @@ class CommitLog:
     def truncate(self, record_count: int) -> None:
         """Keep `record_count` records, and move the rest of the file to `commits.discarded`."""
         if record_count <= self.index.tail.index:
-            self._load_records(record_count)
+            self._load_records(record_count, self.index.expiries)
+
+    def set_expiries(self, expiries: Expiries) -> None:
+        """Apply the mirror's `expiries`. After a lost write they lack a stream, which is retained again."""
+        if self.index.expiries.final_rounds.items() <= expiries.final_rounds.items():
+            self.index.extend_expiries(expiries)
+        else:
+            self._load_records(sys.maxsize, expiries)
 
     def _read_line(self, summary: EntrySummary) -> bytes | None:
         """Return the record of `summary`, or None if its line is damaged."""
@@ -138,7 +152,7 @@ class CommitLog:
                 return None
             raise
 
-    def _load_records(self, max_count: int) -> None:
+    def _load_records(self, max_count: int, expiries: Expiries) -> None:
         summaries = self._checkpoints.load_summaries(
             max_count, lambda item: self._read_line(item) is not None
         )
@@ -150,6 +164,7 @@ class CommitLog:
             index.append_entry(entry)
         if index.tail.entry is None and summaries and (encoded := self._read_line(summaries[-1])):
             index.tail = LogTail(index.tail.index, index.tail.digest, self._codec.decode_entry(encoded))
+        index.extend_expiries(expiries)
         self.index, self.unread_count = index, len(summaries)
         self._checkpoints.write_due_checkpoints(index)
         self._file.seek(index.byte_count)

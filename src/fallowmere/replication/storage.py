@@ -11,6 +11,7 @@ from fallowmere.replication.blob_store import BlobStore
 from fallowmere.replication.commit_log import CommitLog
 from fallowmere.replication.disk import Disk, overwrite_file
 from fallowmere.replication.log.entry import EntryCodec
+from fallowmere.replication.log.expiries import EXPIRY_PREFIX, Expiries, decode_expiries
 from fallowmere.replication.log.index import LogIndex
 from fallowmere.replication.mirror import Mirror
 from fallowmere.replication.mirror_state import MirrorState
@@ -18,7 +19,7 @@ from fallowmere.replication.ports import Storage
 from fallowmere.replication.reports import Lineage, Watermark
 from fallowmere.replication.state_chain import read_snapshot, write_snapshot
 from fallowmere.replication.witness import Witness
-from fallowmere.replication.writes import Changes, StagedWrite
+from fallowmere.replication.writes import DATA_PREFIX, Changes, StagedWrite
 
 PROBE_FILE_NAME = "probe.bin"
 
@@ -79,10 +80,13 @@ class _FileStorage:
     async def apply_changes(self, watermark: Watermark, changes: Changes) -> None:
         await self._disk.run_ordered(self._log.synchronize)
         await self._disk.run_ordered(self._mirror.apply_changes, watermark, changes)
+        if any(key.startswith(DATA_PREFIX + EXPIRY_PREFIX) for key in changes):
+            await self._set_expiries(await self._disk.run_ordered(_read_expiries, self._mirror))
 
     async def replace_entries(self, watermark: Watermark, entries: dict[str, bytes]) -> None:
         await self._disk.run_ordered(self._log.synchronize)
         await self._disk.run_ordered(self._mirror.replace_entries, watermark, entries)
+        await self._set_expiries(decode_expiries(entries, DATA_PREFIX))
 
     async def read_entries(self, prefix: str) -> dict[str, bytes]:
         return await self._disk.run_ordered(self._mirror.read_prefix, prefix)
@@ -125,6 +129,14 @@ class _FileStorage:
     async def write_probe(self, size: int) -> None:
         await self._disk.run_parallel(overwrite_file, self._disk.directory / PROBE_FILE_NAME, bytes(size))
 
+    async def _set_expiries(self, expiries: Expiries) -> None:
+        if expiries != self.log.expiries:
+            await self._disk.run_on_log(self._log.set_expiries, expiries)
+
+
+def _read_expiries(mirror: Mirror) -> Expiries:
+    return decode_expiries(mirror.read_prefix(DATA_PREFIX + EXPIRY_PREFIX), DATA_PREFIX)
+
 
 @asynccontextmanager
 async def open_storage(
@@ -140,7 +152,10 @@ async def open_storage(
         witness = await disk.run_ordered(Witness, witness_path, mirror.state)
         stack.callback(witness.close)
         mirror.on_change = witness.record_state
-        log = await disk.run_on_log(CommitLog, directory, codec, retention, mirror.state.summary.head.round)
+        mirrored_index = mirror.state.summary.head.round
+        log = await disk.run_on_log(
+            lambda: CommitLog(directory, codec, retention, mirrored_index, _read_expiries(mirror))
+        )
         stack.callback(log.close)
         storage = _FileStorage(disk, mirror, log, witness, codec)
         await storage.blobs.open()

@@ -31,7 +31,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
         model_digest: That of the final model's blob, if it is finished.
         version: The number of the version that it has produced.
         interim_version: That of its network, published before its trees because its name had no version.
-        failure: Why it has failed, if it has.
+        failure: Why it has failed, or why it is finished although `rounds.count` was raised.
         end_sequence: Orders the ended runs, of which the earliest are dropped.
     """
 

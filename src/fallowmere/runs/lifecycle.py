@@ -145,6 +145,15 @@ def restore_finished_run(state: ServiceState, run_id: str, head: CommitRecord, n
     return _change_status(state, entry, RunEvent.FINISH, head.round, now)
 
 
+def refuse_extension(state: ServiceState, run_id: str, is_requested: bool) -> ServiceState:
+    """Note in the finished and expired run `run_id` why it stays finished, while that `is_requested`."""
+    cause = (
+        "it cannot be extended to the bundle's rounds.count, because retention.finished_runs has deleted its "
+        f"states; `fallowmere run submit --parent-run {run_id}` continues from its final model"
+    )
+    return state.put_run(replace(state.runs[run_id], failure=cause if is_requested else None))
+
+
 def fail_run(
     state: ServiceState, run_id: str, cause: str, last_round: int | None, now: float
 ) -> ServiceState:

@@ -8,7 +8,7 @@ from fallowmere.config import RunConfig
 from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
-from fallowmere.replication.state_chain import read_state_chain
+from fallowmere.replication.state_chain import read_state_chain, read_stored_blob
 from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.runs.spec import find_committed_spec, find_model_origin
 from fallowmere.runs.streams import choose_run, name_streams
@@ -45,10 +45,14 @@ def read_committed_model(
     # The provisioned run must be that of the bundle.
     spec = None if records[0].log_index == 0 else find_committed_spec(records)
     trainer = ServerTrainer((spec or run).training, (spec or run).schema)
+    origin = find_model_origin(records, round_number)
     for directory in state_directories:
         if chain := read_state_chain(directory, records, round_number):
-            model = read_model_blob(trainer.export_model(trainer.load_state(chain)))
-            return replace(model, origin=find_model_origin(records, round_number))
+            return replace(read_model_blob(trainer.export_model(trainer.load_state(chain))), origin=origin)
+    # An expired run keeps only the models of its versions.
+    for directory in state_directories if (digest := records[round_number].model) else ():
+        if blob := read_stored_blob(directory, str(digest)):
+            return replace(read_model_blob(blob), origin=origin)
     blob_directories = [directory / BLOB_DIRECTORY_NAME for directory in state_directories]
     stored_rounds = [
         record.round

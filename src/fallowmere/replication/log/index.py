@@ -14,9 +14,12 @@ from msgspec.structs import replace
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.log.entry import EntryCodec, LogEntry
+from fallowmere.replication.log.expiries import Expiries
 
 # A starting replica verifies this many latest entries before it serves, and the others afterwards.
 ACTIVE_ENTRY_COUNT = 1024
+# The least `retention.finished_runs` of the release whose replicas expired streams without a write.
+MIN_LEGACY_KEPT_COUNT = 2
 
 
 class EntrySummary(Struct, frozen=True, array_like=True, gc=False):
@@ -57,6 +60,7 @@ class LogIndex:
     """The entries from index 0 on, which begin with `summaries`. One thread appends, and any may read.
 
     Attributes:
+        expiries: Only the streams that it names lose their states.
         open_streams: The streams whose latest entry is not final.
         retained_blobs: How many entries keep each blob, oldest blob first. Copy it to iterate over it.
         released_blobs: The blobs that have left `retained_blobs`. One consumer may remove them.
@@ -68,15 +72,13 @@ class LogIndex:
         self.retained_blobs: Counter[str] = Counter()
         self.released_blobs: deque[str] = deque()
         self.byte_count = 0
+        self.expiries = Expiries()
         self.open_streams: frozenset[str] = frozenset()
         self._codec = codec
         self._retention = retention
         self._summaries: list[EntrySummary] = []
         self._stream_indexes: dict[str, array[int]] = {}
-        # The finished streams that keep their states, oldest first.
-        self._finished_streams: dict[str, None] = {}
-        # By stream, the number of leading rounds that retain only their permanent blobs.
-        self._expired_counts: dict[str, int] = {}
+        self._expired_streams: set[str] = set()
         for summary in summaries:
             self._append_summary(summary)
         self.tail = LogTail(len(self._summaries) - 1, self._summaries[-1].digest if self._summaries else None)
@@ -167,13 +169,42 @@ class LogIndex:
         return {digest for digest in digests if digest in self.retained_blobs}
 
     def list_required_blobs(self) -> set[str]:
-        """Return the blobs that are retained under any `[retention]` without `finished_runs`."""
+        """Return the blobs that no `[retention]` can have deleted."""
         digests: set[str] = set()
-        for *indexes, head_index in list(self._stream_indexes.values()):
+        for stream, (*indexes, head_index) in list(self._stream_indexes.items()):
+            is_expired = stream in self._expired_streams
             for summary in map(self.get_summary, indexes):
-                digests.update(summary.permanent_blobs, [summary.state] * self._keeps_state(summary))
+                keeps_state = not is_expired and self._keeps_state(summary)
+                digests.update(summary.permanent_blobs, [summary.state] * keeps_state)
             digests.update(self._summaries[head_index].blobs)
-        return digests
+        return digests - self.list_optional_blobs()
+
+    def list_optional_blobs(self) -> set[str]:
+        """Return the states that an earlier release may have deleted on every replica, without a write.
+
+        It expired a stream at each final entry, also one that the stream continues, once other streams had
+        got final entries. A replica keeps and fetches these states, but must not wait for them.
+        """
+        final_rounds: dict[str, int] = {}
+        expired_counts: dict[str, int] = {}
+        for summary in self._summaries[: self.expiries.legacy_entry_count]:
+            final_rounds.pop(summary.stream, None)
+            if summary.is_final:
+                final_rounds[summary.stream] = summary.round
+            if len(final_rounds) > MIN_LEGACY_KEPT_COUNT:
+                stream = next(iter(final_rounds))
+                expired_counts[stream] = final_rounds.pop(stream)
+        return {
+            self._summaries[index].state
+            for stream, count in expired_counts.items()
+            for index in self._stream_indexes[stream][:count]
+        }
+
+    def extend_expiries(self, expiries: Expiries) -> None:
+        """Release the states of the streams of `expiries`, which has all that `self.expiries` has."""
+        self.expiries = expiries
+        for stream in expiries.final_rounds:
+            self._expire_stream(stream)
 
     def decode_successor(self, encoded: bytes) -> LogEntry | None:
         """Return the entry `encoded` if it is the next link of the chain."""
@@ -225,22 +256,19 @@ class LogIndex:
         if expired_round >= 0 and not self._retention.is_retained(expired_round, summary.round):
             index = self._stream_indexes[summary.stream][expired_round]
             self._release_blobs(index, keeps_state=self._keeps_state(self._summaries[index]))
-        if self._retention.finished_runs is not None:
-            self._finished_streams.pop(summary.stream, None)
-            if summary.is_final:
-                self._finished_streams[summary.stream] = None
-            if len(self._finished_streams) > self._retention.finished_runs:
-                self._expire_stream(next(iter(self._finished_streams)))
+        self._expire_stream(summary.stream)
 
     def _expire_stream(self, stream: str) -> None:
-        """Release all that `stream` retains, apart from its permanent blobs and its final entry's."""
-        del self._finished_streams[stream]
+        """If `stream` is expired and complete, keep only its permanent blobs and its final entry's."""
+        final_round = self.expiries.final_rounds.get(stream)
+        if stream in self._expired_streams or final_round != self.get_head_round(stream):
+            return
         indexes = self._stream_indexes[stream]
         for index in indexes[:-1]:
             summary = self._summaries[index]
             is_recent = self._retention.is_retained(summary.round, len(indexes) - 1)
             self._release_blobs(index, keeps_state=not (is_recent or self._keeps_state(summary)))
-        self._expired_counts[stream] = len(indexes) - 1
+        self._expired_streams.add(stream)
 
     def _keeps_state(self, summary: EntrySummary) -> bool:
         if summary.is_state_permanent:
@@ -249,8 +277,6 @@ class LogIndex:
 
     def _release_blobs(self, index: int, keeps_state: bool) -> None:
         summary = self._summaries[index]
-        if summary.round < self._expired_counts.get(summary.stream, 0):
-            return
         for digest in summary.expiring_blobs + (() if keeps_state else (summary.state,)):
             self.retained_blobs[digest] -= 1
             if not self.retained_blobs[digest]:
