@@ -65,6 +65,7 @@ def test_invalid_file_names_the_cause(tmp_path, text, cause):
         ("1D", 86_400),
         ("1h 30min", 5_400),
         ("1.5m", 90),
+        ("1H30M", 5_400),
         ("2s", 2),
         (timedelta(days=7), 604_800),
     ],
@@ -73,7 +74,9 @@ def test_period_is_converted_to_seconds(period, seconds):
     assert convert_period(period) == seconds
 
 
-@pytest.mark.parametrize("period", ["", "24", "daily", "-1h", "0s", "500ms", "400d", "1h" * 1000, 3600])
+@pytest.mark.parametrize(
+    "period", ["", "24", "daily", "-1h", "0s", "500ms", "400d", "1M", "1mo", "1h" * 1000, 3600]
+)
 def test_invalid_period_is_refused(period):
     with pytest.raises(InputError, match="period"):
         convert_period(period)

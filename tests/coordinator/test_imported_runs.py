@@ -11,9 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.config import load_run
+from fallowmere.coordinator.run_store import encode_changes
 from fallowmere.coordinator.stored_run import StoredRunCheck
 from fallowmere.errors import InputError
 from fallowmere.replication.commit_log import read_commits
+from fallowmere.runs.lifecycle import import_run
+from fallowmere.runs.state import ServiceState
 from tests.support.records import create_record
 from tests.support.stored_runs import extract_fixture
 
@@ -21,6 +24,7 @@ from tests.support.stored_runs import extract_fixture
 class StoredReplica:
     def __init__(self, directory):
         self.records = read_commits(directory)[0]
+        self.keys = {}
         self._blobs = {self.records[0].state: (directory / "initial-state.bin").read_bytes()}
 
     async def get_record(self, stream, round_number):
@@ -28,6 +32,9 @@ class StoredReplica:
 
     async def get_blob(self, digest):
         return self._blobs[digest]
+
+    async def read_prefix(self, prefix):
+        return self.keys
 
     def is_committed_blob(self, digest):
         return digest in self._blobs
@@ -40,9 +47,9 @@ def directory(request, tmp_path, monkeypatch):
     return tmp_path / request.param
 
 
-async def check_run(directory, replica, warm_start):
+async def check_run(directory, replica, warm_start, **changes):
     run = load_run(directory / "run.toml")
-    run = replace(run, training=replace(run.training, warm_start=warm_start))
+    run = replace(run, training=replace(run.training, warm_start=warm_start), **changes)
     check = StoredRunCheck(SimpleNamespace(run=run, state_directory=directory), replica)
     await check.check_head(replica.records[-1])
     assert check.is_confirmed
@@ -56,6 +63,15 @@ async def test_unfinished_run_is_refused_for_another_warm_start(directory):
         await check_run(directory, replica, "other.safetensors")
     with pytest.raises(InputError, match="warm_start was set, and is now unset"):
         await check_run(directory, replica, None)
+
+
+async def test_imported_run_is_refused_under_another_name(directory):
+    replica = StoredReplica(directory)
+    identity = await check_run(directory, replica, "parent.safetensors")
+    replica.keys = encode_changes(ServiceState(), import_run(identity.spec, replica.records[-1], ""))[0]
+    await check_run(directory, replica, "parent.safetensors")
+    with pytest.raises(InputError, match='name was "default" and is now "card-fraud"'):
+        await check_run(directory, replica, "parent.safetensors", name="card-fraud")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")

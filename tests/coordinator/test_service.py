@@ -113,12 +113,14 @@ async def test_schedule_outlasts_its_leader_and_all_servers(tmp_path):
 
 async def test_invalid_specs_are_refused_and_a_cold_run_is_compared_with_the_current_version(tmp_path):
     async with start_service(tmp_path, coordinator_count=1) as deployment:
+        first_run = deployment.list_commits()[0].spec_id
         for options, expected_message in (
             ({"training": {"model": "absent_module:create"}}, "loads only the built-in models"),
             ({"training": {"model": "full"}, "parent": 1}, "cannot change the model"),
             ({"training": {"algorithm": "fedavg"}, "parent": 1}, "training.algorithm is 'fedavg'"),
             ({"schema": replace(SCHEMA, numeric=("salary",)), "parent": "current"}, "numeric"),
             ({"parent": 7}, "no version 7"),
+            ({"training": {"model": "full"}, "parent_run": first_run}, "cannot change the model"),
         ):
             with pytest.raises(InputError, match=expected_message):
                 await deployment.submit(**options)

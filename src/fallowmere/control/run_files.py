@@ -50,6 +50,8 @@ def convert_period(period: str | timedelta) -> float:
     """Return the seconds of `period`, such as `24h` or `1h30m`."""
     if isinstance(period, timedelta):
         seconds = period.total_seconds()
+    elif isinstance(period, str) and re.match(r"[\s\d.]*M(?![A-Za-z])", period):
+        raise InputError(f"ambiguous period {period!r}: write min for minutes, or 30d for about a month")
     elif isinstance(period, str) and re.fullmatch(f"(?:{_TERM}){{1,4}}", period.lower()):
         seconds = sum(float(count) * _UNIT_SECONDS[unit] for count, unit in re.findall(_TERM, period.lower()))
     else:

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.service import RunService
-from fallowmere.runs.lifecycle import resolve_parent
 from fallowmere.runs.requests import (
     ControlRun,
     ListRuns,
@@ -99,8 +98,7 @@ async def _submit_run(service: RunService, factory: RunFactory, request: SubmitR
         return
     # The limits and the parent's number are refused before any model is built.
     submit_run(state, request, time.time())
-    parent_model = resolve_parent(state, request.spec, request.parent)[0].parent_model
-    request = replace(request, spec=await factory.complete_submission(request.spec, parent_model))
+    request = replace(request, spec=await factory.complete_submission(request, state))
     await service.store.update_state(lambda state: submit_run(state, request, time.time()))
 
 

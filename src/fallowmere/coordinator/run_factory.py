@@ -20,8 +20,9 @@ from fallowmere.protocol.settings import Policy, RetentionSettings
 from fallowmere.replication.leadership import Commit, Leadership
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.entries import RunEntry
-from fallowmere.runs.lifecycle import import_run, record_commit
+from fallowmere.runs.lifecycle import import_run, record_commit, resolve_parent
 from fallowmere.runs.parents import adapt_parent
+from fallowmere.runs.requests import SubmitRun
 from fallowmere.runs.spec import RunSpec, decode_spec, encode_spec, resolve_run_policy
 from fallowmere.runs.stages import resolve_stages
 from fallowmere.runs.state import ServiceState
@@ -100,13 +101,16 @@ class RunFactory:
             return self.stored_run.policy
         return resolve_run_policy(spec, self._node.run.budget, len(self._node.run.banks))
 
-    async def complete_submission(self, spec: RunSpec, parent_model: str | None) -> RunSpec:
-        """Return `spec` with its stages, or raise `InputError`, also about `parent_model`."""
-        check_spec(spec, self._node.run.training.model)
-        spec = await asyncio.to_thread(resolve_stages, spec)
+    async def complete_submission(self, request: SubmitRun, state: ServiceState) -> RunSpec:
+        """Return the spec of `request` with its stages, or raise `InputError`, also about its parent."""
+        check_spec(request.spec, self._node.run.training.model)
+        spec = await asyncio.to_thread(resolve_stages, request.spec)
         await asyncio.to_thread(self._create_trainer, spec)
-        if parent_model is not None:
-            blob = await self._replica.get_blob(parent_model)
+        resolved = resolve_parent(state, spec, request.parent)[0]
+        if request.parent_run and (stream := state.get_run(request.parent_run).stream) is not None:
+            parent_round = self._replica.get_head_round(stream)
+            resolved = replace(resolved, parent_run=request.parent_run, parent_round=parent_round)
+        if (blob := await self._read_parent(resolved, state)) is not None:
             blob = await asyncio.to_thread(adapt_parent, blob, spec.schema)
             await asyncio.to_thread(check_parent_blob, blob, spec.training, spec.schema)
         return spec

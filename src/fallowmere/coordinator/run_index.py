@@ -25,7 +25,6 @@ class RunIndex:
         self._signer = signer
         self._streams: dict[str, str] = {}
         self._signed_specs: dict[str, SignedSpec] = {}
-        self._indexed_count = 0
         self._lock = asyncio.Lock()
 
     async def watch_log(self) -> None:
@@ -68,15 +67,19 @@ class RunIndex:
 
     async def _index_new_streams(self) -> None:
         async with self._lock:
-            for stream in self._replica.list_streams()[self._indexed_count :]:
-                if self._indexed_count == 0:
+            streams = self._replica.list_streams()
+            indexed_streams = list(self._streams.values())
+            if streams[: len(indexed_streams)] != indexed_streams:
+                # A forced recovery has truncated the log.
+                self._streams, indexed_streams = {}, []
+            for stream in streams[len(indexed_streams) :]:
+                if stream == streams[0]:
                     # The records of an earlier release name no run.
                     run = (await self._replica.read_head(stream)).spec_id or self._stored_run.spec.id
                 else:
                     spec = decode_spec((await self._replica.get_record(stream, 0)).spec)
                     run, self._signed_specs[spec.id] = spec.id, _select_signed_fields(spec)
                 self._streams[run] = stream
-                self._indexed_count += 1
 
 
 def _select_signed_fields(spec: RunSpec) -> SignedSpec:

@@ -58,6 +58,11 @@ def encode_changes(previous: ServiceState, state: ServiceState) -> tuple[dict[st
     return puts, deletes
 
 
+async def read_state(replica: Replica) -> ServiceState:
+    """Return the state in the copy of `replica`, which may lag."""
+    return decode_state(await replica.read_prefix(_PREFIX))
+
+
 async def find_spec_text(replica: Replica, digest: str) -> bytes | None:
     """Return the stored spec with `digest` from the copy of `replica`, which need not lead."""
     return next(iter((await replica.read_prefix(f"{_PREFIX}specs/{digest}")).values()), None)

@@ -17,6 +17,7 @@ from fallowmere.coordinator.run_expiry import RunExpiry
 from fallowmere.coordinator.run_factory import EpochResources, RunFactory
 from fallowmere.coordinator.run_index import RunIndex
 from fallowmere.coordinator.run_store import RunStore, run_to_completion
+from fallowmere.coordinator.stored_run import describe_conflict, describe_entry_differences
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 from fallowmere.protocol.records import CommitRecord
@@ -104,6 +105,11 @@ class RunService:
                 await store.update_state(lambda _: import_run(identity.spec, head, release=""))
         assert head is not None
         run = stored_run.spec.id
+        if run not in store.state.runs:
+            # Another coordinator has imported the run since this one checked its bundle.
+            raise InputError(
+                describe_conflict(head, describe_entry_differences(store.state, stored_run.spec))
+            )
         if store.state.runs[run].status is not RunStatus.FINISHED:
             return
         is_extended = not stored_run.policy.is_final_round(head.round, head.metrics)
@@ -191,8 +197,14 @@ class RunService:
             state = submit_period(state, due[1], now)
         if (entry := select_next_run(state)) is None:
             return state
-        parent_round = self._find_head_round(state, entry.parent_run) if entry.parent_run else None
-        return start_run(state, entry.id, now, parent_round)
+        try:
+            # The parent stays listed only until round 0.
+            parent_run = entry.parent_run if entry.stream is None else None
+            return start_run(
+                state, entry.id, now, self._find_head_round(state, parent_run) if parent_run else None
+            )
+        except Exception as error:
+            return fail_run(state, entry.id, _log_failure(entry.id, error), entry.last_round, now)
 
     def _publish_state(self) -> None:
         state, runner = self.store.state, self.runner
@@ -205,21 +217,18 @@ class RunService:
         """Drop the ledger position and the seal of each run that can never continue."""
         if self.runner is None:
             return
+        # A stream is in the log before it is in the store, also if a pause has cancelled its task.
+        state = await self.store.read_settled_state()
         # A paused or failed run may be resumed, and the provisioned run extended.
         open_streams = {
             entry.stream
-            for entry in self.store.state.runs.values()
+            for entry in state.runs.values()
             if entry.id in self._tasks
             or (
                 entry.status is not RunStatus.CANCELLED
                 and (entry.status is not RunStatus.FINISHED or not entry.sequence)
             )
         }
-        # The stream of a run whose round 0 is being committed is in the log before it is in the store.
-        if any(
-            self.store.state.runs[run].stream is None for run in self._tasks if run in self.store.state.runs
-        ):
-            return
         deletes = []
         for stream in set(self._replica.list_streams()) - open_streams - self._closed_streams:
             self._closed_streams.add(stream)
@@ -269,6 +278,9 @@ class RunService:
                 self.runner.remove_run(run)
 
     async def _add_run(self, run: str) -> RoundDriver:
+        if self.store.state.runs[run].stream is None:
+            # Round 0 plans for the charges in the ledger.
+            await self._progress.wait_until(lambda: self.runner)
         committer, head, sign_record = await self._load_run(run)
         self._stop_waiting(run)
         await self._progress.wait_until(lambda: self.runner)
@@ -307,8 +319,7 @@ class RunService:
         await asyncio.sleep(FINISHED_RUN_SECONDS)
 
     async def _fail_run(self, run: str, error: Exception, driver: RoundDriver | None) -> None:
-        _logger.error("run %s has failed", run, exc_info=error)
-        cause = str(error) if isinstance(error, FallowmereError) else f"{type(error).__name__}: {error}"
+        cause = _log_failure(run, error)
 
         def record_failure(state: ServiceState) -> ServiceState:
             if run not in state.runs or state.runs[run].status is not RunStatus.RUNNING:
@@ -330,3 +341,9 @@ class RunService:
                 for contribution in () if record.is_skipped else record.contributions:
                     machine.last_merged_rounds.setdefault(contribution.bank, round_number)
                 await asyncio.sleep(0)
+
+
+def _log_failure(run: str, error: Exception) -> str:
+    """Return the cause that the entry of `run` stores for `error`."""
+    _logger.error("run %s has failed", run, exc_info=error)
+    return str(error) if isinstance(error, FallowmereError) else f"{type(error).__name__}: {error}"

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fallowmere.config import RUN_FILE_NAME, NodeConfig
 from fallowmere.coordinator.migration import describe_imported_differences, import_policy
 from fallowmere.coordinator.parent_model import FetchedParentCheck, verify_parent_digest
+from fallowmere.coordinator.run_store import read_state
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
 from fallowmere.protocol.records import CommitRecord, RunIdentity
@@ -16,8 +17,9 @@ from fallowmere.protocol.refusals import RefusalError
 from fallowmere.replication.commit_log import has_records
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.migration import read_parent_digest
-from fallowmere.runs.spec import decode_spec, describe_spec_differences, encode_spec
+from fallowmere.runs.spec import RunSpec, decode_spec, describe_spec_differences, encode_spec
 from fallowmere.runs.stages import resolve_stages
+from fallowmere.runs.state import ServiceState
 
 POLL_SECONDS = 0.2
 
@@ -25,6 +27,22 @@ POLL_SECONDS = 0.2
 def draw_stream() -> str:
     """Return the `CommitRecord.run_id` of a new execution."""
     return secrets.token_hex(16)
+
+
+def describe_entry_differences(state: ServiceState, spec: RunSpec) -> str:
+    """Return how the first run of `state` differs from `spec`, or ``""``. It may have no run yet."""
+    entry = next(iter(state.runs.values()), None)
+    return describe_spec_differences(state.get_spec(entry), spec) if entry else ""
+
+
+def describe_conflict(head: CommitRecord, cause: str) -> str:
+    """Return what to do if the stored run with `head` differs from the bundle's by `cause`."""
+    return (
+        f"the stored run, at round {head.round}, has other settings than {RUN_FILE_NAME}: "
+        f"{cause}. To resume it, restore them. `fallowmere run submit` then adds a run. To start the "
+        "next run in place of it, stop all servers, empty their state directories, and only then "
+        "start them"
+    )
 
 
 class StoredRunCheck:
@@ -89,6 +107,10 @@ class StoredRunCheck:
             )
         else:
             differences = await describe_imported_differences(self._replica, first_record, head, self.spec)
+            # The records of an earlier release have no name, but the entry that has imported them has one.
+            differences = differences or describe_entry_differences(
+                await read_state(self._replica), self.spec
+            )
             parent_digest = read_parent_digest(first_record)
         is_finished = head.model is not None and self.policy.is_final_round(head.round, head.metrics)
         cause = differences or await asyncio.to_thread(
@@ -97,12 +119,7 @@ class StoredRunCheck:
         if not cause:
             self.is_confirmed, self.spec = True, replace(self.spec, parent_digest=parent_digest)
         else:
-            self.conflict = (
-                f"the stored run, at round {head.round}, has other settings than {RUN_FILE_NAME}: "
-                f"{cause}. To resume it, restore them. `fallowmere run submit` then adds a run. To start the "
-                "next run in place of it, stop all servers, empty their state directories, and only then "
-                "start them"
-            )
+            self.conflict = describe_conflict(head, cause)
             log_event("stored_run_differs", cause=self.conflict)
             if differences and self._had_records:
                 raise InputError(f"{self._node.state_directory}: {self.conflict}")

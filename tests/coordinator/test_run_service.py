@@ -1,0 +1,192 @@
+"""`RunService` on replicas in memory, with runs that commit only round 0."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fallowmere.concurrency import open_task_group
+from fallowmere.coordinator.run_index import RunIndex
+from fallowmere.coordinator.run_store import decode_state
+from fallowmere.coordinator.service import RunService
+from fallowmere.errors import InputError
+from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.runs.lifecycle import control_run, record_commit
+from fallowmere.runs.spec import encode_spec
+from fallowmere.runs.state import MAX_ENDED_RUN_COUNT
+from fallowmere.runs.status import RunEvent
+from fallowmere.runs.submissions import submit_run
+from tests.runs.states import PROVISIONED_RUN, create_service_with_version, create_spec
+from tests.support.records import create_record
+
+# More iterations of the event loop than any reaction of the service takes.
+SETTLING_STEP_COUNT = 100
+
+
+async def settle_tasks():
+    for _ in range(SETTLING_STEP_COUNT):
+        await asyncio.sleep(0)
+
+
+async def wait_forever(*_):
+    await asyncio.Event().wait()
+
+
+class MemoryDeployment:
+    """Stands for the replica, the leadership, the masking and the factory of a service with `stored`.
+
+    Attributes:
+        may_acknowledge: While it is clear, a round 0 is in the log, and its write does not return.
+        load_errors: What the load of each run raises.
+    """
+
+    epoch, head, history_id, retention = 1, None, "history", RetentionSettings()
+    wait_until_lost = wait_forever
+
+    def __init__(self, stored):
+        self.keys, self.load_errors, self.begun_runs, self.discarded_streams = dict(stored.keys), {}, [], []
+        self.streams = [entry.stream for entry in stored.state.runs.values() if entry.stream]
+        self.may_acknowledge, self.may_create_runner = asyncio.Event(), asyncio.Event()
+        self.may_acknowledge.set()
+        self.may_create_runner.set()
+        policy = SimpleNamespace(is_final_round=lambda *_: True)
+        self.stored_run = SimpleNamespace(stream="first", spec=create_spec(PROVISIONED_RUN), policy=policy)
+        self.service = RunService(self, mock.AsyncMock(), self, self, self)
+
+    def get_run(self, run):
+        return decode_state(self.keys).runs[run]
+
+    def list_streams(self):
+        return self.streams
+
+    def get_head_round(self, stream):
+        return 0
+
+    async def read_head(self, stream):
+        return create_record(None, 1, "state", run_id=stream)
+
+    async def read_prefix(self, prefix):
+        return {key: value for key, value in self.keys.items() if key.startswith(prefix)}
+
+    async def write(self, puts, deletes=()):
+        self.keys = {key: value for key, value in self.keys.items() if key not in deletes} | puts
+
+    def discard_run(self, stream):
+        self.discarded_streams.append(stream)
+        return []
+
+    async def load_run(self, entry, epoch):
+        if entry.id in self.load_errors:
+            raise self.load_errors[entry.id]
+        head = await self.read_head(entry.stream or entry.id)
+
+        async def commit_round(puts, deletes):
+            self.streams.append(entry.id)
+            await self.may_acknowledge.wait()
+            await self.write(puts, deletes)
+
+        if entry.stream is None:
+            self.begun_runs.append(entry.id)
+            await epoch.store.write_change(
+                lambda state: record_commit(state, entry.id, head, ""), commit_round
+            )
+        return None, head
+
+    @asynccontextmanager
+    async def run_service(self):
+        async def create_runner():
+            await self.may_create_runner.wait()
+            driver = mock.Mock(run=wait_forever, is_writing=False, **{"machine.head.round": 0})
+            waits = dict.fromkeys(("wait_for_merge", "wait_for_commit"), mock.AsyncMock())
+            return mock.Mock(run=wait_forever, add_run=lambda *_: driver, **waits)
+
+        await self.service.open_store()
+        async with open_task_group() as group:
+            task = group.create_task(self.service.run(create_runner, lambda: None))
+            await settle_tasks()
+            yield self.service
+            task.cancel()
+
+
+def queue_run(stored, **fields):
+    stored.apply_change(submit_run, request := stored.create_request(**fields), stored.now)
+    return request.spec.id
+
+
+async def test_run_resumes_after_its_parent_run_has_left_the_list():
+    stored = create_service_with_version()
+    stored.finish_run(parent := stored.submit_run())
+    run = stored.submit_run(parent_run=parent)
+    stored.apply_change(control_run, run, RunEvent.PAUSE, 0, stored.now)
+    for _ in range(MAX_ENDED_RUN_COUNT):
+        stored.finish_run(stored.submit_run("other"))
+    assert parent not in stored.state.runs
+    async with (deployment := MemoryDeployment(stored)).run_service() as service:
+        await service.apply_event(run, RunEvent.RESUME)
+        await settle_tasks()
+        assert deployment.get_run(run).status == "running"
+
+
+async def test_any_error_in_starting_a_run_fails_that_run_alone():
+    stored = create_service_with_version()
+    runs = [queue_run(stored, parent_run=PROVISIONED_RUN), queue_run(stored)]
+    deployment = MemoryDeployment(stored)
+    deployment.get_head_round = lambda stream: {}[stream]
+    async with deployment.run_service():
+        entries = [deployment.get_run(run) for run in runs]
+        assert [(item.status, item.failure) for item in entries] == [
+            ("failed", "KeyError: 'first'"),
+            ("running", None),
+        ]
+
+
+async def test_run_that_is_paused_while_its_round_zero_is_written_keeps_its_secret():
+    stored = create_service_with_version()
+    run, deployment = queue_run(stored), MemoryDeployment(stored)
+    deployment.may_acknowledge.clear()
+    async with deployment.run_service() as service:
+        pause = asyncio.create_task(service.apply_event(run, RunEvent.PAUSE))
+        await settle_tasks()
+        deployment.may_acknowledge.set()
+        await pause
+        await settle_tasks()
+        assert (deployment.get_run(run).stream, deployment.discarded_streams) == (run, [])
+        await service.apply_event(run, RunEvent.CANCEL)
+        await settle_tasks()
+        assert deployment.discarded_streams == [run]
+
+
+async def test_run_that_is_due_at_a_takeover_plans_only_once_the_ledger_is_loaded():
+    stored = create_service_with_version()
+    run, deployment = queue_run(stored), MemoryDeployment(stored)
+    deployment.may_create_runner.clear()
+    async with deployment.run_service():
+        assert deployment.begun_runs == []
+        deployment.may_create_runner.set()
+        await settle_tasks()
+        assert deployment.begun_runs == [run]
+
+
+async def test_leader_refuses_a_run_that_another_has_imported_under_another_name():
+    deployment = MemoryDeployment(create_service_with_version())
+    deployment.stored_run.spec = create_spec("1" * 16, name="renamed")
+    with pytest.raises(InputError, match='name was "default" and is now "renamed"'):
+        await deployment.service.open_store()
+
+
+async def test_index_follows_a_log_that_a_forced_recovery_has_truncated():
+    record, streams = create_record(None, 1, "state", spec_id=PROVISIONED_RUN), ["first", "1" * 16]
+
+    async def get_record(stream, round_number):
+        return replace(record, run_id=stream, spec=stream != "first" and encode_spec(create_spec(stream)))
+
+    replica = SimpleNamespace(
+        list_streams=streams.copy, get_record=get_record, read_head=mock.AsyncMock(return_value=record)
+    )
+    index = RunIndex(replica, mock.Mock(), mock.Mock())
+    for run in ("1" * 16, "2" * 16):
+        streams[1] = run
+        assert (await index.get_record(run, 0)).run_id == run
