@@ -15,8 +15,19 @@ from fallowmere.errors import InputError
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.provision import provision
 from fallowmere.runs.entries import RunEntry
-from fallowmere.runs.requests import OPERATOR_PATH, ServiceStatus, SubmitRun
+from fallowmere.runs.lifecycle import control_run
+from fallowmere.runs.requests import (
+    OPERATOR_PATH,
+    ControlRun,
+    ListRuns,
+    PromoteVersion,
+    RollBackVersion,
+    ServiceStatus,
+    SubmitRun,
+)
+from fallowmere.runs.status import RunEvent
 from fallowmere.transport.server import serve
+from tests.runs.states import create_service_with_version
 from tests.support.bundles import HOST, create_run, get_member_credentials
 
 
@@ -61,6 +72,73 @@ async def test_unanswered_submission_keeps_its_id_until_it_is_answered(coordinat
     assert (await coordinator.submit_run(name="challenger")).id != first_id
     assert (await coordinator.submit_run()).id == first_id
     assert (await coordinator.submit_run()).id != first_id
+
+
+class LossyService(Service):
+    """Applies each request to `stored`, and loses the answer to the first that changes it."""
+
+    def __init__(self, directory):
+        provision(create_run(), directory)
+        super().__init__(directory)
+        self.stored, self._has_lost_answer = create_service_with_version(), False
+
+    def add_version(self):
+        self.stored.finish_run(self.stored.submit_run())
+
+    def _send_request(self, request):
+        stored = self.stored
+        match request:
+            case PromoteVersion():
+                stored.change_series("promote_version", request.number)
+            case RollBackVersion():
+                stored.change_series("roll_back_version", request.number)
+            case ControlRun():
+                stored.apply_change(control_run, request.id, RunEvent(request.action), 0, stored.now)
+        if not (isinstance(request, ListRuns) or self._has_lost_answer):
+            self._has_lost_answer = True
+            raise NoLeaderError
+        return ServiceStatus(
+            runs=tuple(stored.state.runs.values()), models=tuple(stored.state.models.values())
+        )
+
+
+@pytest.mark.parametrize("version", [None, 2])
+def test_repeated_rollback_goes_back_one_version_and_the_next_one_another(tmp_path, version):
+    service = LossyService(tmp_path)
+    for number in (2, 3):
+        service.add_version()
+        service.stored.change_series("promote_version", number)
+    with pytest.raises(NoLeaderError):
+        service.roll_back_model(None, version)
+    assert service.roll_back_model("default", version).current_number == 2
+    assert service.roll_back_model().current_number == 1
+
+
+def test_repeated_promotion_ignores_a_later_version(tmp_path):
+    service = LossyService(tmp_path)
+    service.add_version()
+    with pytest.raises(NoLeaderError):
+        service.promote_version()
+    service.add_version()
+    assert [service.promote_version().current_number for _ in range(2)] == [2, 3]
+
+
+def test_repeated_cancel_ignores_a_later_run(tmp_path):
+    service = LossyService(tmp_path)
+    run = service.stored.submit_run()
+    with pytest.raises(NoLeaderError):
+        service.control_run("cancel")
+    later_run = service.stored.submit_run()
+    assert (service.control_run("cancel").id, service.stored.get_status(later_run)) == (run, "running")
+
+
+def test_repeated_resume_succeeds_after_the_run_has_finished(tmp_path):
+    service = LossyService(tmp_path)
+    run = service.stored.submit_run()
+    with pytest.raises(NoLeaderError):
+        service.control_run("resume")
+    service.stored.finish_run(run)
+    assert service.control_run("resume").status == "finished"
 
 
 async def test_refused_submission_is_not_repeated(coordinator):

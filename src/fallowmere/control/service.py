@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fallowmere.config import NodeConfig
 from fallowmere.control.run_files import convert_period, load_submitted_spec
-from fallowmere.control.submission_ids import reserve_run_id
+from fallowmere.control.submission_ids import reserve_request, reserve_run_id
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.provision import load_operator
@@ -45,6 +45,7 @@ class Service:
 
     Each method waits up to `timeout_seconds` for a leader, and then raises `NoLeaderError`. A request that
     the leader refuses raises `InputError`. A `run_id` may be a unique prefix, and may name a schedule.
+    Repeating a call that has raised `NoLeaderError`, within an hour, has the effect of one call.
     """
 
     def __init__(
@@ -63,8 +64,6 @@ class Service:
         every: str | timedelta | None = None,
     ) -> RunEntry | ScheduleEntry:
         """Queue the run in the TOML file `run_file`, or with `every`, such as `24h`, create a schedule.
-
-        Repeating a call that has raised `NoLeaderError`, within an hour, makes one run.
 
         Args:
             name: The model series; by default the file's `name`, or `default`.
@@ -99,8 +98,13 @@ class Service:
         self, action: Literal["pause", "resume", "cancel"], run_id: str | None = None
     ) -> RunEntry | ScheduleEntry:
         """Apply `action` to `run_id`, which may be omitted if only one run or schedule has not ended."""
-        resolved_id = self._resolve_id(run_id)
-        return get_entry(self._send_request(requests.ControlRun(resolved_id, action)), resolved_id)
+        with reserve_request(
+            self._operator.state_directory,
+            (action, run_id),
+            lambda: requests.ControlRun(self._resolve_id(run_id), action),
+        ) as request:
+            assert isinstance(request, requests.ControlRun)
+            return get_entry(self._send_request(request), request.id)
 
     def wait_for_run(
         self, run_id: str, on_progress: Callable[[RunEntry, ServiceStatus], None] | None = None
@@ -139,20 +143,28 @@ class Service:
     def promote_version(self, name: str | None = None, version: int | None = None) -> ModelSeries:
         """Make `version`, by default the latest, current at every bank, whatever its evaluation found."""
         series = self.get_model(name)
-        number = series.next_number - 1 if version is None else convert_argument(version, int, "version")
-        return self._change_model(requests.PromoteVersion(series.name, number))
+        if version is None:
+            return self._change_model_once(requests.PromoteVersion(series.name, series.next_number - 1))
+        number = convert_argument(version, int, "version")
+        return self._send_request(requests.PromoteVersion(series.name, number)).models[0]
 
     def roll_back_model(self, name: str | None = None, version: int | None = None) -> ModelSeries:
         """Return every bank to `version`, by default the one that was current before the current one."""
         series = self.get_model(name)
         if (current_number := series.current_number) is None:
             raise InputError(f"model {series.name!r} has no current version")
-        if version is None or series.promotions[-2:-1] == (version,):
-            return self._change_model(requests.RollBackVersion(series.name, current_number))
+        request = requests.RollBackVersion(series.name, current_number)
+        if version is None:
+            return self._change_model_once(request)
+        if series.promotions[-2:-1] == (version,):
+            return self._send_request(request).models[0]
         return self.promote_version(series.name, version)
 
-    def _change_model(self, request: requests.PromoteVersion | requests.RollBackVersion) -> ModelSeries:
-        return next(series for series in self._send_request(request).models if series.name == request.name)
+    def _change_model_once(self, request: requests.PromoteVersion | requests.RollBackVersion) -> ModelSeries:
+        """Send `request`, or in its place an unanswered one of its type for that model."""
+        command = type(request).__name__, request.name
+        with reserve_request(self._operator.state_directory, command, lambda: request) as reserved:
+            return self._send_request(reserved).models[0]
 
     def _resolve_id(self, prefix: str | None) -> str:
         if prefix is not None and len(prefix) == RUN_ID_LENGTH:

@@ -1,13 +1,16 @@
-"""Gives a submission that is repeated after a lost answer the id of its first attempt."""
+"""Gives a command that is repeated after a lost answer the id or the request of its first attempt."""
 
 import fcntl
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+import msgspec
+
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
+from fallowmere.runs.requests import OperatorRequest
 from fallowmere.runs.spec import draw_run_id
 
 SUBMISSIONS_DIRECTORY_NAME = "submissions"
@@ -17,12 +20,36 @@ RETRY_WINDOW_SECONDS = 3600.0
 
 @contextmanager
 def reserve_run_id(state_directory: Path, request: bytes) -> Iterator[str]:
-    """Yield the id for `request`, and keep it for the next equal request unless the leader has answered.
+    """Yield the id for `request`, and keep it for the next equal request unless the leader has answered."""
+    with _reserve_file(state_directory, request) as path:
+        yield path.suffix[1:]
 
-    An empty file `DIGEST.ID` stands for an unanswered request. Its process holds a lock on it, so equal
-    requests at the same time get different ids.
+
+@contextmanager
+def reserve_request(
+    state_directory: Path, command: tuple[object, ...], create_request: Callable[[], OperatorRequest]
+) -> Iterator[OperatorRequest]:
+    """Yield the unanswered request of an equal `command`, or else the result of `create_request`.
+
+    That result depends on the leader's state, which the first attempt may have changed.
     """
-    directory, digest = state_directory / SUBMISSIONS_DIRECTORY_NAME, compute_digest(request)
+    with _reserve_file(state_directory, msgspec.json.encode(command)) as path:
+        try:
+            request: OperatorRequest = msgspec.json.decode(path.read_bytes(), type=OperatorRequest)
+        except (OSError, msgspec.DecodeError):
+            request = create_request()
+            with suppress(OSError):
+                path.write_bytes(msgspec.json.encode(request))
+        yield request
+
+
+@contextmanager
+def _reserve_file(state_directory: Path, command: bytes) -> Iterator[Path]:
+    """Yield the file `DIGEST.ID`, which stands for `command` until the leader has answered.
+
+    Its process holds a lock on it, so equal commands at the same time get different files.
+    """
+    directory, digest = state_directory / SUBMISSIONS_DIRECTORY_NAME, compute_digest(command)
     new_path = directory / f"{digest}.{draw_run_id()}"
     with suppress(OSError):
         for path in directory.glob("*"):
@@ -38,7 +65,7 @@ def reserve_run_id(state_directory: Path, request: bytes) -> Iterator[str]:
                 directory.mkdir(parents=True, exist_ok=True)
             _lock_file(stack, path, "x")
         try:
-            yield path.suffix[1:]
+            yield path
         except InputError:
             _delete_file(path)
             raise

@@ -35,6 +35,7 @@ class RunEvent(StrEnum):
 
 
 # An event that may be repeated, by a retry or by a new leader, also leads from its result to itself.
+# The result of a resume may be that the run has finished.
 # A resumed or extended run is queued again, because other runs may have taken its slot.
 TRANSITIONS: Mapping[RunStatus, Mapping[RunEvent, RunStatus]] = {
     RunStatus.QUEUED: {
@@ -60,7 +61,11 @@ TRANSITIONS: Mapping[RunStatus, Mapping[RunEvent, RunStatus]] = {
         RunEvent.EXTEND: RunStatus.PAUSED,
         RunEvent.CANCEL: RunStatus.CANCELLED,
     },
-    RunStatus.FINISHED: {RunEvent.FINISH: RunStatus.FINISHED, RunEvent.EXTEND: RunStatus.QUEUED},
+    RunStatus.FINISHED: {
+        RunEvent.FINISH: RunStatus.FINISHED,
+        RunEvent.RESUME: RunStatus.FINISHED,
+        RunEvent.EXTEND: RunStatus.QUEUED,
+    },
     RunStatus.FAILED: {RunEvent.FAIL: RunStatus.FAILED, RunEvent.RESUME: RunStatus.QUEUED},
     RunStatus.CANCELLED: {RunEvent.CANCEL: RunStatus.CANCELLED},
 }
