@@ -149,6 +149,22 @@ async def test_bank_takes_neither_an_earlier_nor_an_unsigned_catalog(bank):
     assert session.catalog.revision == 7
 
 
+@pytest.mark.parametrize(
+    ("older", "newer"),
+    [
+        (Catalog(revision=9, histories=("a",)), Catalog(revision=1, histories=("a", "b"))),
+        (Catalog(revision=9), Catalog(revision=1, histories=("a",))),
+        (Catalog(revision=1, histories=("a", "b")), Catalog(revision=2, histories=("a", "c"))),
+    ],
+)
+async def test_bank_orders_catalogs_by_history_and_then_by_revision(bank, older, newer):
+    session = bank.start_session(channel := ScriptedChannel(), stored_catalog=older)
+    for catalog, signer in ((newer, "coordinator-0"), (older, "coordinator-0"), (older, "aggregator-0")):
+        channel.push(CatalogUpdate(bank.get_signer(signer).sign_catalog(encode_catalog(catalog))))
+    await wait_until(lambda: channel.error)
+    assert session.catalog == newer
+
+
 async def test_no_request_comes_between_an_offer_and_its_chunks(bank):
     bank.start_session(channel := ScriptedChannel())
     digest, payload = compute_digest(b""), bytes(2_000_000)

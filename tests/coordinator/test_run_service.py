@@ -14,6 +14,7 @@ from fallowmere.coordinator.run_store import decode_state
 from fallowmere.coordinator.service import RunService
 from fallowmere.errors import InputError
 from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.runs.catalog import decode_catalog
 from fallowmere.runs.lifecycle import control_run, record_commit
 from fallowmere.runs.spec import encode_spec
 from fallowmere.runs.state import MAX_ENDED_RUN_COUNT
@@ -168,6 +169,15 @@ async def test_run_that_is_due_at_a_takeover_plans_only_once_the_ledger_is_loade
         deployment.may_create_runner.set()
         await settle_tasks()
         assert deployment.begun_runs == [run]
+
+
+async def test_restored_leader_supersedes_the_lost_catalog_without_a_change_of_the_runs():
+    async with (lost := MemoryDeployment(create_service_with_version())).run_service() as service:
+        lost_catalog = replace(decode_catalog(service.catalog), revision=2**60)
+    restored = MemoryDeployment(create_service_with_version())
+    restored.keys, restored.history_id = lost.keys, "restored"
+    async with restored.run_service() as service:
+        assert decode_catalog(service.catalog).supersedes(lost_catalog)
 
 
 async def test_leader_refuses_a_run_that_another_has_imported_under_another_name():

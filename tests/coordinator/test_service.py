@@ -163,6 +163,33 @@ async def test_one_submission_continues_from_the_model_of_restored_replicas(tmp_
         await deployment.check_audit("--run", run)
 
 
+async def test_banks_follow_restored_replicas_to_their_version_and_into_a_run_that_begins_again(tmp_path):
+    async with start_service(tmp_path, coordinator_count=1) as deployment:
+        state_directory = deployment.get_state_directory(deployment.coordinators[0].name)
+        # This run does not begin before the first version of its name exists.
+        blocking = await deployment.submit(ENDLESS_ROUND_COUNT, name="other")
+        run = await deployment.submit(name="other", parent="current", every="1d")
+        await deployment.call_service("control_run", "pause", run := (await deployment.get_run(run)).last_run)
+        await deployment.call_service("control_run", "cancel", blocking)
+        await deployment.stop_servers()
+        shutil.copytree(state_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("etcd"))
+        deployment.start_servers()
+        await deployment.wait_for_version(await deployment.promote_run(await deployment.submit()))
+        await deployment.call_service("control_run", "resume", run)
+        await deployment.wait_for_version(1, name="other")
+        await deployment.stop_servers()
+        shutil.rmtree(state_directory)
+        shutil.copytree(tmp_path / "backup", state_directory)
+        deployment.start_servers()
+
+        await deployment.wait_for_version(1)
+        await deployment.call_service("control_run", "resume", run)
+        assert await deployment.wait_for_end(run) == "finished"
+        digest = (await deployment.get_run(run)).model_digest
+        paths = [deployment.get_current_path(bank, "other") for bank in deployment.banks]
+        await deployment.wait_until(lambda: all(read_version(path).record.model == digest for path in paths))
+
+
 async def test_schedule_follows_a_new_category_key_and_a_run_adds_a_column(tmp_path):
     async with start_service(tmp_path, coordinator_count=1) as deployment:
         schedule = await deployment.submit(parent="current", every="1s")

@@ -56,6 +56,16 @@ class DailySchedule:
         self._timers.update_deadlines(self.service.state, self.service.now, self.elapsed)
 
 
+def test_period_that_a_restore_repeats_gets_another_id():
+    schedule = DailySchedule()
+    backup, now = schedule.service.state, schedule.service.now + DAY_SECONDS
+    lost, repeated = (
+        submit_period(backup, schedule.id, now + delay).schedules[schedule.id] for delay in (1, 60)
+    )
+    assert lost.next_period == repeated.next_period
+    assert lost.last_run != repeated.last_run
+
+
 def test_each_period_has_its_own_id_and_seed_and_the_parent_of_its_day():
     schedule = DailySchedule()
     schedule.advance_time(72)

@@ -19,6 +19,7 @@ from fallowmere.client.own_run import back_up_category_key
 from fallowmere.client.process import open_bank_state
 from fallowmere.client.retention import delete_unused_files
 from fallowmere.client.session import Session, open_session
+from fallowmere.client.storage import archive_progress, delete_model_blob
 from fallowmere.client.trainer_process import open_trainer
 from fallowmere.client.uploads import UploadBuilder
 from fallowmere.client.versions import VersionInstaller
@@ -144,7 +145,7 @@ class Follower:
                 continue
             latest_runs[entry.name] = run
             if not entry.status.has_ended or self._is_finishing(entry):
-                jobs["work", run.id] = partial(self._follow_run, run)
+                jobs["work", run.id, entry.stream] = partial(self._follow_run, run, entry.stream)
         for run in latest_runs.values():
             jobs["index", run.cache_directory] = partial(self._indexers.keep_index_current, run)
         for version in (model.current_version for model in catalog.models):
@@ -164,7 +165,7 @@ class Follower:
 
     def _is_finishing(self, entry: CatalogRun) -> bool:
         """Return whether the run's worker has yet to receive its last outcome and the model."""
-        task = self._tasks.get(("work", entry.id))
+        task = self._tasks.get(("work", entry.id, entry.stream))
         return entry.status is RunStatus.FINISHED and task is not None and not task.done()
 
     def _has_ended(self, run_id: str) -> bool:
@@ -210,14 +211,14 @@ class Follower:
             for task in tasks:
                 task.cancel()
 
-    async def _follow_run(self, run: BankRun) -> None:
+    async def _follow_run(self, run: BankRun, stream: str) -> None:
         backoff, has_ended = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS), partial(self._has_ended, run.id)
         is_builtin = run.spec.training.model in BUILTIN_MODELS
         max_shared_seconds = math.inf if is_builtin else FIRST_SHARED_SECONDS
         while not has_ended():
             steps: list[str] = []
             try:
-                await self._take_part(run, steps.append, max_shared_seconds)
+                await self._take_part(run, stream, steps.append, max_shared_seconds)
                 await self._session.changes.wait_until(has_ended, CATALOG_DELAY_SECONDS)
             except RunUnavailableError:
                 await self._session.changes.wait_until(has_ended, backoff.draw_delay())
@@ -236,10 +237,11 @@ class Follower:
             trim_heap()
 
     async def _take_part(
-        self, run: BankRun, begin_step: Callable[[str], None], max_shared_seconds: float
+        self, run: BankRun, stream: str, begin_step: Callable[[str], None], max_shared_seconds: float
     ) -> None:
         begin_step("read its stored state")
         back_up_category_key(self._node)
+        _discard_lost_execution(run, stream)
         progress = run.load_progress()
         async with AsyncExitStack() as stack:
             indexer = await stack.enter_async_context(self._indexers.use_indexer(run))
@@ -274,8 +276,9 @@ class Follower:
         while True:
             try:
                 if not await installer.restore_version():
+                    _discard_lost_execution(run, version.stream)
                     if self._has_ended(run.id):
-                        if worker_task := self._tasks.get(("work", run.id)):
+                        if worker_task := self._tasks.get(("work", run.id, version.stream)):
                             await asyncio.wait([worker_task])
                         await installer.resolve_pending_upload()
                     await installer.export_version()
@@ -284,6 +287,18 @@ class Follower:
             except (FallowmereError, OSError) as error:
                 self._state_file.set_export_failure(name, error)
                 await backoff.wait()
+
+
+def _discard_lost_execution(run: BankRun, stream: str) -> None:
+    """Start `run` afresh if the bank's progress is of another execution than `stream`, that of the catalog.
+
+    A submitted run that was queued in a restored backup begins again. The bundle's run does so only if the
+    servers have started over, and then the bank's operator decides.
+    """
+    if not run.is_provisioned and (progress := run.read_progress()) and run.find_conflict(progress, stream):
+        delete_model_blob(run.directory)
+        archive_progress(run.directory, f"lost-{progress.run_id}")
+        log_event("execution_lost", run=run.id, run_id=progress.run_id, highest_round=progress.highest_round)
 
 
 def _create_refusal(run_id: str, cause: RefusalCause, detail: str) -> RefuseRun:

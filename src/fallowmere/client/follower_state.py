@@ -19,7 +19,7 @@ _logger = logging.getLogger(__name__)
 
 
 class FollowerState(msgspec.Struct, kw_only=True):
-    """What `status` shows, and the revision below which the bank ignores a catalog.
+    """What `status` shows, and the catalog before which the bank ignores all others.
 
     Attributes:
         run_failures: The cause for each run that the client will try again, by its id.

@@ -86,7 +86,7 @@ class Session:
     """Joins each channel of `router`, and passes every notice to the run or the request that it is for.
 
     Attributes:
-        catalog: The signed catalog with the highest revision, once an aggregator has sent one.
+        catalog: The newest signed catalog, once an aggregator has sent one.
         conflict_count: How often another process of this bank has taken over. That one sends bytes and
             payloads which this one does not know of, so every run must catch up again.
         usage_bytes: The bank's usage in the ledger, as of the latest `Charges`.
@@ -233,8 +233,8 @@ class Session:
                     self._informed_channel = channel
                     await channel.send_request(messages.ReturnedRevocations(proof.content))
                 received = decode_catalog(self.verifier.verify_catalog(notice.signed_catalog))
-                catalogs = (received, self.catalog, self._stored_catalog)
-                self.catalog = max(filter(None, catalogs), key=lambda catalog: catalog.revision)
+                held = self.catalog or self._stored_catalog
+                self.catalog = held if held and held.supersedes(received) else received
             case messages.Charges():
                 self.meter.catch_up(notice.charges)
                 self._has_charges = True

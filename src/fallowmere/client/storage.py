@@ -1,5 +1,6 @@
 """The names of the files in a bank's state directory, and its stored progress."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -7,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fallowmere.checked_files import DamagedFileError, add_digest, get_digest_path, read_checked
-from fallowmere.client.write_behind import WriteBehindFile, read_latest
+from fallowmere.client.write_behind import WriteBehindFile, get_staged_path, read_latest
 from fallowmere.errors import InputError
 from fallowmere.files import write_atomically
 from fallowmere.hashing import compute_digest
@@ -93,6 +94,14 @@ def retain_payload(state_directory: Path, pending: Pending) -> None:
     directory = state_directory / PAYLOADS_DIRECTORY_NAME
     directory.mkdir(exist_ok=True)
     write_atomically(directory / pending.digest, pending.payload)
+
+
+def archive_progress(run_directory: Path, label: str) -> None:
+    """Make `read_progress` return None, and keep the stored progress under a name with `label`."""
+    path = run_directory / PROGRESS_FILE_NAME
+    for source in (path, get_staged_path(path)):
+        with suppress(FileNotFoundError):
+            source.replace(path.with_name(f"{path.name}.{label}"))
 
 
 def delete_model_blob(run_directory: Path) -> None:

@@ -17,6 +17,7 @@ from fallowmere.runs.versions import ModelSeries
 
 _PREFIX = "service/"
 _REVISION_KEY = _PREFIX + "revision"
+_HISTORIES_KEY = _PREFIX + "histories"
 _TABLES = ("runs", "schedules", "models", "specs")
 
 _Result = TypeVar("_Result")
@@ -34,6 +35,7 @@ def decode_state(values: Mapping[str, bytes]) -> ServiceState:
     schedules = (msgspec.json.decode(value, type=ScheduleEntry) for value in read_table("schedules").values())
     return ServiceState(
         revision=int(values.get(_REVISION_KEY, 0)),
+        histories=tuple(values.get(_HISTORIES_KEY, b"").decode().split()),
         runs={entry.id: entry for entry in sorted(runs, key=lambda entry: entry.sequence)},
         schedules={entry.id: entry for entry in sorted(schedules, key=lambda entry: entry.submit_time)},
         models={
@@ -46,6 +48,8 @@ def decode_state(values: Mapping[str, bytes]) -> ServiceState:
 def encode_changes(previous: ServiceState, state: ServiceState) -> tuple[dict[str, bytes], list[str]]:
     """Return the puts and the deletes that turn the keys of `previous` into those of `state`."""
     puts = {_REVISION_KEY: b"%d" % state.revision} if state.revision != previous.revision else {}
+    if state.histories != previous.histories:
+        puts[_HISTORIES_KEY] = " ".join(state.histories).encode()
     deletes: list[str] = []
     for table in _TABLES:
         old_values: Mapping[str, Any] = getattr(previous, table)

@@ -110,6 +110,9 @@ class RunService:
             raise InputError(
                 describe_conflict(head, describe_entry_differences(store.state, stored_run.spec))
             )
+        # The first history of a deployment may have no id.
+        history_id = self._leadership.history_id or head.run_id or run
+        await store.update_state(lambda state: state.put_history(history_id))
         if store.state.runs[run].status is not RunStatus.FINISHED:
             return
         is_extended = not stored_run.policy.is_final_round(head.round, head.metrics)

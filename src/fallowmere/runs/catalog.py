@@ -66,13 +66,24 @@ class Catalog(Struct, frozen=True, kw_only=True):
     """The provisioned run, the unfinished and the recently ended runs, oldest first, and the models.
 
     Attributes:
-        revision: Grows with each change, and is at least that change's Unix time in milliseconds. The first
-            change after the replicas were restored or emptied therefore supersedes what the banks hold.
+        revision: Grows with each change, and is at least that change's Unix time in milliseconds.
+        histories: The ids of its history and of the latest ones that it continues, oldest first. A history
+            ends when acknowledged writes may have been lost, as in a restore. Earlier releases have none.
     """
 
     revision: int = 0
+    histories: tuple[str, ...] = ()
     runs: tuple[CatalogRun, ...] = ()
     models: tuple[CatalogModel, ...] = ()
+
+    def supersedes(self, other: "Catalog") -> bool:
+        """Return whether this catalog is newer: by its history if the two are related, else by revision."""
+        if self._continues_history(other) or other._continues_history(self):
+            return self._continues_history(other)
+        return self.revision > other.revision
+
+    def _continues_history(self, other: "Catalog") -> bool:
+        return other.histories[-1] in self.histories[:-1] if other.histories else bool(self.histories)
 
     def find_run(self, run: str) -> CatalogRun | None:
         """Return the entry whose id is `run`, if it is listed."""

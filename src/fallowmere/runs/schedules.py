@@ -33,7 +33,9 @@ def submit_period(state: ServiceState, schedule_id: str, now: float) -> ServiceS
     spec = state.get_spec(entry)
     # With one seed, each period would draw the same batches.
     training = replace(spec.training, seed=int(digest[-_SEED_DIGITS:], 16))
-    spec = replace(spec, id=digest[:RUN_ID_LENGTH], training=training)
+    # A restored leader may start this period again, and the banks still know the lost run's id.
+    run_id = compute_digest(f"{digest}/{now!r}".encode())[:RUN_ID_LENGTH]
+    spec = replace(spec, id=run_id, training=training)
     state = queue_run(state, encode_spec(spec), now, parent=entry.parent, schedule=entry.id, period=period)
     return state.put_schedule(
         replace(

@@ -17,6 +17,7 @@ MAX_ENDED_RUN_COUNT = 64
 MAX_CANCELLED_SCHEDULE_COUNT = 16
 # Each bank downloads the catalog whenever it changes.
 MAX_CATALOG_ENDED_RUN_COUNT = 16
+MAX_HISTORY_COUNT = 8
 
 _Entry = TypeVar("_Entry", RunEntry, ScheduleEntry)
 
@@ -30,13 +31,15 @@ class ServiceState(Struct, frozen=True, kw_only=True):
 
     Attributes:
         revision: That of the catalog.
+        histories: Likewise.
         runs: By id, in the order of submission.
-        schedules: Likewise.
+        schedules: By id, in the same order.
         models: By name.
         specs: The JSON text of each spec that a run, a schedule or the catalog names, by digest.
     """
 
     revision: int = 0
+    histories: tuple[str, ...] = ()
     runs: dict[str, RunEntry] = {}
     schedules: dict[str, ScheduleEntry] = {}
     models: dict[str, ModelSeries] = {}
@@ -64,6 +67,12 @@ class ServiceState(Struct, frozen=True, kw_only=True):
     def get_spec(self, entry: RunEntry | ScheduleEntry) -> RunSpec:
         """Return the spec of `entry`."""
         return decode_spec(self.specs[entry.spec_digest])
+
+    def put_history(self, history_id: str) -> "ServiceState":
+        """Make `history_id` the present history, which continues the stored ones."""
+        if self.histories[-1:] == (history_id,):
+            return self
+        return replace(self, histories=(*self.histories, history_id)[-MAX_HISTORY_COUNT:])
 
     def put_run(self, entry: RunEntry) -> "ServiceState":
         """Add or replace `entry`."""
@@ -126,6 +135,7 @@ def create_catalog(state: ServiceState) -> Catalog:
     runs = _drop_ended(begun, MAX_CATALOG_ENDED_RUN_COUNT, {*list(state.runs)[:1]})
     return Catalog(
         revision=state.revision,
+        histories=state.histories,
         runs=tuple(map(_describe_run, runs)),
         models=tuple(
             CatalogModel(

@@ -1,0 +1,24 @@
+# After a restore, banks kept the lost version and refused the schedule's run
+
+Found by an independent tester (a model).
+
+**Symptoms.** All banks went on scoring with a version that the restore had lost, and `model promote` changed nothing. If a run had finished since
+the backup, `status` called the connected banks missing. A schedule repeated a period's run id, which every bank refused, so retraining stopped.
+
+**Cause.** A bank kept the catalog with the highest revision, and a restored leader raised its revision only at the next change. In the bank's
+catalog the run was finished, so it did not enroll, and no aggregator learned its round. A scheduled run's id depended only on its period.
+
+**Fix.** A leader stores the replicas' history id before it publishes, and the catalog lists the latest eight. A catalog supersedes those of the
+histories that it continues, whatever the clocks say. A scheduled run's id includes the time of its submission.
+
+A run that was queued in the backup begins again under its id, with another stream. A following bank now sets its progress in the lost execution
+aside. Giving such runs new ids was rejected: a reboot of all replicas looks like a restore, and would rename every queued run.
+
+**Limit.** If the replicas were also rebooted between the backup and the restore, neither history continues the other, and the revision decides. It
+follows the wall clock, so the restored leader's must not be behind the lost catalog's last change.
+
+**Cost.** One write and one catalog for each bank after a reboot of a majority; up to 140 bytes in the catalog.
+
+**Tests.** `test_bank_orders_catalogs_by_history_and_then_by_revision`, `test_restored_leader_supersedes_the_lost_catalog_without_a_change_of_the_runs`,
+`test_period_that_a_restore_repeats_gets_another_id`, and
+`test_banks_follow_restored_replicas_to_their_version_and_into_a_run_that_begins_again`.
