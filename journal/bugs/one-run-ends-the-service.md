@@ -5,6 +5,7 @@ Found by independent testers and a reviewer (models).
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | Resuming a `--parent-run` run after 64 others had ended made each leader exit, also after restarts. | Each start looked up the parent, which stays listed only until round 0. Nothing caught an error in starting a run. | Only round 0 looks it up. Any exception in a start fails that run. |
+| A run whose states were gone stayed `running` for good, and held a slot. | Every failed read was retried, without a visible cause. | A blob that every replica lacks fails the run. Other failed reads are retried, and `status` shows their cause. |
 | Setting `name` after the upgrade of a finished run ended the leader with a `KeyError`. | The old records have no name, so the bundle passed the check, and its id was not among the stored runs. | The bundle is also compared with the imported entry, and refused with status 2. |
 | About 1 in 100 runs that were paused during round 0 failed at every resume. | The pause cancelled the task, but not its write. The stream was then in the log and not in the store, was taken for an ended run, and lost its masking secret. | The two are compared only while no write of the store is in flight. |
 | `--parent-run` accepted an unfit parent. | The submission checked only versions. | It reads the parent as round 0 does. |

@@ -22,7 +22,8 @@ and fetched where they exist, and otherwise do not count as missing.
 **Rejected.** A field in the next commit record is simpler, because the index then follows from the log alone. But an idle service commits nothing,
 so setting `finished_runs` would not free a full disk. One key a run would break the stated bound on keys; each key holds 256 runs.
 
-**Cost.** One write for each expired run, and 40 bytes of it in the mirror for good.
+**Cost.** One write for each expired run, and 40 bytes of it in the mirror for good. The mirror's format is 4, so 8324d74 refuses the directory. Another
+tester had seen it open this release's directory and fail every unfinished run.
 
 **Tests.** `tests/replication/test_expiries.py`, `tests/runs/test_retention.py`, `tests/replication/test_finished_runs.py`, and the `expiry` script of
 the consensus simulation.

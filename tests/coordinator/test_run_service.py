@@ -13,7 +13,9 @@ from fallowmere.coordinator.run_index import RunIndex
 from fallowmere.coordinator.run_store import decode_state
 from fallowmere.coordinator.service import RunService
 from fallowmere.errors import InputError
+from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.replication.replica import DataLostError
 from fallowmere.runs.catalog import decode_catalog
 from fallowmere.runs.lifecycle import control_run, record_commit
 from fallowmere.runs.spec import encode_spec
@@ -142,6 +144,20 @@ async def test_any_error_in_starting_a_run_fails_that_run_alone():
             ("failed", "KeyError: 'first'"),
             ("running", None),
         ]
+
+
+async def test_run_fails_if_its_state_is_lost_and_waits_with_a_cause_if_that_is_unreachable():
+    stored = create_service_with_version()
+    lost, delayed = stored.submit_run(), stored.submit_run()
+    deployment = MemoryDeployment(stored)
+    deployment.load_errors = {
+        lost: DataLostError(Reason.NOT_FOUND, "no replica has blob a"),
+        delayed: RefusalError(Reason.NOT_FOUND, "no reachable replica has blob b"),
+    }
+    async with deployment.run_service() as service:
+        assert [deployment.get_run(run).status for run in (lost, delayed)] == ["failed", "running"]
+        assert "no replica has blob a" in deployment.get_run(lost).failure
+        assert service.load_delays == {delayed: "no reachable replica has blob b"}
 
 
 async def test_run_that_is_paused_while_its_round_zero_is_written_keeps_its_secret():

@@ -79,6 +79,7 @@ def test_states_that_an_earlier_release_may_have_deleted_are_kept_but_not_requir
     index = load_index(tmp_path, [*ROUNDS, (4, "a")], Expiries({}, legacy_entry_count))
     states = {"a0", "a1", "a2"}
     assert states <= set(index.retained_blobs)
+    assert states.isdisjoint(index.list_dependencies(index.tail.entry, -1)) == is_optional
     assert (
         states - index.list_required_blobs()
         == index.list_optional_blobs()

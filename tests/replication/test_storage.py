@@ -131,8 +131,8 @@ def test_inaccessible_mirror_is_not_discarded(tmp_path):
 
 def test_mirror_of_another_format_is_refused(tmp_path, monkeypatch):
     write_mirror(tmp_path)
-    monkeypatch.setattr(mirror_module, "MIRROR_FORMAT_VERSION", 2)
-    with pytest.raises(FallowmereError, match="has format 3"):
+    monkeypatch.setattr(mirror_module, "MIRROR_FORMAT_VERSION", 3)
+    with pytest.raises(FallowmereError, match="has format 4"):
         Mirror(tmp_path, COMMIT_RECORD_CODEC)
 
 

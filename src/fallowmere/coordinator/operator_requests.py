@@ -69,6 +69,7 @@ def describe_service(service: RunService) -> ServiceStatus:
         schedules=tuple(state.schedules.values()),
         models=tuple(series for _, series in sorted(state.models.items())),
         progress=progress,
+        load_delays=dict(service.load_delays),
     )
 
 
@@ -89,6 +90,7 @@ def _describe_entry(service: RunService, entry_id: str) -> ServiceStatus:
         schedules=schedules,
         models=tuple(series for series in status.models if series.name in names),
         progress={entry.id: status.progress[entry.id] for entry in runs if entry.id in status.progress},
+        load_delays=status.load_delays,
     )
 
 

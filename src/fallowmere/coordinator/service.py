@@ -25,7 +25,7 @@ from fallowmere.protocol.refusals import RefusalError
 from fallowmere.protocol.round_machine import RoundMachine
 from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Leadership, LeadershipLostError
-from fallowmere.replication.replica import Replica
+from fallowmere.replication.replica import DataLostError, Replica
 from fallowmere.runs.budgets import plan_budget
 from fallowmere.runs.catalog import encode_catalog
 from fallowmere.runs.entries import RunEntry
@@ -62,6 +62,7 @@ class RunService:
     Attributes:
         runner: Set once the aggregators may connect.
         catalog: The encoded catalog of `store`.
+        load_delays: By run id, why the latest attempt to load the run has failed, until it is loaded.
     """
 
     def __init__(
@@ -75,6 +76,7 @@ class RunService:
         self.store = RunStore(leadership, replica)
         self.runner: EpochRunner | None = None
         self.catalog = b""
+        self.load_delays: dict[str, str] = {}
         self._factory = factory
         self._index = index
         self._replica = replica
@@ -252,6 +254,7 @@ class RunService:
     def _launch_run(self, entry: RunEntry, group: asyncio.TaskGroup) -> None:
         def forget_task(_: asyncio.Task[None]) -> None:
             del self._tasks[entry.id]
+            self.load_delays.pop(entry.id, None)
             self._stop_waiting(entry.id)
             self.store.changes.notify()
 
@@ -285,6 +288,7 @@ class RunService:
             # Round 0 plans for the charges in the ledger.
             await self._progress.wait_until(lambda: self.runner)
         committer, head, sign_record = await self._load_run(run)
+        self.load_delays.pop(run, None)
         self._stop_waiting(run)
         await self._progress.wait_until(lambda: self.runner)
         assert self.runner is not None
@@ -298,7 +302,13 @@ class RunService:
             try:
                 committer, head = await self._factory.load_run(self.store.state.runs[run], self._resources)
                 return committer, head, await self._index.get_record_signer(run)
+            except DataLostError as error:
+                raise FallowmereError(
+                    f"it cannot be loaded, because {error.detail}; copy that file from a backup into a "
+                    "coordinator's blobs directory, and resume the run"
+                ) from error
             except RefusalError as error:
+                self.load_delays[run] = error.detail
                 log_event("takeover_failed", run=run, epoch=self._leadership.epoch, cause=str(error))
                 if (failure_count := failure_count + 1) == TAKEOVER_ATTEMPT_COUNT:
                     self._stop_waiting(run)

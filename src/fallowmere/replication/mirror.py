@@ -32,8 +32,9 @@ from fallowmere.replication.writes import (
 MIRROR_FILE_NAME = "mirror.sqlite"
 STAGED_FILE_NAME = "staged.bin"
 # The versions have the same tables. A reader of version 1 would lose the staged write, and one of version 2
-# would take the log entries of a second run for damaged lines.
-MIRROR_FORMAT_VERSION = 3
+# would take the log entries of a second run for damaged lines. One of version 3 would ignore the expiries,
+# and fail each unfinished run, whose views it cannot read.
+MIRROR_FORMAT_VERSION = 4
 
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;

@@ -84,6 +84,7 @@ class ServiceStatus(Struct, frozen=True, kw_only=True):
 
     Attributes:
         progress: By run id, for the running runs.
+        load_delays: By run id, why the leader cannot load a running run at present.
         spec: Only in the answer to `ShowRun`.
     """
 
@@ -91,4 +92,5 @@ class ServiceStatus(Struct, frozen=True, kw_only=True):
     schedules: tuple[ScheduleEntry, ...] = ()
     models: tuple[ModelSeries, ...] = ()
     progress: dict[str, RunProgress] = {}
+    load_delays: dict[str, str] = {}
     spec: RunSpec | None = None

@@ -16,7 +16,7 @@ from fallowmere.replication.errors import DataUnavailableError
 from fallowmere.replication.log.entry import EntryCodec, LogEntry
 from fallowmere.replication.log.expiries import Expiries
 
-# A starting replica verifies this many latest entries before it serves, and the others afterwards.
+# The checkpoints leave out this many latest entries.
 ACTIVE_ENTRY_COUNT = 1024
 # The least `retention.finished_runs` of the release whose replicas expired streams without a write.
 MIN_LEGACY_KEPT_COUNT = 2
@@ -150,7 +150,9 @@ class LogIndex:
                 digests += head.blobs
             if stream != entry.stream or not entry.is_snapshot:
                 chain = self.list_state_chain(index, -1 if head.is_final else known_index)
-                digests += [self._summaries[item].state for item in chain]
+                summaries = [self._summaries[item] for item in chain]
+                optional = self.list_optional_blobs() if any(item.is_final for item in summaries) else set()
+                digests += [item.state for item in summaries if item.state not in optional]
         return digests
 
     def list_current_blobs(self, stream_count: int) -> set[str]:
@@ -158,15 +160,6 @@ class LogIndex:
         heads = (self._stream_indexes[stream][-1] for stream in self.list_recent_streams(stream_count))
         digests = {digest for index in heads for digest in self._summaries[index].expiring_blobs}
         return digests.union(self.tail.entry.served_blobs if self.tail.entry else ())
-
-    def list_active_blobs(self) -> set[str]:
-        """Return the retained blobs of the latest entries, and of each open stream's chain of states."""
-        tail_index = self.tail.index
-        indexes = set(range(max(tail_index + 1 - ACTIVE_ENTRY_COUNT, 0), tail_index + 1))
-        for stream in self.open_streams:
-            indexes.update(self.list_state_chain(self._stream_indexes[stream][-1]))
-        digests = (digest for index in indexes for digest in self._summaries[index].blobs)
-        return {digest for digest in digests if digest in self.retained_blobs}
 
     def list_required_blobs(self) -> set[str]:
         """Return the blobs that no `[retention]` can have deleted."""
