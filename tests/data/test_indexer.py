@@ -5,6 +5,7 @@ import time
 from functools import partial
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -406,6 +407,19 @@ def test_running_client_keeps_its_rows_if_only_a_header_replaces_them(
         pyarrow.csv.write_csv(TABLE.slice(0, 0), location[0] / f"{name}.csv")
         wait_until(lambda: bank_indexer.get_index() != previous or "has no rows" in caplog.text)
         assert bank_indexer.get_complete_index() == previous
+
+
+@pytest.mark.parametrize("name", ["train", "validation"])
+@pytest.mark.parametrize(("first", "second"), [("", "schemas/a"), ("schemas/a", "schemas/b"), ("", "")])
+def test_emptied_table_is_refused_under_another_schema(location, name, first, second):
+    directory, schema, cache_directory = location
+    open_index(directory, schema, cache_directory / first)
+    (directory / f"{name}.parquet").unlink()
+    pyarrow.csv.write_csv(TABLE.slice(0, 0), directory / f"{name}.csv")
+    with pytest.raises(InputError, match="has no rows, but it had some before"):
+        open_index(
+            directory, msgspec.structs.replace(schema, numeric=schema.numeric[:1]), cache_directory / second
+        )
 
 
 def test_start_during_a_rewrite_without_a_cache_is_an_error_that_a_restart_can_fix(location):

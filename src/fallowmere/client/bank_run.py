@@ -11,11 +11,10 @@ from fallowmere.client.bundle_spec import get_bundle_spec, is_committed_spec_mis
 from fallowmere.client.storage import (
     CACHE_DIRECTORY_NAME,
     RUNS_DIRECTORY_NAME,
-    SCHEMAS_DIRECTORY_NAME,
     read_progress,
 )
 from fallowmere.config import NODE_FILE_NAME, RUN_FILE_NAME, NodeConfig
-from fallowmere.data.indexing.index import BankIndex
+from fallowmere.data.indexing.index import SCHEMAS_DIRECTORY_NAME, BankIndex
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.events import log_event

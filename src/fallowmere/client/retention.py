@@ -10,10 +10,10 @@ from fallowmere.client.storage import (
     CACHE_DIRECTORY_NAME,
     PAYLOADS_DIRECTORY_NAME,
     RUNS_DIRECTORY_NAME,
-    SCHEMAS_DIRECTORY_NAME,
     delete_model_blob,
 )
 from fallowmere.config import NodeConfig
+from fallowmere.data.indexing.index import SCHEMAS_DIRECTORY_NAME
 from fallowmere.runs.catalog import Catalog
 
 # Runs that the catalog no longer lists. Each keeps its private state and its head, for a later promotion.

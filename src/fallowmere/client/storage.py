@@ -20,7 +20,6 @@ MODEL_FILE_NAME = "model.bin"
 PAYLOADS_DIRECTORY_NAME = "payloads"
 CACHE_DIRECTORY_NAME = "cache"
 RUNS_DIRECTORY_NAME = "runs"
-SCHEMAS_DIRECTORY_NAME = "schemas"
 
 _Record = TypeVar("_Record", bound=msgspec.Struct)
 

@@ -28,6 +28,7 @@ from fallowmere.files import write_atomically
 from fallowmere.hashing import compute_digest
 
 INDEXED_TABLES = (TRAIN, VALIDATION)
+SCHEMAS_DIRECTORY_NAME = "schemas"  # In a cache directory: that of each further schema.
 _SCHEMA_KEY_LENGTH, _SIGNATURE_KEY_LENGTH = 16, 24
 # Runs with different schemas may alternate on one bank's tables.
 _MAX_OTHER_SCHEMA_COUNT = 3
@@ -175,11 +176,15 @@ class CacheEntry:
         temporary_path.replace(self._complete_path if footer.table_digest else self._provisional_path)
 
     def _refuse_lost_rows(self, owner_directory: Path) -> None:
-        """Raise if an earlier version of the empty table had rows. A failed extract leaves only a header."""
-        if (previous := find_latest_footer(self.name, self.schema, owner_directory)) and previous.extents:
+        """Raise if the empty table had rows under any schema. A failed extract leaves only a header."""
+        is_nested = owner_directory.parent.name == SCHEMAS_DIRECTORY_NAME
+        root = owner_directory.parent.parent if is_nested else owner_directory
+        paths = _list_cache_paths(self.name, "", root, *root.glob(f"{SCHEMAS_DIRECTORY_NAME}/*/"))
+        footers = (read(path) for path in paths for read in (read_footer, *migration.FOOTER_READERS.values()))
+        if any(footer and footer.extents for footer in footers):
             raise InputError(
                 f"{self.snapshot.path} has no rows, but it had some before; if that is intended, stop the "
-                f"client and delete {owner_directory}"
+                f"client and delete {root}"
             )
 
 
