@@ -162,6 +162,19 @@ def test_census_is_accurate_for_the_consortium_but_not_for_a_bank():
     assert np.median(np.abs(errors)) > np.log(2)
 
 
+@pytest.mark.parametrize(("counts", "expected"), [([16_000, *[14] * 6], 8000), ([1000] * 7, 10_500)])
+def test_masked_census_counts_at_least_half_of_the_sum(rng, counts, expected):
+    estimate = census.Census()
+    for round_index in range(200):
+        reports = [
+            census.report_count(count, rng, round_index == 0)
+            | {census.COUNT: census.report_summand(count, rng)}
+            for count in counts
+        ]
+        estimate = census.update_census(estimate, add_arrays(reports), len(counts))
+    assert estimate.example_count == pytest.approx(expected, rel=0.15)
+
+
 @pytest.mark.parametrize(("absent_count", "is_kept"), [(0, True), (5, False)])
 def test_slow_rise_of_the_validation_loss_counts_only_in_a_constant_cohort(absent_count, is_kept):
     state = stopping.StoppingState(create_scalar(0))

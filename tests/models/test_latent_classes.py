@@ -54,7 +54,9 @@ def test_trusted_rows_reveal_the_errors_of_the_source_of_most_frauds(tmp_path, s
         return np.where(draw.sources < 2, 0.1 * (draw.values[1] > 1.5), 0.1)
 
     directory = write_consortium(tmp_path / "data", seed, [-7] * 4, (60_000, 4000, 30_000), 2, compute_rates)
-    rows, scores = score_test_rows(run_simulator(directory, 60, head=head, seed=seed), directory, "bank-0")
+    # Before the evaluation's correction, rounding decides on a ratio between 2 and 4. The true one is 1.
+    simulator = run_simulator(directory, is_masked=True, head=head, seed=seed)
+    rows, scores = score_test_rows(simulator, directory, "bank-0")
     is_night = rows.numeric[:, 1] > np.quantile(rows.numeric[:, 1], 0.93)
     assert scores[is_night].mean() < 2.4 * scores[~is_night].mean()
 

@@ -29,6 +29,7 @@ from fallowmere.bilevel.default.gradient_objective import GradientSource
 from fallowmere.bilevel.default.objective import (
     CURRENT_REVISION,
     FIRST_REVISION,
+    FOURTH_REVISION,
     THIRD_REVISION,
     BatchPreparation,
     ObjectiveSource,
@@ -170,9 +171,13 @@ class Fallowmere:
             VALIDATION: stopping.SEGMENT,
             **monitor.SEGMENTS,
         }
+        if _get_revision(state) > FOURTH_REVISION:
+            segments[census.COUNT] = census.COUNT_SEGMENT
         if ROW_SKETCH in state:
             segments[ROW_SKETCH] = row_sketch.SEGMENT
-        norm_limit = tables.NORM_LIMIT_SHARE * server.compute_mean_weight(self._settings, current)
+        large_weight = math.sqrt(server.compute_full_weight_count(self._settings, current) or 0)
+        weight = max(server.compute_mean_weight(self._settings, current), large_weight)
+        norm_limit = tables.NORM_LIMIT_SHARE * weight
         for name, values in self._settings.select_tables(state).items():
             table = self._settings.structure.tables[name]
             row_count = values.size // table.width
@@ -395,6 +400,7 @@ class Fallowmere:
             state.median_disagreement,
             local_step=self._settings.options.local_step * step_size,
             local_radius=float(np.linalg.norm(state.momentum.step)),
+            full_weight_count=server.compute_full_weight_count(self._settings, state),
         )
 
     def _create_model(self, view: View, model_tables: Arrays) -> Arrays:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar, get_scalar
-from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.problem import Arrays, Vector
 from fallowmere.bilevel.segments import Dense
 
 LOG_COUNT, NEW_BANK = "log_example_count", "new_bank"
@@ -14,15 +14,26 @@ CENTRAL_LOG_COUNT = 7.0  # A logarithm is sent minus this value, which limits wh
 SEGMENTS = {LOG_COUNT: Dense(1, 32, CENTRAL_LOG_COUNT), NEW_BANK: Dense(1, 32, 1.0)}
 LOG_FACTOR_DEVIATION = 1.7  # A bank multiplies its count by a secret log-normal factor.
 MEAN_TO_MEDIAN = 1.5  # (mean of sqrt(count))^2 over the median count, if log(count) has a deviation of 1.3.
+COUNT = "example_count"  # Uploads of runs up to the fourth revision lack this segment.
+MAX_COUNT = 2.0**18
+COUNT_SEGMENT = Dense(1, 32, MAX_COUNT)
+COUNT_FACTOR_DEVIATION = 0.6  # That of the trees' Hessians, whose sum also shows the number of frauds.
+# With that deviation of 1.3, the effective number is 0.65 of the sum. It is never taken for less than this.
+MIN_EFFECTIVE_SHARE = 0.5
 
 
 @dataclass(frozen=True)
 class Census:
-    """The banks that have contributed, and the running mean of the logarithm of their example counts."""
+    """The banks that have contributed, and the running mean of the logarithm of their example counts.
+
+    Attributes:
+        mean_count: The running mean of the counts themselves, or None without the segment COUNT.
+    """
 
     bank_count: float = 0.0
     contribution_count: float = 0.0
     mean_log_count: float = 0.0
+    mean_count: float | None = None
 
     @property
     def bank_example_count(self) -> float:
@@ -32,7 +43,12 @@ class Census:
     @property
     def example_count(self) -> float:
         """The effective number of distinct examples in the consortium."""
-        return self.bank_count * self.bank_example_count
+        return self.bank_count * (self.bank_example_count + self.excess_count)
+
+    @property
+    def excess_count(self) -> float:
+        """What a few large banks add to `bank_example_count`. It is 0 unless the banks are very uneven."""
+        return max(MIN_EFFECTIVE_SHARE * (self.mean_count or 0) - self.bank_example_count, 0.0)
 
     @property
     def lower_example_count(self) -> float:
@@ -53,6 +69,12 @@ def report_count(
     return {LOG_COUNT: create_scalar(log_count), NEW_BANK: create_scalar(is_first_contribution)}
 
 
+def report_summand(example_count: float, rng: np.random.Generator) -> Vector:
+    """Return the segment COUNT of a masked upload: `example_count` times a new secret factor with mean 1."""
+    factor = rng.lognormal(-(COUNT_FACTOR_DEVIATION**2) / 2, COUNT_FACTOR_DEVIATION)
+    return create_scalar(example_count * factor)
+
+
 def update_census(census: Census, sums: Arrays, contributor_count: int) -> Census:
     """Return `census` with a round's `sums` of `report_count`."""
     contribution_count, new_count = (
@@ -60,8 +82,13 @@ def update_census(census: Census, sums: Arrays, contributor_count: int) -> Censu
         round(get_scalar(sums, NEW_BANK)),
     )
     excess = get_scalar(sums, LOG_COUNT) + contributor_count * (CENTRAL_LOG_COUNT - census.mean_log_count)
+    mean_count = None
+    if COUNT in sums:
+        total = (census.mean_count or 0) * census.contribution_count + get_scalar(sums, COUNT)
+        mean_count = max(total / contribution_count, 0.0)
     return Census(
         bank_count=max(census.bank_count + max(new_count, 0), contributor_count),
         contribution_count=contribution_count,
         mean_log_count=max(census.mean_log_count + excess / contribution_count, 0.0),
+        mean_count=mean_count,
     )

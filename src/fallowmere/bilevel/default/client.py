@@ -19,11 +19,13 @@ import math
 import numpy as np
 
 from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.bounds import EncoderBounds
-from fallowmere.bilevel.default.census import report_count
+from fallowmere.bilevel.default.census import COUNT, report_count, report_summand
 from fallowmere.bilevel.default.curvature import Basis, create_segments, is_refresh_round, measure_moments
 from fallowmere.bilevel.default.monitor import report_scores
 from fallowmere.bilevel.default.objective import (
+    FOURTH_REVISION,
     SECOND_REVISION,
     Directions,
     Objective,
@@ -112,10 +114,12 @@ def run_local_steps(
 
     vote, weight = report_disagreement(objective.disagreement, view.median_disagreement)
     mean, momentum = np.mean(directions, axis=0), np.float32(options.direction_momentum)
-    direction = whitening.multiply(mean - momentum * own_part) + momentum * consortium_part
+    count = max(objective.total_example_count, 1)
+    size_factor = math.sqrt(count / max(view.full_weight_count or 0, count))
+    direction = size_factor * whitening.multiply(mean - momentum * own_part) + momentum * consortium_part
     upload |= {
         **create_segments(layout, weight * direction),
-        **_summarize_tables(settings, objective, steps, weight, revision),
+        **_summarize_tables(settings, objective, steps, size_factor * weight, revision),
         **report_count(
             objective.total_example_count, rng if is_masked else objective.secret_seed, private.round < 0
         ),
@@ -124,6 +128,9 @@ def run_local_steps(
         DISAGREEMENT: vote,
         VALIDATION: weight * upload[VALIDATION],
     }
+    if revision > FOURTH_REVISION:
+        # An aggregator could average out the factors of plain uploads.
+        upload[COUNT] = report_summand(weight * count, rng.spawn(1)[0]) if is_masked else create_scalar(0)
     if is_refresh_round(view.round):
         upload |= measure_moments(layout, list(map(whitening.multiply, directions)), view.norms, weight)
     return upload, PrivateState(view.round, objective.data_version, loss, mean, objective.private)

@@ -16,7 +16,7 @@ from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.problem import Arrays, HeadMode, HeldOutScores, Matrix, Vector
 
 # A run keeps its revision, so that its merges can be audited and its exported scores do not change.
-FIRST_REVISION, SECOND_REVISION, THIRD_REVISION, CURRENT_REVISION = 1, 2, 3, 4
+FIRST_REVISION, SECOND_REVISION, THIRD_REVISION, FOURTH_REVISION, CURRENT_REVISION = 1, 2, 3, 4, 5
 
 
 @dataclass(frozen=True)

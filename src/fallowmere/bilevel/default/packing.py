@@ -17,14 +17,14 @@ def _get_field_types(state_type: Any) -> Mapping[str, Any]:
 
 
 def pack_state(state: object) -> Arrays:
-    """Return the fields of a dataclass: numbers, vectors, `Arrays` and such dataclasses."""
+    """Return the fields of a dataclass: numbers, vectors, `Arrays` and such dataclasses. None is omitted."""
     arrays: Arrays = {}
     for name, value in vars(state).items():
         if is_dataclass(value):
             arrays |= name_group(name, pack_state(value))
         elif isinstance(value, dict):
             arrays |= name_group(name, value)
-        else:
+        elif value is not None:
             arrays[name] = create_scalar(value) if isinstance(value, int | float) else value
     return arrays
 
@@ -35,6 +35,8 @@ def unpack_state(state_type: type[StateT], arrays: Arrays) -> StateT:
     def unpack_field(name: str, field_type: Any) -> object:
         if field_type in (int, float):
             return field_type(arrays[name][0])
+        if field_type == float | None:
+            return float(arrays[name][0]) if name in arrays else None
         if get_origin(field_type) is dict:
             return get_group(name, arrays)
         if isinstance(field_type, type) and is_dataclass(field_type):

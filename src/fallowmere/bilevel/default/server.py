@@ -117,6 +117,17 @@ def compute_mean_weight(settings: Settings, state: ServerState) -> float:
     return math.sqrt(min(state.census.bank_example_count, settings.max_example_count))
 
 
+def compute_full_weight_count(settings: Settings, state: ServerState) -> float | None:
+    """Return `View.full_weight_count`.
+
+    The priors and the horizon suit the large banks' examples, so the model would memorize those of a small
+    bank, which have far more weight.
+    """
+    if state.census.mean_count is None:
+        return None
+    return min(state.census.excess_count, settings.max_example_count)
+
+
 def compute_penalties(settings: Settings, state: ServerState, prior_factor: float) -> Vector:
     """Return each row's prior precision for one example."""
     layout, census = settings.get_layout(state.block_sizes), state.census

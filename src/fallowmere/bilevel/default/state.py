@@ -107,6 +107,7 @@ class View:
     """What a bank downloads besides the tables.
 
     `local_step` is the sum of its step sizes, and `local_radius` limits the distance that the steps cover.
+    A bank with fewer examples than `full_weight_count` weights each as a bank with that many does.
     """
 
     round: int
@@ -120,6 +121,7 @@ class View:
     median_disagreement: float
     local_step: float
     local_radius: float
+    full_weight_count: float | None = None
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,29 @@
+# With very uneven banks, 16,500 fraud labels counted as a few hundred
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** One bank with 400,000 rows at 4% fraud and six with 10,000 at 0.1% trained for 19 rounds. The large bank ended a third below its own logistic regression.
+
+**Cause.** The census averaged the logarithms of the counts, and assumed that their deviation is 1.3. That number N sets the horizon, the priors and the trees' rounds.
+
+**Fix.** A masked upload also has the count itself, times a new secret factor with mean 1. N is at least half of the sum; with that deviation, the earlier estimate is 0.65 of it,
+so ordinary consortia keep the N on which the constants were tuned. Where the sum decides, small banks get less weight, and the tables' norm limit follows the large banks.
+Runs of earlier revisions keep their census.
+
+Average precision of the network alone, in the simulator on seed 0:
+
+| | Large bank | Three small banks |
+| --- | --- | --- |
+| The sum as N, and nothing else | 0.179 | 0.005, 0.004, 0.005 |
+| And less weight for small banks | 0.195 | 0.011, 0.017, 0.014 |
+| And the higher norm limit | 0.201 | 0.012, 0.020, 0.014 |
+| Control: all banks have 4% fraud | 0.204 | |
+
+**What failed.** The right count alone made the small banks worse than before (0.007 to 0.010, with trees). A bank's weight is the root of its drawn labels, so one label of a small bank
+counted 140 times as much as one of the large bank, and the longer run memorized them.
+
+**Cost.** The sums show the consortium's number of fraud labels, as those of the trees already did. One bank can raise N by up to 131,072.
+
+**Open.** Plain uploads do not carry the count, because an aggregator could average its factor out.
+
+**Tests.** `tests/stages/test_uneven_banks.py`, `test_masked_census_counts_at_least_half_of_the_sum`.

@@ -1,0 +1,44 @@
+"""One bank has nearly all fraud labels of the consortium."""
+
+import itertools
+
+import numpy as np
+
+from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.training.quality import compute_bank_quality
+from fallowmere.training.settings import TrainingSettings
+from fallowmere.training.simulator import Simulator
+from tests.stages.test_evaluation import finish_run
+from tests.support.frame_banks import BANK_IDS, read_test_column, write_banks
+
+MERCHANT_COUNT = 200
+
+
+def test_all_banks_learn_what_the_large_one_knows(tmp_path):
+    effects, table_indices = np.random.default_rng(1).standard_normal(MERCHANT_COUNT), itertools.count()
+
+    def create_columns(rng, table_name, row_count):
+        is_small = next(table_indices) >= 3 and table_name != "test"
+        row_count = min(row_count, 6000) if is_small else row_count
+        amounts, distances = rng.standard_normal((2, row_count))
+        merchants = rng.integers(MERCHANT_COUNT, size=row_count)
+        logits = 0.6 * amounts + 2 * (distances > 0.8) * (amounts < 0) + effects[merchants]
+        probabilities = apply_sigmoid(logits - 3.6 - 3.6 * is_small)
+        return {
+            "amount": amounts,
+            "distance": distances,
+            "merchant": merchants,
+            "probability": probabilities,
+            "label": rng.random(row_count) < probabilities,
+        }
+
+    columns = {"numeric": ("amount", "distance"), "categorical": ("merchant",)}
+    directory = write_banks(tmp_path / "data", create_columns, (200_000, 3000, 30_000), **columns)
+    simulator = Simulator(TrainingSettings(), directory, tmp_path / "cache", is_masked=True)
+    assert finish_run(simulator).count("training") > 35
+    for bank_id, quality in simulator.evaluate(BANK_IDS).banks.items():
+        labels, probabilities = (
+            read_test_column(directory, name, bank_id) for name in ("label", "probability")
+        )
+        best = compute_bank_quality(labels, probabilities).average_precision
+        assert quality.average_precision > 0.85 * best
