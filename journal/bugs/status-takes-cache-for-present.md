@@ -13,7 +13,8 @@ computed for one run only. The limit of the rounds does not include stages that 
 **Fix.** The list of runs, schedules and versions is no longer cached. Without a leader the state is `unreachable` or `no_leader` and the
 exit status is 1; the cached rounds appear only as the latest known ones, and only for the run of `--run`. Updating the cache from `run submit`
 was rejected, since another operator's bundle or a schedule can start a run too. Dead servers always alert, and each other running run is
-judged by the same rule as the described one (`stalled_runs`). The rounds are called "planned so far". The plot and the table use the rule
+judged by the same rule as the described one (`stalled_runs`). The rounds are called "planned so far". A submitted run whose round 0 is not known
+has no limit, where it had that of the bundle's run. The plot and the table use the rule
 of the text, 20 scored frauds.
 
 **Cost.** A script that stops a finished deployment's servers must call `status` before, not after. Four tests asserted the old answer

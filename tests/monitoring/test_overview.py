@@ -32,6 +32,12 @@ def assess_run(*arguments, **changes):
     return create_overview(create_observation(*arguments, **changes))
 
 
+def assess_listed_run(status, load_delays=None, **changes):
+    runs = [SimpleNamespace(id="run", name="challenger", status=status)]
+    service = SimpleNamespace(runs=runs, schedules=[], load_delays=load_delays or {})
+    return assess_run(leader_name="leader", run_id="run", service=service, **changes)
+
+
 def get_figures(overview):
     return {figure.label: figure.value for figure in list_key_figures(overview)}
 
@@ -168,9 +174,17 @@ def test_service_whose_runs_have_ended_reports_its_dead_servers():
 
 
 def test_age_of_a_cancelled_run_ends_with_its_last_round():
-    service = SimpleNamespace(runs=[SimpleNamespace(id="run", status=RunStatus.CANCELLED)], schedules=[])
-    overview = assess_run(leader_name="leader", run_id="run", service=service)
+    overview = assess_listed_run(RunStatus.CANCELLED)
     assert (overview.state, overview.elapsed_seconds) == ("cancelled", 20)
+
+
+def test_run_without_an_open_round_is_described_by_its_entry():
+    assert assess_listed_run(RunStatus.FINISHED).state == "finished"
+    queued = assess_listed_run(RunStatus.QUEUED, has_settings=False)
+    assert (queued.state, queued.run_name, queued.round_limit) == ("queued", "challenger", None)
+    delayed = assess_listed_run(RunStatus.RUNNING, {"run": "no blob", "other": "no state"})
+    assert (delayed.state, "no blob" in delayed.explanation) == ("stalled", True)
+    assert delayed.stalled_runs == {"other": "Stalled: the leader cannot load it: no state"}
 
 
 def test_bank_that_joined_after_the_start_is_listed():

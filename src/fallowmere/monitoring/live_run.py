@@ -91,6 +91,7 @@ class LiveRun:
         observation = Observation(
             run=describe_run(self._monitor.operator.run, cache.history.spec if submitted_run else None),
             run_id=submitted_run or self._spec.id,
+            has_settings=not submitted_run or cache.history.spec is not None,
             service=service,
             time=now,
             history=cache.history,

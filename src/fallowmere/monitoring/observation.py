@@ -12,6 +12,7 @@ from fallowmere.protocol.status import LeaderStatus, Participation, Phase
 from fallowmere.runs.entries import RunEntry, ScheduleEntry
 from fallowmere.runs.requests import ServiceStatus
 from fallowmere.runs.spec import RunSpec
+from fallowmere.runs.status import RunStatus
 from fallowmere.training.quality import BankQuality
 from fallowmere.transport.refusal_counts import RefusalsByPeer
 
@@ -45,6 +46,7 @@ class Observation:
 
     Attributes:
         run: The deployment, with the settings of the observed run `run_id`.
+        has_settings: False for a submitted run whose round 0 is not known, for which `run` has the bundle's.
         service: All runs, schedules and models, if a leader lists them now.
         other_leaders: The open round of each other running run, by its id.
         time: The Unix time of the observation.
@@ -66,6 +68,7 @@ class Observation:
 
     run: RunConfig
     run_id: str = ""
+    has_settings: bool = True
     service: ServiceStatus | None = None
     time: float
     history: History
@@ -119,6 +122,8 @@ class Observation:
         """Whether the final round is committed."""
         if self.leader:
             return self.leader.phase is Phase.FINISHED
+        if self.entry and self.entry.status is RunStatus.FINISHED:
+            return True
         return not self.is_history_contradicted and self.history.has_finished(self.run.rounds.count)
 
     @property

@@ -33,7 +33,7 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     stalled_runs: dict[str, str]
     quality: ModelQuality
     committed_rounds: int
-    round_limit: int
+    round_limit: int | None
     may_end_early: bool
     aborted_attempts: int
     elapsed_seconds: float | None
@@ -99,7 +99,7 @@ def create_overview(observation: Observation) -> Overview:
         stalled_runs=find_stalled_runs(observation),
         quality=assess_quality(observation),
         committed_rounds=observation.committed_rounds,
-        round_limit=round_limit,
+        round_limit=round_limit if observation.has_settings else None,
         may_end_early=observation.run.rounds.count is None,
         aborted_attempts=observation.aborted_attempts,
         elapsed_seconds=observation.elapsed_seconds,
@@ -112,7 +112,7 @@ def create_overview(observation: Observation) -> Overview:
         refusals=dict(refusals.most_common()),
         banks=list_banks(observation, progress.state),
         run_id=observation.run_id,
-        run_name=observation.run.name,
+        run_name=observation.entry.name if observation.entry else observation.run.name,
         needs_servers=observation.needs_servers,
         service=observation.service,
     )
@@ -133,7 +133,7 @@ def list_key_figures(overview: Overview) -> list[KeyFigure]:
         figures.append(KeyFigure("Average precision", f"{measurement.average_precision:.3f}", note))
     is_finished = overview.state is RunState.FINISHED
     note = format_count(overview.aborted_attempts, "aborted attempt")
-    if not is_finished:
+    if not is_finished and overview.round_limit is not None:
         note = f"of {overview.round_limit:,}{' planned so far' * overview.may_end_early}; {note}"
     figures.append(KeyFigure("Rounds", f"{overview.committed_rounds:,}", note))
     if overview.elapsed_seconds is not None:

@@ -72,7 +72,12 @@ def assess_progress(observation: Observation) -> Progress:
 
 def find_stalled_runs(observation: Observation) -> dict[str, str]:
     """Return the headline of each stalled run other than the observed one, by its id."""
-    headlines = {}
+    delays = observation.service.load_delays if observation.service else {}
+    headlines = {
+        run_id: f"Stalled: the leader cannot load it: {cause}"
+        for run_id, cause in delays.items()
+        if run_id != observation.run_id
+    }
     for run_id, leader in observation.other_leaders.items():
         other = Observation(
             run=observation.run,
@@ -100,6 +105,9 @@ def _describe_inactive_run(observation: Observation) -> Progress:
         return Progress(RunState.PAUSED, f"Paused {after_round}", "`fallowmere run resume` continues it.")
     if status is RunStatus.QUEUED:
         return Progress(RunState.QUEUED, "Queued", "It starts as soon as a running run leaves it a slot.")
+    if cause := observation.service and observation.service.load_delays.get(observation.run_id):
+        explanation = f"It tries again each second. The cause: {cause}."
+        return Progress(RunState.STALLED, "Stalled: the leader cannot load the run", explanation)
     return Progress(RunState.STARTING, "Starting", "The leader is loading the run's state.")
 
 
