@@ -26,7 +26,9 @@ def describe_gain(name, gain):
 
 
 def describe_parent_gain(gain):
-    return {"evaluation_has_parent": 1.0} | describe_gain("evaluation_gain", gain)
+    """Return the metrics of a run whose parent is also its baseline."""
+    metrics = {"evaluation_has_parent": 1.0, "baseline_bank_count": 3.0}
+    return metrics | describe_gain("evaluation_gain", gain) | describe_gain("baseline_gain", gain)
 
 
 class StoredService:

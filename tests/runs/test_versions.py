@@ -22,7 +22,10 @@ from tests.support.records import create_record
         ("current", describe_parent_gain(2), 2, "did not find it worse"),
         ("current", describe_parent_gain(-0.5), 2, "did not find it worse"),
         ("current", describe_parent_gain(-2), 1, "found it worse"),
-        ("current", {"evaluation_has_parent": 1.0}, 2, "too few frauds"),
+        ("current", {"evaluation_has_parent": 1.0, "baseline_bank_count": 1.0}, 2, "too few frauds"),
+        # This gain is that of the network alone, before its correction.
+        ("current", {"evaluation_has_parent": 1.0} | describe_gain("evaluation_gain", 5), 1, "could not"),
+        (None, describe_gain("baseline_gain", 5) | {"baseline_missing_bank_count": 1.0}, 1, "lacked 1 of"),
         ("current", {}, 1, "could not compare"),
         (None, describe_gain("baseline_gain", -0.5), 2, "did not find it worse"),
         (None, describe_gain("baseline_gain", -2), 1, "found it worse"),

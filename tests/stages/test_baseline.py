@@ -3,11 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from fallowmere.bilevel.problem import CORRECTION
 from fallowmere.errors import InputError
 from fallowmere.generator import GeneratorSettings, generate_data
+from fallowmere.models.fraud.evaluation import get_head_coefficients
 from fallowmere.privacy.keys import CategoryKey
 from fallowmere.serving.export import export_model
-from fallowmere.training.blobs import read_model_blob
+from fallowmere.training.blobs import pack_model, read_model_blob
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 from fallowmere.training.warm_start import check_parent_blob
@@ -74,6 +76,22 @@ def test_equal_models_differ_only_by_their_fitted_heads(directory, trained_blob)
     finish_run(simulator)
     metrics = simulator.result.metrics
     assert -0.005 < metrics["baseline_gain_low"] <= metrics["baseline_gain_high"] < 0.005
+
+
+@pytest.mark.parametrize("is_baseline_damaged", [False, True])
+def test_comparison_includes_the_correction(directory, trained_blob, is_baseline_damaged):
+    model = read_model_blob(trained_blob)
+    network = create_simulator(directory).learner.model.network
+    correction = model.parameters[CORRECTION].copy()
+    correction[: network.head_width - 1] -= 2 * get_head_coefficients(network, model.parameters)
+    damaged = pack_model(
+        model.header, model.parameters | {CORRECTION: correction}, model.scaling.to_arrays(), {}
+    )
+    parent, baseline = (trained_blob, damaged) if is_baseline_damaged else (damaged, trained_blob)
+    simulator = create_simulator(directory, round_count=3, parent=parent, baseline=baseline)
+    finish_run(simulator)
+    metrics = simulator.result.metrics
+    assert metrics["baseline_gain_low"] > 0 if is_baseline_damaged else metrics["baseline_gain_high"] < 0
 
 
 def test_banks_without_the_key_of_the_baseline_report_no_comparison(directory, trained_blob):

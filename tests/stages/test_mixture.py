@@ -7,12 +7,19 @@ import pyarrow.parquet as pq
 import pytest
 
 from fallowmere.api import load_scorer
+from fallowmere.bilevel.arrays import create_scalar, name_group
+from fallowmere.bilevel.default import restart
+from fallowmere.bilevel.default.census import Census
+from fallowmere.bilevel.default.packing import pack_state
+from fallowmere.bilevel.default.row_sketch import SKETCH_WIDTH, report_sketch
+from fallowmere.bilevel.default.state import ROW_OVERLAP
 from fallowmere.bilevel.problem import ENTITY_BINS, FOREST, MEMBER_BLOCKS, TREE_WEIGHT
 from fallowmere.errors import InputError
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.serving.explain import explain_labels
 from fallowmere.serving.export import export_model, load_export
-from fallowmere.stages.mixture import choose_tree_weight
+from fallowmere.stages.candidates import DELIVERED_TREE_WEIGHT
+from fallowmere.stages.mixture import choose_tree_weight, needs_new_forest
 from fallowmere.stages.paired_losses import PairedLosses
 from fallowmere.stages.states import FIRST_TREE_WEIGHTS
 from fallowmere.training.blobs import read_model_blob
@@ -117,6 +124,13 @@ def test_warm_start_on_the_same_rows_keeps_the_trees_and_equals_its_baseline(dir
             warm.get_model().parameters[name], simulator.get_model().parameters[name]
         )
     assert abs(warm.result.metrics["baseline_gain"]) < 0.01
+
+
+def test_frozen_run_replaces_trees_that_it_cannot_read():
+    arrays = {restart.PARENT_SKETCH: report_sketch(np.ones(SKETCH_WIDTH)), ROW_OVERLAP: create_scalar(1)}
+    arrays |= name_group("census", pack_state(Census(3, 3, 5)))
+    assert not needs_new_forest(arrays, {})
+    assert needs_new_forest(arrays | {DELIVERED_TREE_WEIGHT: create_scalar(0.3)}, {})
 
 
 def test_damaged_forest_is_named(directory, simulator):

@@ -107,3 +107,14 @@ def test_overconfidence_alone_does_not_raise_the_loss():
     )
     assert overconfident == pytest.approx(calibrated, rel=1e-3)
     assert reordered > 1.05 * calibrated
+
+
+def test_far_worse_model_is_no_less_significant_than_a_worse_one():
+    def compute_quantile(factor):
+        is_fraud = np.arange(900) < 100
+        differences = factor * (np.random.default_rng(0).normal(0, 0.5, 900) + 0.5) * is_fraud
+        upload = report_losses(RowLosses(0 * differences, is_fraud), [RowLosses(differences, is_fraud)], 1)
+        losses = summarize_uploads([upload])
+        return losses.differences[0] / losses.standard_errors[0]
+
+    assert compute_quantile(5) == pytest.approx(compute_quantile(0.2), rel=0.05)

@@ -49,3 +49,11 @@ def test_only_a_small_consortium_clears_all_but_its_large_effects(parent, tmp_pa
     is_slight = (arrays[EFFECTS] != 0) & (np.abs(arrays[EFFECTS]) < restart.MIN_ADOPTED_CHANGE)
     assert is_slight.any() != is_small
     assert arrays[EMBEDDING].any() != is_small
+
+
+@pytest.mark.parametrize(
+    ("bank_count", "model_bank_count", "is_enough"),
+    [(4, 5, False), (39, 40, False), (5, 5, True), (4, 4.48, True), (500, 600, True), (470, 600, False)],
+)
+def test_only_a_large_consortium_restarts_without_all_banks(bank_count, model_bank_count, is_enough):
+    assert restart.has_enough_banks(bank_count, model_bank_count) == is_enough

@@ -38,7 +38,7 @@ def fit_correction(banks, present_share=1.0, other_uploads=()):
             terms = CorrectionTerms(
                 inputs @ (scores - labels), inputs * scores * (1 - scores) @ inputs.T, 100
             )
-            uploads.append(report_terms(terms, 1))
+            uploads.append(report_terms(terms, 1, LAYOUT))
         total = IntegerSum(LAYOUT)
         for seed, upload in enumerate(uploads):
             total.add_payload(encode_payload(LAYOUT, upload, seed))
@@ -63,6 +63,13 @@ def test_model_without_an_error_is_rarely_changed():
     assert np.mean([change.any() for change in changes]) < 0.02
 
 
+@pytest.mark.parametrize("other_count", [2, 5])
+def test_one_bank_with_a_wrong_label_column_changes_nothing(other_count):
+    rng = np.random.default_rng(0)
+    (inputs, logits, _), *others = (draw_bank(rng, np.zeros(SIZE)) for _ in range(1 + other_count))
+    assert not fit_correction([(inputs, logits, inputs[0] < -1.3), *others]).any()
+
+
 def test_few_of_the_banks_move_the_correction_by_their_share():
     banks = [draw_bank(np.random.default_rng(seed), 0.6 * SEGMENT_ERROR) for seed in range(6)]
     whole, part = (fit_correction(banks, share)[FEATURE_COUNT] for share in (1, 0.2))
@@ -71,5 +78,7 @@ def test_few_of_the_banks_move_the_correction_by_their_share():
 
 def test_negative_curvature_of_a_dishonest_bank_gives_a_bounded_change():
     banks = [draw_bank(np.random.default_rng(seed), np.zeros(SIZE)) for seed in range(3)]
-    upload = report_terms(CorrectionTerms(1e6 * SEGMENT_ERROR, -1e8 * np.eye(SIZE, dtype=np.float32), 1), 1)
+    upload = report_terms(
+        CorrectionTerms(1e6 * SEGMENT_ERROR, -1e8 * np.eye(SIZE, dtype=np.float32), 1), 1, LAYOUT
+    )
     assert np.abs(fit_correction(banks, other_uploads=[upload])).max() <= 2.001 * MAX_BIAS_STEP

@@ -7,10 +7,14 @@ from fallowmere.protocol.records import CommitRecord
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.versions import Comparison, ModelSeries, ModelVersion
+from fallowmere.stages.baseline import MISSING_BANK_METRIC
 
+# In nats for each fraud label. Two encodings of one model differ by less, but sometimes significantly.
+NEGLIGIBLE_LOSS = 0.001
 _HAS_PARENT_METRIC = "evaluation_has_parent"
 _PARENT_GAIN_METRIC = "evaluation_gain"
 _BASELINE_GAIN_METRIC = "baseline_gain"
+_BASELINE_BANK_METRIC = "baseline_bank_count"
 
 
 def add_version(
@@ -19,18 +23,17 @@ def add_version(
     """Add the version that `record`, a round of `entry`, holds. Also return its number."""
     assert record.model is not None
     series = state.models.get(entry.name) or ModelSeries(name=entry.name)
-    # The evaluation of an extended run compares it with the model that it had delivered.
-    parent = entry.version or entry.parent_version
-    if parent is not None and record.metrics.get(_HAS_PARENT_METRIC) == 1:
-        comparisons = {parent: _read_comparison(record.metrics, _PARENT_GAIN_METRIC, parent)}
-    else:
-        comparisons = {}
-    if (baseline := entry.baseline_version) and (
-        comparison := _read_comparison(record.metrics, _BASELINE_GAIN_METRIC, baseline)
-    ):
-        comparisons[baseline] = comparison
-    current = series.current_number
-    is_accepted, decision = _decide_promotion(entry, current, comparisons)
+    parent, current, metrics = entry.version or entry.parent_version, series.current_number, record.metrics
+    # A run that continues its own version has that as the parent of its evaluation.
+    gain_names = {entry.baseline_version: _BASELINE_GAIN_METRIC}
+    if metrics.get(_HAS_PARENT_METRIC) == 1:
+        gain_names[entry.version] = _PARENT_GAIN_METRIC
+    comparisons = {
+        number: comparison
+        for number, name in gain_names.items()
+        if number and (comparison := _read_comparison(metrics, name, number))
+    }
+    is_accepted, decision = _decide_promotion(entry, current, comparisons.get(current or 0), metrics)
     version = ModelVersion(
         number=series.next_number,
         run_id=entry.id,
@@ -42,7 +45,7 @@ def add_version(
         parent=parent,
         time=record.time,
         release=release,
-        comparison=comparisons.get(current or 0) or next(filter(None, comparisons.values()), None),
+        comparison=comparisons.get(current or 0) or next(iter(comparisons.values()), None),
         decision=decision,
     )
     series = series.add_version(version)
@@ -57,21 +60,38 @@ def _read_comparison(metrics: Mapping[str, float], name: str, baseline: int) -> 
 
 
 def _decide_promotion(
-    entry: RunEntry, current: int | None, comparisons: Mapping[int, Comparison | None]
+    entry: RunEntry, current: int | None, comparison: Comparison | None, metrics: Mapping[str, float]
 ) -> tuple[bool, str]:
-    """`comparisons` has None for a parent that was a candidate of an evaluation with too few frauds."""
+    """`comparison` is that with the version `current`."""
     if current is None:
         return True, "it is the first version"
-    if current not in comparisons:
-        if current == entry.interim_version:
-            return True, f"it completes the run of version {current}"
-        if current == entry.version:
-            return True, f"it extends the run of version {current}"
-        if current != entry.baseline_version:
-            return False, f"version {current} became current after its run began, so they were not compared"
-        return False, f"its run could not compare it with version {current}"
-    if (comparison := comparisons[current]) is None:
-        return True, f"there were too few frauds to compare it with its parent, version {current}"
-    if comparison.lower_bound > 0:
-        return False, f"its evaluation found it worse than version {current}"
-    return True, f"its evaluation did not find it worse than version {current}"
+    if current == entry.baseline_version:
+        return judge_against_baseline(metrics, current, is_parent=current == entry.parent_version)
+    if current not in (entry.version, entry.interim_version):
+        return False, f"version {current} became current after its run began, so they were not compared"
+    if comparison:
+        return _judge_comparison(comparison)
+    action = "completes" if current == entry.interim_version else "extends"
+    return True, f"it {action} the run of version {current}"
+
+
+def judge_against_baseline(metrics: Mapping[str, float], baseline: int, is_parent: bool) -> tuple[bool, str]:
+    """Return whether the model of a run with the final `metrics` replaces the version `baseline`, and why.
+
+    Only the comparison of the two complete models counts. That with a parent precedes the correction and the
+    trees, and omits both.
+    """
+    if comparison := _read_comparison(metrics, _BASELINE_GAIN_METRIC, baseline):
+        is_accepted, decision = _judge_comparison(comparison)
+        if is_accepted and (count := round(metrics.get(MISSING_BANK_METRIC, 0))):
+            return False, f"its run lacked {count} of the banks from which version {baseline} has learned"
+        return is_accepted, decision
+    if is_parent and _BASELINE_BANK_METRIC in metrics and metrics.get(_HAS_PARENT_METRIC) == 1:
+        return True, f"there were too few frauds to compare it with its parent, version {baseline}"
+    return False, f"its run could not compare it with version {baseline}"
+
+
+def _judge_comparison(comparison: Comparison) -> tuple[bool, str]:
+    if comparison.lower_bound > NEGLIGIBLE_LOSS:
+        return False, f"its evaluation found it worse than version {comparison.baseline}"
+    return True, f"its evaluation did not find it worse than version {comparison.baseline}"

@@ -9,9 +9,10 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.default.options import FallowmereOptions
-from fallowmere.bilevel.problem import Arrays, HeadMode, Vector
+from fallowmere.bilevel.problem import BANK_COUNT, Arrays, HeadMode, Vector
 from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.models.dimensions import Dimensions
@@ -20,6 +21,8 @@ from fallowmere.models.model import Model
 from fallowmere.stages.candidates import pack_candidate, unpack_candidate
 
 BASELINE = "evaluation/baseline"  # An array of a state, and of the view of the step that reads it.
+# Only if the delivered model has learned from clearly fewer banks than the baseline: the difference.
+MISSING_BANK_METRIC = "baseline_missing_bank_count"
 
 
 class _PackedBaseline(msgspec.Struct, frozen=True):
@@ -46,6 +49,12 @@ def pack_baseline(
     baseline = _PackedBaseline(dimensions, head, candidate.tobytes(), packed_scaling.tobytes())
     packed: Vector = np.frombuffer(msgspec.msgpack.encode(baseline), np.uint8)
     return packed
+
+
+def read_bank_count(packed: Vector) -> float:
+    """Return the number of banks from which the baseline has learned, or 0 if that is unknown."""
+    baseline = msgspec.msgpack.decode(packed.data, type=_PackedBaseline)
+    return get_scalar(unpack_candidate(np.frombuffer(baseline.parameters, np.uint8)), BANK_COUNT, 0.0)
 
 
 def unpack_baseline(packed: Vector, schema: Schema, run_model: Model, run_algorithm: Fallowmere) -> Baseline:

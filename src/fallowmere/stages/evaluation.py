@@ -12,6 +12,7 @@ Each step is one sum, in which a bank occurs at most once. A step whose round is
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,7 +21,13 @@ from fallowmere.bilevel.algorithm import CONVERGED, Segments
 from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.default.algorithm import Fallowmere
-from fallowmere.bilevel.default.evaluation import NO_LOSSES, HeldOutRows, ReservedTrustedRows, RowLosses
+from fallowmere.bilevel.default.evaluation import (
+    NO_LOSSES,
+    HeldOutRows,
+    ReservedTrustedRows,
+    RowLosses,
+    TrustedLogits,
+)
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.default.outliers import report_disagreement
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
@@ -42,6 +49,7 @@ from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.evaluation import (
     MAX_HELD_OUT_FRAUDS,
     HeldOutNoisyRows,
+    compare_corrections,
     compute_correction_terms,
     get_head_coefficients,
 )
@@ -49,7 +57,7 @@ from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.stages import mixture, paired_losses, trusted_correction
-from fallowmere.stages.baseline import BASELINE, unpack_baseline
+from fallowmere.stages.baseline import BASELINE, MISSING_BANK_METRIC, read_bank_count, unpack_baseline
 from fallowmere.stages.bilevel import list_download_segments
 from fallowmere.stages.candidates import (
     CHANGE,
@@ -68,6 +76,7 @@ from fallowmere.stages.candidates import (
     unpack_candidate,
 )
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
+from fallowmere.stages.revision import is_first_revision
 from fallowmere.stages.states import EvaluationState, EvaluationStep, TrainingState
 from fallowmere.stages.warnings import warn_once
 
@@ -78,6 +87,9 @@ INTERVAL_QUANTILE = 1.96
 ACCEPTANCE_QUANTILE, REVERSING_BANK_RATIO = 1.64, 1.5
 # The average of the checkpoints is rejected if it is clearly this many temperatures worse than the last.
 MAX_AVERAGING_LOSS = 2.0
+# Each run takes this share of its absent banks off the parent's BANK_COUNT. One bank that is absent from
+# seven runs in a row therefore counts as having left, and no longer prevents a restart.
+BANK_COUNT_DECAY = 0.1
 _MEDIAN_DISAGREEMENT = "median_disagreement"
 
 
@@ -105,7 +117,8 @@ class EvaluationServer:
     def create_segments(self, state: RunState) -> tuple[Segment, ...]:
         """Return the segments of the next step."""
         if self.stage.steps[0] == "correction":
-            return trusted_correction.create_correction_segments(self.model.block_sizes[CORRECTION])
+            size, weighs_banks = self.model.block_sizes[CORRECTION], not is_first_revision(state.arrays)
+            return trusted_correction.create_correction_segments(size, weighs_banks)
         return paired_losses.create_loss_segments(self.stage.model_count - 1)
 
     def create_view(self, state: RunState) -> StageView:
@@ -159,7 +172,12 @@ class EvaluationServer:
         if not self.stage.has_parent:
             return [pack_current_model(self.algorithm, arrays), arrays[DELIVERED]]
         parent = read_delivered_model(arrays)
-        if restart.is_fine_tuned(arrays):  # New fraudulent merchants do not depend on the choice.
+        if (
+            self.stage.lacks_banks
+        ):  # Further training forgets what only they have, and they cannot report that.
+            model = restart.adopt_large_increases(parent, arrays) if EFFECTS in parent else parent
+            proposal = self._pack_model(state, model)
+        elif restart.is_fine_tuned(arrays):  # New fraudulent merchants do not depend on the choice.
             parent = restart.adopt_large_changes(parent, arrays)
             tuned = restart.adopt_dense_matrices(parent, unpack_candidate(self._get_proposal(arrays)))
             proposal = self._pack_model(state, tuned)
@@ -199,7 +217,11 @@ class EvaluationServer:
             bound = losses.differences[0] - INTERVAL_QUANTILE * losses.standard_errors[0]
             is_accepted = bound < MAX_AVERAGING_LOSS * losses.temperature
         share = shares[index] if is_accepted else 0.0
-        chosen = self._pack_model(state, average_candidates(self._list_candidates(state), [1 - share, share]))
+        model = average_candidates(self._list_candidates(state), [1 - share, share])
+        if self.stage.has_parent and self.stage.bank_ratio < 1 and not is_first_revision(state.arrays):
+            parent_count = unpack_candidate(state.arrays[DELIVERED])[BANK_COUNT]
+            model[BANK_COUNT] = parent_count * (1 - BANK_COUNT_DECAY * (1 - self.stage.bank_ratio))
+        chosen = self._pack_model(state, model)
         figures = {
             "evaluation_has_parent": float(self.stage.has_parent),
             "evaluation_share": share,
@@ -207,6 +229,8 @@ class EvaluationServer:
             "evaluation_min_fraud_count": float(losses.fraud_count),
             "evaluation_has_few_frauds": float(has_few_frauds),
         }
+        if self.stage.lacks_banks:
+            figures[mixture.LACKS_BANKS_METRIC] = 1.0
         figures |= self._describe_gain(state, losses, losses.get_difference(index), "evaluation_gain")
         return {DELIVERED: chosen, PROPOSAL: EMPTY, CHANGE: EMPTY}, figures
 
@@ -217,6 +241,7 @@ class EvaluationServer:
             return last_index, _has_new_rows(arrays, self.stage.training)
         quantile = ACCEPTANCE_QUANTILE * float(np.interp(ratio, (1, REVERSING_BANK_RATIO), (1, -1)))
         has_only_effects = restart.is_frozen(arrays) and not restart.is_fine_tuned(arrays)
+        has_only_effects |= self.stage.lacks_banks is True
         if has_only_effects:  # Its few changes are significant, and few held-out rows can show them.
             quantile = -ACCEPTANCE_QUANTILE
         bounds = losses.differences + quantile * losses.standard_errors
@@ -232,6 +257,8 @@ class EvaluationServer:
         if not has_array(state.arrays, NEW_FOREST):
             return {}, {}
         has_frauds = losses.fraud_count >= MIN_FRAUD_COUNT
+        if not has_frauds and not is_first_revision(state.arrays):  # A parent's trees stay.
+            return {NEW_FOREST: EMPTY}, {mixture.TREE_WEIGHT_METRIC: 0.0}
         weight = mixture.choose_tree_weight(losses, weights, self.stage.bank_ratio) if has_frauds else 0.0
         figures = self._describe_gain(
             state, losses, mixture.interpolate_loss(losses, weights, weight), mixture.TREE_GAIN_METRICS[0]
@@ -241,6 +268,12 @@ class EvaluationServer:
     def _compare_baseline(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
         losses = paired_losses.summarize_losses(sums, 1)
         figures = {"baseline_bank_count": float(losses.bank_count)}
+        if not is_first_revision(state.arrays):
+            run_count = self.algorithm.get_progress(state.arrays)[2].bank_count
+            bank_count = max(run_count, get_scalar(state.arrays, restart.PARENT_BANK_COUNT, 0.0))
+            baseline_count = read_bank_count(state.arrays[BASELINE])
+            if not restart.has_enough_banks(bank_count, baseline_count):
+                figures[MISSING_BANK_METRIC] = baseline_count - bank_count
         return {}, figures | self._describe_gain(state, losses, losses.get_difference(0), "baseline_gain")
 
     def _describe_gain(
@@ -291,7 +324,10 @@ def start_evaluation(
     """Return the state of an evaluation that follows the training round after `state`."""
     if not has_array(state.arrays, DELIVERED):
         return EvaluationState(steps, training, state.round + 1, has_parent=False)
-    ratio = _compute_bank_ratio(algorithm, state.arrays, unpack_candidate(state.arrays[DELIVERED]))
+    parent = unpack_candidate(state.arrays[DELIVERED])
+    ratio, bank_count = _compute_bank_ratio(algorithm, state.arrays, parent), get_scalar(parent, BANK_COUNT)
+    if not (is_first_revision(state.arrays) or restart.has_enough_banks(ratio * bank_count, bank_count)):
+        return EvaluationState(steps, training, state.round + 1, True, ratio, lacks_banks=True)
     if restart.is_restarted(state.arrays):
         ratio = max(ratio, REVERSING_BANK_RATIO if _has_new_rows(state.arrays, training) else 1)
     return EvaluationState(steps, training, state.round + 1, has_parent=True, bank_ratio=ratio)
@@ -310,6 +346,11 @@ def _compute_bank_ratio(algorithm: Fallowmere, arrays: Arrays, model: Arrays) ->
 
 def _get_view_name(index: int) -> str:
     return f"evaluation/candidate-{index}"
+
+
+class _VersionScores(NamedTuple):
+    losses: RowLosses
+    trusted: TrustedLogits | None = None
 
 
 @dataclass(frozen=True)
@@ -334,30 +375,29 @@ class EvaluationBank:
             assert isinstance(problem, FraudProblem)
             terms = compute_correction_terms(problem, point, context, task.rng)
             weight = report_disagreement(terms.disagreement, median)[1]
-            return trusted_correction.report_terms(terms, weight), task.private
+            return trusted_correction.report_terms(terms, weight, task.layout), task.private
         seed = int(task.rng.integers(2**63))
+        if self.stage.steps[0] == "baseline":
+            delivered = _score_version(problem, point, context, seed)
+            baseline = self._score_baseline(bank, task.arrays[BASELINE], seed)
+            return _compare_versions(baseline, delivered, median), task.private
         rows = _open_held_out_rows(problem, context, seed)
         reference = rows.compute_losses(point, context)
-        if self.stage.steps[0] == "baseline":
-            weight = report_disagreement(reference.disagreement, median)[1]
-            baseline = self._compute_baseline_losses(bank, task.arrays[BASELINE], seed)
-            own = reference if baseline.is_fraud.size else NO_LOSSES
-            return paired_losses.report_losses(baseline, [own], weight), task.private
         others = [rows.compute_losses(*item) for item in inputs]
         weight = report_disagreement(reference.disagreement, median)[1]
         return paired_losses.report_losses(reference, others, weight), task.private
 
-    def _compute_baseline_losses(self, bank: Bank, packed: Vector, seed: int) -> RowLosses:
+    def _score_baseline(self, bank: Bank, packed: Vector, seed: int) -> _VersionScores:
         """Return the losses on the rows of `seed`, or none if the bank lacks the baseline's category key."""
         baseline = unpack_baseline(packed, bank.get_index().schema, self.model, self.algorithm)
         try:
             parameters, scaling = decrypt_model(baseline.parameters, baseline.scaling, bank.category_key)
         except InputError as error:
             warn_once(f"this bank cannot compare the run's model with its baseline: {error}")
-            return NO_LOSSES
+            return _VersionScores(NO_LOSSES)
         point, context = baseline.algorithm.create_fit_inputs(parameters)
         problem = baseline.model.create_problem(bank.open_data(scaling))
-        return _open_held_out_rows(problem, context, seed).compute_losses(point, context)
+        return _score_version(problem, point, context, seed)
 
     def _iterate_models(self, arrays: Arrays) -> Iterator[Arrays]:
         """Yield the reference and then the other models, one at a time: each can take 20 MB."""
@@ -376,6 +416,26 @@ class EvaluationBank:
                 )
             case "correction" | "baseline":
                 yield read_delivered_model(arrays | {DELIVERED: first})
+
+
+def _score_version(
+    problem: BilevelProblem, point: Arrays, context: RoundContext, seed: int
+) -> _VersionScores:
+    rows = _open_held_out_rows(problem, context, seed)
+    if isinstance(rows, HeldOutNoisyRows):
+        return _VersionScores(*rows.score_version(point, context))
+    return _VersionScores(rows.compute_losses(point, context))
+
+
+def _compare_versions(baseline: _VersionScores, delivered: _VersionScores, median: float) -> Segments:
+    """Return the upload of the step `baseline`. A bank is an outlier only if it contradicts both models."""
+    if not baseline.losses.is_fraud.size:
+        return paired_losses.report_losses(NO_LOSSES, [NO_LOSSES], 1)
+    weight = max(report_disagreement(item.losses.disagreement, median)[1] for item in (baseline, delivered))
+    trusted, (old, new) = NO_LOSSES, (baseline.trusted, delivered.trusted)
+    if old and new and np.array_equal(old.is_fraud, new.is_fraud):
+        trusted = compare_corrections(old, new)
+    return paired_losses.report_losses(baseline.losses, [delivered.losses], weight, trusted)
 
 
 def _open_held_out_rows(problem: BilevelProblem, context: RoundContext, seed: int) -> HeldOutRows:

@@ -4,22 +4,28 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
-from fallowmere.bilevel.arrays import create_scalar
+from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.problem import FOREST, TREE_WEIGHT, Arrays
 from fallowmere.stages.candidates import DELIVERED_FOREST, DELIVERED_TREE_WEIGHT, EMPTY, NEW_FOREST, has_array
 from fallowmere.stages.paired_losses import PairedLosses
 
 PRIOR_PROBABILITIES = np.array([0.15, 0.3, 0.3, 0.17, 0.08])  # Of no trees, and of each compared weight.
-TREE_WEIGHT_METRIC = "evaluation_tree_weight"
+TREE_WEIGHT_METRIC, LACKS_BANKS_METRIC = "evaluation_tree_weight", "evaluation_lacks_banks"
 TREE_GAIN_METRICS = "evaluation_tree_gain", "evaluation_tree_gain_low", "evaluation_tree_gain_high"
 TEMPERATURE_SHARE, REJECTION_QUANTILE = 0.5, 0.5
 
 
 def needs_new_forest(arrays: Arrays, figures: Mapping[str, float]) -> bool:
-    """Return whether a run grows trees, given its evaluation's metrics. A kept parent keeps its trees."""
+    """Return whether a run grows trees, given its evaluation's metrics.
+
+    A kept parent keeps its trees. If the run cannot read them, it has only their weight, and replaces them.
+    """
+    is_frozen = restart.is_frozen(arrays) or LACKS_BANKS_METRIC in figures
+    if not has_array(arrays, DELIVERED_FOREST):
+        return not is_frozen or get_scalar(arrays, DELIVERED_TREE_WEIGHT, 0.0) > 0
     keeps_parent = figures.get("evaluation_has_parent") and figures["evaluation_share"] < 1
-    return not restart.is_frozen(arrays) and not (keeps_parent and has_array(arrays, DELIVERED_FOREST))
+    return not is_frozen and not keeps_parent
 
 
 def iterate_mixtures(network: Arrays, view: Arrays, tree_weights: Sequence[float]) -> Iterator[Arrays]:

@@ -14,11 +14,12 @@ from numpy.typing import NDArray
 
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.arrays import create_scalar
-from fallowmere.bilevel.default.evaluation import RowLosses
+from fallowmere.bilevel.default.evaluation import NO_LOSSES, RowLosses
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
 
 PRIOR_FRAUD_COUNT = 10
 MAX_DIFFERENCE = 1.5  # The most that one bank adds to a model's total. Each value is a segment of its own.
+MAX_TRUSTED_QUANTILE = 2.0  # The most standard errors that one bank's trusted rows add. They may be wrong.
 # A checkpoint's weight falls by a factor of e with this difference of the totals for each bank. Held-out rows
 # are as old as the training rows, so a smaller difference says little about later ones, however significant.
 BANK_TEMPERATURE, MIN_TEMPERATURE = 0.2, 1.0
@@ -58,23 +59,37 @@ def create_loss_segments(model_count: int) -> tuple[Segment, ...]:
     return tuple(Segment(name, 1, UNCOMPRESSED_BITS, limit) for name, limit in limits.items())
 
 
-def report_losses(reference: RowLosses, models: Sequence[RowLosses], weight: float) -> Segments:
-    """Return a bank's upload. `weight` is 1, or about 0 at a bank whose labels contradict the others'."""
+def report_losses(
+    reference: RowLosses, models: Sequence[RowLosses], weight: float, trusted: RowLosses = NO_LOSSES
+) -> Segments:
+    """Return a bank's upload. `weight` is 1, or about 0 at a bank whose labels contradict the others'.
+
+    `trusted` has differences on trusted rows. Their mean for each fraud is added to that of every model.
+    """
     is_fraud = reference.is_fraud
     scale = weight / math.sqrt(is_fraud.sum() + PRIOR_FRAUD_COUNT)
     fraud_count = round(weight * min(is_fraud.sum(), MAX_REPORTED_FRAUD_COUNT))
     upload = {_BANK_COUNT: create_scalar(fraud_count > 0), _FRAUD_COUNT: create_scalar(fraud_count)}
+    trusted_terms = scale * is_fraud.sum() / (trusted.is_fraud.sum() + PRIOR_FRAUD_COUNT) * trusted.losses
+    trusted_variance = _estimate_variance(trusted_terms, trusted.is_fraud)
+    trusted_limit = MAX_TRUSTED_QUANTILE * math.sqrt(trusted_variance)
     for index, model in enumerate(models):
         terms = scale * (model.losses - reference.losses).astype(np.float64)
-        difference = float(terms.sum().clip(-MAX_DIFFERENCE, MAX_DIFFERENCE))
-        # The number of rows with each label is fixed. With one such row, its mean is no estimate.
-        variance = sum(
-            len(part) * part.var(ddof=1) if len(part) > 1 else np.square(part).sum()
-            for part in (terms[is_fraud], terms[~is_fraud])
-        )
-        values = {_DIFFERENCE: difference, _VARIANCE: variance}
+        difference = float(terms.sum() + np.clip(trusted_terms.sum(), -trusted_limit, trusted_limit))
+        variance = _estimate_variance(terms, is_fraud) + trusted_variance
+        # An unscaled variance would make a far worse model less significant than a slightly worse one.
+        excess = max(abs(difference) / MAX_DIFFERENCE, 1)
+        values = {_DIFFERENCE: difference / excess, _VARIANCE: variance / excess**2}
         upload |= {f"{name}/{index}": create_scalar(value) for name, value in values.items()}
     return upload
+
+
+def _estimate_variance(terms: NDArray[np.floating], is_fraud: NDArray[np.bool_]) -> float:
+    # The number of rows with each label is fixed. With one such row, its mean is no estimate.
+    return sum(
+        float(len(part) * part.var(ddof=1) if len(part) > 1 else np.square(part).sum())
+        for part in (terms[is_fraud], terms[~is_fraud])
+    )
 
 
 def summarize_losses(sums: Segments, model_count: int) -> PairedLosses:

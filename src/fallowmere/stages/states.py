@@ -81,6 +81,7 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
         has_parent: Whether the reference is a warm start's export or the choice of an earlier evaluation.
         bank_ratio: The run's number of banks over the parent's.
         figures: The metrics of the completed steps.
+        lacks_banks: Whether banks from which the parent has learned were absent, so that its network stays.
         tree_weights: Those that the step `mixture` compares, unless they are FIRST_TREE_WEIGHTS.
     """
 
@@ -91,6 +92,7 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
     bank_ratio: float = 1.0
     figures: dict[str, float] = {}
     tree_weights: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    lacks_banks: bool | msgspec.UnsetType = msgspec.UNSET
 
     def get_tree_weights(self) -> tuple[float, ...]:
         """Return the trees' shares in the mixtures that are compared with the network."""

@@ -50,6 +50,7 @@ from fallowmere.stages.candidates import (
     list_table_widths,
     pack_candidate,
 )
+from fallowmere.training.added_columns import widen_model
 from fallowmere.training.blobs import SharedModel, is_finite, read_model_blob
 from fallowmere.training.job import create_learner, create_rng
 from fallowmere.training.settings import TrainingSettings
@@ -126,11 +127,14 @@ def create_baseline_arrays(blob: Buffer, settings: TrainingSettings, schema: Sch
     The other algorithms and format version 1 have trained on the held-out rows. Banks have only the run's
     columns, and only its custom model's code.
     """
-    model = read_model_blob(blob)
+    try:
+        model = widen_model(stored := read_model_blob(blob), schema)
+    except InputError:
+        return {}
     header, names = model.header, {model.header.settings.model, settings.model}
     if (
         {header.settings.algorithm, settings.algorithm} != {"default"}
-        or model.version_one_arrays is not None
+        or stored.version_one_arrays is not None
         or (len(names) > 1 and not names <= set(get_args(ModelSize)))
         or any(getattr(header.schema, role) != getattr(schema, role) for role in _FEATURE_ROLES)
     ):
@@ -186,12 +190,11 @@ def create_parent_arrays(parent: Parent, algorithm: Fallowmere, state: Arrays) -
 
 
 def _read_members(parent: Parent) -> Arrays:
-    """Return the parent's trees. Those of a plain export read category ids that a warm start changes."""
-    tensors = parent.file.tensors
-    if PARAMETERS_PREFIX + FOREST not in tensors or SCALING_PREFIX + TOKENS not in tensors:
-        return {}
-    names = {DELIVERED_FOREST: FOREST, DELIVERED_TREE_WEIGHT: TREE_WEIGHT}
-    return {name: tensors[PARAMETERS_PREFIX + block] for name, block in names.items()}
+    """Return the parent's trees, or only their weight if they read category ids that a warm start changes."""
+    tensors, names = parent.file.tensors, {DELIVERED_TREE_WEIGHT: PARAMETERS_PREFIX + TREE_WEIGHT}
+    if SCALING_PREFIX + TOKENS in tensors:
+        names[DELIVERED_FOREST] = PARAMETERS_PREFIX + FOREST
+    return {name: tensors[key] for name, key in names.items() if key in tensors}
 
 
 def _check_algorithm(

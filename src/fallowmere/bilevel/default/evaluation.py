@@ -14,6 +14,14 @@ _LEGITIMATE_MASS = 10.0  # The total weight of the legitimate trusted rows over 
 TEMPERING_EXPONENTS = np.linspace(0.1, 1, 10)
 
 
+class TrustedLogits(NamedTuple):
+    """A model's logits of a bank's trusted rows without CORRECTION, and what that adds to each."""
+
+    logits: Vector
+    corrections: Vector
+    is_fraud: NDArray[np.bool_]
+
+
 class RowLosses(NamedTuple):
     """One model's loss on each held-out row, weighted so that the mean weight of a fraud label is 1.
 

@@ -42,6 +42,9 @@ MIN_NEW_SHARES, EXAMPLE_COUNTS = (0.004, 0.04), (30_000, 200_000)
 RICH_MIN_NEW_SHARE, RICH_EXAMPLE_COUNTS = 0.15, (200_000, 2_000_000)
 # A restart forgets absent banks. It needs this share of the parent's, and more if the parent has no sketch.
 MIN_PRESENT_SHARE, MIN_BLIND_PRESENT_SHARE = 0.8, 0.95
+# Up to the first of these numbers of banks, a network learns patterns that only one has, so none may be
+# absent. MIN_PRESENT_SHARE holds from the second on (journal/bugs/restart-forgets-absent-bank.md).
+PRESENCE_BANK_COUNTS = (50, 300)
 FROZEN_HORIZON_SHARE, MIN_ADOPTED_CHANGE = 0.4, 2.5
 MIN_FINE_TUNED_COUNT = 30_000  # With fewer fraud labels, a day's new ones restart the run.
 MAX_RISING_ROW_COUNT = 512
@@ -90,11 +93,20 @@ def is_fine_tuned(state: Arrays) -> bool:
     )
 
 
-def needs_restart(state: Arrays) -> bool:
+def has_enough_banks(bank_count: float, model_bank_count: float) -> bool:
+    """Return whether a new network of `bank_count` banks may replace one of `model_bank_count`."""
+    share = float(np.interp(model_bank_count, PRESENCE_BANK_COUNTS, (1, MIN_PRESENT_SHARE)))
+    return bank_count + 0.5 > share * model_bank_count
+
+
+def needs_restart(state: Arrays, is_first_revision: bool) -> bool:
     """Return whether the banks that have contributed so far have enough rows that the parent may lack."""
     if COLD_POINT not in state or is_restarted(state):
         return False
-    present_share = count_banks(state[ROW_SKETCH]) / get_scalar(state, PARENT_BANK_COUNT)
+    bank_count, parent_count = count_banks(state[ROW_SKETCH]), get_scalar(state, PARENT_BANK_COUNT)
+    if not (is_first_revision or has_enough_banks(bank_count, parent_count)):
+        return False
+    present_share = bank_count / parent_count
     if not has_parent_sketch(state):
         return present_share >= MIN_BLIND_PRESENT_SHARE
     novelty = measure_novelty(state[ROW_SKETCH], state[PARENT_SKETCH])
@@ -110,7 +122,7 @@ def restart_training(
     for which `is_first_revision` holds keeps them always, and only the NEW_ROWS that `step` has moved.
     """
     state = previous | {name: change for name, change in step.items() if isinstance(change, np.ndarray)}
-    if not needs_restart(state):
+    if not needs_restart(state, is_first_revision):
         return {}
     current = unpack_state(ServerState, state)
     if max_step_count < MIN_TRAINED_SHARE * (horizon := server.compute_horizon(settings, current)):
@@ -173,6 +185,11 @@ def adopt_large_changes(parent: Arrays, state: Arrays) -> Arrays:
     """Return the model of a frozen `state`. Its smaller changes of `parent` are mostly sampling noise."""
     is_large = np.abs(state[EFFECTS] - parent[EFFECTS]) >= MIN_ADOPTED_CHANGE
     return parent | {EFFECTS: np.where(is_large, state[EFFECTS], parent[EFFECTS])}
+
+
+def adopt_large_increases(parent: Arrays, state: Arrays) -> Arrays:
+    """Return the model of a `state` that lacks banks. An effect may have fallen only for that reason."""
+    return parent | {EFFECTS: np.maximum(adopt_large_changes(parent, state)[EFFECTS], parent[EFFECTS])}
 
 
 def adopt_dense_matrices(reference: Arrays, model: Arrays) -> Arrays:

@@ -5,15 +5,17 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.default.evaluation import (
     NO_LOSSES,
     CorrectionTerms,
     RowLosses,
+    TrustedLogits,
     compute_tempered_losses,
 )
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
-from fallowmere.bilevel.problem import CORRECTION, HEAD, Arrays, Vector
+from fallowmere.bilevel.problem import CORRECTION, HEAD, TREE_WEIGHT, Arrays, Vector
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.encoded_rows import Outputs
 from fallowmere.models.fraud.fit import PrivateFit, create_inner_problem
@@ -70,9 +72,27 @@ class HeldOutNoisyRows:
 
     def compute_losses(self, point: Arrays, context: RoundContext) -> RowLosses:
         """Return the losses of predicting which rows have a fraud label, from whichever source."""
-        held_out, is_fraud = self.held_out, self.held_out.outcomes > 0
-        if not held_out.example_count:
+        if not self.held_out.example_count:
             return NO_LOSSES
+        return self._compute_fit_losses(*self._fit_head(point, context))
+
+    def score_version(self, point: Arrays, context: RoundContext) -> tuple[RowLosses, TrustedLogits | None]:
+        """Return `compute_losses`, which omits CORRECTION, and the logits of the trusted rows."""
+        if not self.held_out.example_count:
+            return NO_LOSSES, None
+        point, context, fit, trees = self._fit_head(point, context)
+        losses = self._compute_fit_losses(point, context, fit, trees)
+        rows = self._problem.bank.trusted.read(MAX_CALIBRATION_ROWS)
+        if not 0 < rows.label.sum() < len(rows):
+            return losses, None
+        outputs = _run_forward(self._problem, rows, point, context, fit, trees)
+        correction = (1 - get_scalar(context.members, TREE_WEIGHT, 0.0)) * point[CORRECTION]
+        logits = fit.compute_fraud_logits(outputs, fit.own.parameters)
+        return losses, TrustedLogits(logits, correction @ outputs.get_correction_inputs(0), rows.label > 0)
+
+    def _fit_head(
+        self, point: Arrays, context: RoundContext
+    ) -> tuple[Arrays, RoundContext, PrivateFit, "BankTrees | None"]:
         problem, sample, trees = self._problem, self.sample, None
         if not context.members:
             self._network_fit = fit = problem.fit_sample(sample, point, context)[1]
@@ -81,6 +101,12 @@ class HeldOutNoisyRows:
             self._trees = trees = self._trees or problem.open_trees(point, context, sample, self._network_fit)
             point, context = problem.fix_private_head(point, context, self._network_fit)
             fit = problem.fit_sample(sample, point, context, trees)[1]
+        return point, context, fit, trees
+
+    def _compute_fit_losses(
+        self, point: Arrays, context: RoundContext, fit: PrivateFit, trees: "BankTrees | None"
+    ) -> RowLosses:
+        held_out, is_fraud = self.held_out, self.held_out.outcomes > 0
         likelihood = self.evaluate_fit(point, context, fit, trees)[1]
         losses = compute_tempered_losses(likelihood.predict_fraud_labels()[0], is_fraud, held_out.weights)
         return losses._replace(disagreement=fit.disagreement)
@@ -96,6 +122,20 @@ class HeldOutNoisyRows:
         shifts, own = np.tile(held_out.log_masses - self.sample.log_masses, 2), fit.own.parameters
         parameters = own + np.pad(shifts, (len(own) - len(shifts), 0))
         return inner.compute_logits(parameters), inner.evaluate(parameters)
+
+
+def compare_corrections(reference: TrustedLogits, model: TrustedLogits) -> RowLosses:
+    """Return each trusted row's loss with the correction of `model`, minus that with that of `reference`.
+
+    A right correction raises the loss on noisy labels, so only trusted ones can judge it. Both are added to
+    the mean of the two models' logits, whose own difference the held-out noisy rows measure.
+    """
+    is_fraud, losses = model.is_fraud, []
+    for corrections in (reference.corrections, model.corrections):
+        logits = (reference.logits + model.logits) / 2 + corrections
+        logits += np.float32(fit_shift(logits, int(is_fraud.sum()), 0, np.inf))
+        losses.append(compute_tempered_losses(logits, is_fraud, np.ones_like(logits)).losses)
+    return RowLosses(losses[1] - losses[0], is_fraud)
 
 
 def compute_correction_terms(

@@ -1,0 +1,26 @@
+# A retraining forgot what an absent bank had taught
+
+**Finder.** An independent tester (a model).
+
+**Symptom.** With one bank of five down, a warm start on grown tables replaced the whole parent. That bank's AP fell from 0.29 to 0.10.
+
+**Cause.** A restart needed only 80% of the parent's banks, and lifted the limit on the replaced share. The absent bank has no vote in any comparison.
+
+**What failed.** I first only refused the restart, and relied on the documented limit: four banks replace four fifths of the parent. That limit protects
+nothing. Continued training forgets the pattern too, and a fifth of the parent's weights does not hold it.
+
+| AP of the absent bank | Before the run | Restart | Continued, share 0.8 | Network kept |
+| --- | --- | --- | --- | --- |
+| The reported case, seed 0 | 0.29 | 0.10 | 0.099 | 0.289 |
+| Seed 1 | 0.262 | | 0.083 | |
+
+In `benchmarks.learning.retraining`, continuing cost the absent bank 34%, 26% and 14% in three of eight consortia, and gained the mean at most 3%.
+
+**Fix.** A run that lacks banks keeps the parent's network and trees. It adopts only effects that have risen much, so a new fraudulent merchant is still learned.
+A cold start that lacks banks is not promoted. Of up to 50 banks none may be absent; the allowance grows to a fifth at 300, where one bank shapes little and some are always down.
+Those two numbers are a judgement, and not measured.
+
+**Cost.** The network does not improve while a bank is down. A model cannot tell an absent bank from one that has left, so its count of banks falls by a tenth of the absent
+ones in each run. One bank is given up after seven runs.
+
+**Test.** `tests/benchmarks/test_retraining.py`, `tests/stages/test_restart.py`.
