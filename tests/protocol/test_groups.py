@@ -34,7 +34,9 @@ def test_groups_partition_the_banks_and_a_whole_consortium_is_selected(bank_coun
 def test_no_bank_changes_its_group(added_count):
     groups = assign_groups((), list_banks(60), 12, random.Random(0))
     extended = assign_groups(groups, list_banks(60 + added_count)[5:], 12, random.Random(1))
-    assert all(new[: len(old)] == old for old, new in zip(groups, extended, strict=False))
+    for cohort_size in (15, 30, 60):
+        parts = zip(split_groups(groups, cohort_size), split_groups(extended, cohort_size), strict=False)
+        assert all(set(new).intersection(list_banks(60)) == set(old) for old, new in parts)
     assert len(sum(extended, ())) == 60 + added_count and min(map(len, extended)) >= 12
 
 

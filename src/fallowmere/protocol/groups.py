@@ -37,8 +37,17 @@ def assign_groups(groups: Groups, banks: Iterable[str], group_size: int, rng: ra
         extended.append(new_banks[:group_size])
         del new_banks[:group_size]
     for bank in new_banks:
-        min(extended, key=len).append(bank)
+        group = min(extended, key=len)
+        group.insert(_find_insertion_index(len(group)), bank)
     return tuple(map(tuple, extended))
+
+
+def _find_insertion_index(size: int) -> int:
+    """Return where a group of `size` banks takes another, so that none changes its half or its quarter."""
+    middle = size // 2
+    if middle < MIN_GROUP_SIZE:
+        return size
+    return _find_insertion_index(middle) if size % 2 else middle + _find_insertion_index(middle)
 
 
 def split_groups(groups: Groups, cohort_size: int) -> Groups:
