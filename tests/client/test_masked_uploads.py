@@ -9,14 +9,25 @@ import pytest
 from fallowmere.client.approvals import Approvals
 from fallowmere.client.bank_run import get_provisioned_run
 from fallowmere.client.storage import read_progress
-from fallowmere.client.uploads import UploadBuilder
+from fallowmere.client.uploads import PayloadStatus, UploadBuilder
 from fallowmere.config import load_node
 from fallowmere.errors import InputError
-from fallowmere.masking.keys import decode_envelope
+from fallowmere.masking.envelopes import Masker
+from fallowmere.masking.keys import (
+    RoundMasking,
+    create_context,
+    decode_envelope,
+    encode_envelope,
+    encode_masking,
+)
 from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.runs.approval import ApprovalPolicy
 from fallowmere.stages.states import TrainingState
 from fallowmere.training.settings import TrainingSettings
+from fallowmere.transport.identity import load_certificate
+from fallowmere.transport.masking_keys import load_bank_key, load_holder_key
 from tests.client.following import ROUND_COUNT, start_following
+from tests.masking.uploads import create_layout, create_upload
 from tests.support.bundles import create_run
 from tests.support.records import create_record
 
@@ -52,6 +63,36 @@ async def test_bank_masks_only_for_its_pinned_key_holders(tmp_path):
         assert not deployment.list_events("bank-a", "payload_computed")
         pin_key(deployment, deployment.list_events("coordinator-0", "masking_key_loaded")[0]["public_key"])
         await deployment.wait_for_version(1)
+
+
+def test_stored_payload_is_judged_by_the_present_policy_pins_and_secret(tmp_path):
+    provision(config := create_run(), tmp_path)
+    run = get_provisioned_run(load_node(bundle := get_bundle_directory(tmp_path, "bank-a")))
+    servers = [
+        load_node(get_bundle_directory(tmp_path, item.name)).credentials for item in config.coordinators
+    ]
+    holders, layout = tuple(load_holder_key(item).announcement for item in servers), create_layout().source
+    masking, key = encode_masking(RoundMasking(b"first", holders)), load_bank_key(run.node.credentials)
+    upload = Masker("bank-a", key.private_key, 3).mask_upload(
+        create_context("", 1, layout, masking), create_upload(0)
+    )
+
+    def check_payload(min_bank_count=3, challenge_digest=b"first"):
+        view = SimpleNamespace(header=SimpleNamespace(layout=layout), stage=TrainingState())
+        base = SimpleNamespace(
+            run_id="", round=0, masking=encode_masking(RoundMasking(challenge_digest, holders))
+        )
+        builder = UploadBuilder(run, None, lambda: ApprovalPolicy(min_bank_count=min_bank_count))
+        return builder.check_stored_payload(view, base, encode_envelope(upload.envelope, key.announcement))
+
+    assert check_payload() is check_payload(min_bank_count=2) is PayloadStatus.ALLOWED
+    assert check_payload(min_bank_count=4) is PayloadStatus.FORBIDDEN
+    assert check_payload(challenge_digest=b"retry") is PayloadStatus.OBSOLETE
+    run.node.credentials.revocations.add([load_certificate(servers[0].certificate_path).serial_number])
+    assert check_payload() is PayloadStatus.FORBIDDEN
+    (bundle / "pinned-keys.toml").write_text(f'{holders[0].name} = "{64 * "1"}"\n')
+    with pytest.raises(InputError, match="is not the pinned one"):
+        check_payload()
 
 
 def test_bank_computes_nothing_for_a_plain_round_that_it_has_not_approved(tmp_path):

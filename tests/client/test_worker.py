@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fallowmere.client.storage import ProgressFile, read_progress
+from fallowmere.client.uploads import PayloadStatus
 from fallowmere.codec.downloads import compress_rows
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import (
@@ -75,8 +76,9 @@ async def test_bank_leaves_an_aggregator_whose_catch_up_has_the_proof_of_another
     assert worker.progress.highest_round == 0
 
 
+@pytest.mark.parametrize("status", [PayloadStatus.ALLOWED, PayloadStatus.FORBIDDEN])
 @pytest.mark.parametrize("is_cancelled", [False, True])
-async def test_bank_without_budget_does_not_hold_its_assignment(tmp_path, is_cancelled):
+async def test_bank_without_budget_does_not_hold_its_assignment(tmp_path, is_cancelled, status):
     rounds = RoundSettings(timeout_seconds=10_000 if is_cancelled else 10)
     async with ScriptedBank(tmp_path, rounds=rounds) as bank:
         run, policy = bank.run.id, bank.policy
@@ -89,10 +91,13 @@ async def test_bank_without_budget_does_not_hold_its_assignment(tmp_path, is_can
         )
         bank.start_session(channel)
         worker = bank.create_worker(progress)
-        with mock.patch.object(worker, "_update_view"):
+        worker.uploads = mock.Mock(**{"check_stored_payload.return_value": status})
+        with mock.patch.object(worker, "_update_view"), mock.patch.object(worker, "_views", round=-1):
             bank.start_task(worker.run_rounds())
             await channel.wait_for_request(Decline)
-    assert channel.requests[2:] == [Decline(run, pytest.approx(policy.window_seconds, abs=40))]
+    # A payload that the policy forbids is declined before it would wait for the budget.
+    wait_seconds = pytest.approx(policy.window_seconds, abs=40) if status is PayloadStatus.ALLOWED else 0
+    assert channel.requests[2:] == [Decline(run, wait_seconds)]
 
 
 async def test_whole_view_on_a_new_connection_replaces_the_rows_of_a_lost_round(tmp_path):

@@ -1,10 +1,11 @@
 """Turns a view into what a bank uploads: masked, or plain if the round is and the bank allows that."""
 
+import enum
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from fallowmere.client.approvals import Approvals
 from fallowmere.client.bank_run import BankRun
@@ -12,8 +13,8 @@ from fallowmere.client.trainer_process import TrainerProcess
 from fallowmere.codec.payload import is_abstention
 from fallowmere.errors import InputError
 from fallowmere.events import log_event
-from fallowmere.masking.envelopes import Masker, RoundContext
-from fallowmere.masking.keys import encode_envelope
+from fallowmere.masking.envelopes import EnvelopeError, Masker, RoundContext, verify_envelope
+from fallowmere.masking.keys import decode_envelope, encode_envelope
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.runs.approval import DEFAULT_MIN_BANK_COUNT, ApprovalPolicy
 from fallowmere.training.client import ClientTrainer
@@ -29,6 +30,18 @@ class Upload(NamedTuple):
     payload: bytes
     private_state: bytes
     envelope: bytes = b""
+
+
+class PayloadStatus(enum.Enum):
+    """What a bank does with a stored payload that is not stale.
+
+    A forbidden one is not replaced before it is stale, because an aggregator may still hold it.
+    """
+
+    ALLOWED = enum.auto()
+    FORBIDDEN = enum.auto()
+    # A retry has replaced its round's secret, so it can never be merged.
+    OBSOLETE = enum.auto()
 
 
 class UploadBuilder:
@@ -64,23 +77,50 @@ class UploadBuilder:
         Raises:
             InputError: The round would expose the upload in a way that the bank has not approved.
         """
-        approval = self._get_approval()
-        if not view.header.layout.is_masked:
-            stage = str(view.stage.__struct_config__.tag)
-            if stage not in approval.unmasked_stages or self._requires_masks(stage):
-                raise InputError(
-                    f"round {base.round + 1} of run {self._run.id} is not masked, and the bank's "
-                    f"unmasked_stages, under [approval] in node.toml, does not list its stage {stage!r}"
-                )
+        context, min_bank_count = self._apply_policy(view, base)
+        if context is None:
             plain = self._trainer.train_on_view(view, private_state, attempt, work_share, has_lost_state)
             return None if is_abstention(plain[0]) else Upload(*plain)
-        context = self._create_context(view, base)
         values, next_state = self._trainer.train_masked(view, private_state, work_share, has_lost_state)
         if values is None:
             return None
-        key, min_bank_count = self._keys.get_current(), approval.min_bank_count or DEFAULT_MIN_BANK_COUNT
+        key = self._keys.get_current()
         masked = Masker(self._run.node.name, key.private_key, min_bank_count).mask_encoded(context, values)
         return Upload(masked.payload, next_state, encode_envelope(masked.envelope, key.announcement))
+
+    def check_stored_payload(
+        self, view: View, base: RoundStatement, encoded_envelope: bytes
+    ) -> PayloadStatus:
+        """Judge a stored payload for the round after `base` by the present policy, pins and revocations.
+
+        Raises:
+            InputError: As `compute_upload` does.
+        """
+        context, min_bank_count = self._apply_policy(view, base)
+        if context is None:
+            return PayloadStatus.ALLOWED
+        try:
+            certified = decode_envelope(encoded_envelope)
+            envelope, key = certified.envelope, Ed25519PublicKey.from_public_bytes(certified.key.public_key)
+            verify_envelope(context, envelope, {envelope.bank: key})
+        except EnvelopeError:
+            return PayloadStatus.OBSOLETE
+        has_excluded_holder = any(envelope.ciphertexts[index] for index in context.excluded_indices)
+        is_allowed = envelope.min_bank_count >= min_bank_count and not has_excluded_holder
+        return PayloadStatus.ALLOWED if is_allowed else PayloadStatus.FORBIDDEN
+
+    def _apply_policy(self, view: View, base: RoundStatement) -> tuple[RoundContext | None, int]:
+        """Return the round's context, or None if it is plain, and the least number of banks in its sum."""
+        approval, stage = self._get_approval(), str(view.stage.__struct_config__.tag)
+        min_bank_count = approval.min_bank_count or DEFAULT_MIN_BANK_COUNT
+        if view.header.layout.is_masked:
+            return self._create_context(view, base), min_bank_count
+        if stage not in approval.unmasked_stages or self._requires_masks(stage):
+            raise InputError(
+                f"round {base.round + 1} of run {self._run.id} is not masked, and the bank's "
+                f"unmasked_stages, under [approval] in node.toml, does not list its stage {stage!r}"
+            )
+        return None, min_bank_count
 
     def _requires_masks(self, stage: str) -> bool:
         """Remember only a negative answer, so that an edit of the approvals ends a refusal."""

@@ -19,7 +19,7 @@ from fallowmere.client.model_origin import write_model_origin
 from fallowmere.client.own_run import check_category_key
 from fallowmere.client.session import Enrollment, Session
 from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, retain_payload
-from fallowmere.client.uploads import UploadBuilder
+from fallowmere.client.uploads import PayloadStatus, UploadBuilder
 from fallowmere.codec.container import ContainerError
 from fallowmere.concurrency import open_task_group
 from fallowmere.data.encoding.vocabulary import Vocabulary
@@ -284,6 +284,13 @@ class Worker:
         await evaluate_failpoint(ClientPhase.DOWNLOAD, round_number)
         self._update_view(channel, base, blobs)
         pending = participant.get_reusable_payload(self.progress, attempt, self._policy)
+        if pending:
+            check, view = self.uploads.check_stored_payload, self._views.get_view()
+            status = await asyncio.to_thread(check, view, base, pending.envelope)
+            if status is PayloadStatus.FORBIDDEN:
+                self._log_event("assignment_declined", round=round_number, cause="policy_changed")
+                return await enrollment.decline_assignment()
+            pending = None if status is PayloadStatus.OBSOLETE else pending
         pending = pending or await self._compute_payload(channel, base, assignment)
         if pending is None:
             return await enrollment.decline_assignment()
