@@ -57,14 +57,16 @@ def randomize_long(layout: MaskedLayout, values: Share, rng: np.random.Generator
 
 def exceed_short(layout: MaskedLayout, values: Share, rng: np.random.Generator) -> None:
     """Send the least single value above the bound."""
-    values.elements[:SHORT_SIZE] = 0
-    values.elements[0] = math.isqrt(compute_squared_bound(layout.parts[1])) + 1
+    _, span = layout.exact_parts[0]
+    values.elements[span] = 0
+    values.elements[span.start] = math.isqrt(compute_squared_bound(layout.parts[1])) + 1
 
 
 def wrap_short(layout: MaskedLayout, values: Share, rng: np.random.Generator) -> None:
     """Send the least single value whose square is small only modulo the prime."""
-    values.elements[:SHORT_SIZE] = 0
-    values.elements[0] = math.isqrt(field.PRIME) + 1
+    _, span = layout.exact_parts[0]
+    values.elements[span] = 0
+    values.elements[span.start] = math.isqrt(field.PRIME) + 1
 
 
 def count_twice(layout: MaskedLayout, values: Share, rng: np.random.Generator) -> None:

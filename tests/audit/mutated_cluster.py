@@ -31,12 +31,12 @@ PLANTED_BUGS = {
             "self._take_payload(key) and self._take_payload((next(iter(self._offsets)), ''))",
         ),
     ],
-    # Under masks, a sum of other payloads is unreadable, so this bug follows the unmasking.
+    # Under masks, a sum of other payloads is unreadable, so this bug follows the unmasking and the checksums.
     "unmasked_sum_doubled": [
         Mutation(
-            "fallowmere.masking.masked_sum:MaskedSum.remove_masks",
-            "total._is_masked = False",
-            "total._is_masked = False; total._total.words *= 2",
+            "fallowmere.masking.masked_sum:MaskedSum.decode",
+            "self._get_total()",
+            "Share(self._get_total().words * 2, self._get_total().elements)",
         ),
     ],
     "publish_before_commit": [

@@ -36,19 +36,20 @@ def audit_with_bug(data_directory, tmp_path, monkeypatch):
 
 
 def test_commit_without_a_majority_of_copies(audit_with_bug):
-    violations = audit_with_bug("commit_without_peers", coordinator_count=3)
+    # With this bug, the key holders refuse every release, so a masked run would never end.
+    violations = audit_with_bug("commit_without_peers", coordinator_count=3, algorithm="fedavg")
     assert violations.keys() == {"durability"}
     assert "of 3 replicas had stored it" in violations["durability"]
 
 
 @pytest.mark.parametrize(
-    ("bug_name", "algorithm"),
-    [("first_payload_summed_repeatedly", "fedavg"), ("unmasked_sum_doubled", "default")],
+    ("bug_name", "algorithm", "round_number"),
+    [("first_payload_summed_repeatedly", "fedavg", 1), ("unmasked_sum_doubled", "default", 2)],
 )
-def test_payload_applied_more_than_once(audit_with_bug, bug_name, algorithm):
+def test_payload_applied_more_than_once(audit_with_bug, bug_name, algorithm, round_number):
     violations = audit_with_bug(bug_name, algorithm=algorithm, retention=api.RetentionSettings(payloads=True))
     assert violations.keys() == {"at_most_once"}
-    assert "round 1 is not the merge of the payloads" in violations["at_most_once"]
+    assert f"round {round_number} is not the merge of the payloads" in violations["at_most_once"]
 
 
 def test_round_published_before_its_commit(audit_with_bug):

@@ -70,8 +70,8 @@ def test_changed_field_element_is_rejected():
         KeyHolder(context, CHALLENGE, REPLICA_KEYS[0], BANK_KEYS),
     )
     check = NormCheck(layout, CHALLENGE)
-    # The last elements are the noise, which a bank may choose.
-    for index in range(layout.payload_format.element_count - 64):
+    # The first elements are the checksums, which only a sum verifies. A bank may choose the last, the noise.
+    for index in range(layout.checksum_count, layout.payload_format.element_count - 64):
         share = layout.payload_format.unpack_share(payload)
         share.elements[index] = (int(share.elements[index]) + 1) % field.PRIME
         changed = layout.payload_format.pack_share(share)

@@ -13,12 +13,15 @@ from fallowmere.codec.norm_limits import INITIAL_LIMIT, assess_segment
 from fallowmere.codec.payload import encode_payload
 from fallowmere.errors import InputError
 from fallowmere.masking import field
+from fallowmere.masking.checksums import compute_checksum
+from fallowmere.masking.fixed_point import EncodedUpload, encode_integers, encode_upload
 from fallowmere.masking.layout import MaskedLayout
-from fallowmere.masking.masked_sum import MaskedSum
+from fallowmere.masking.masked_sum import MaskedSum, add_encoded_uploads
 from fallowmere.masking.planning import PlanSettings, plan_layout, update_estimates
 from fallowmere.masking.rotation import restore_integers, rotate_values
 from fallowmere.masking.rows import choose_frequent_rows, create_turn, list_turn_rows, update_row_scores
-from fallowmere.masking.shares import Share, ShareFormat
+from fallowmere.masking.shares import Share, ShareFormat, center_words
+from fallowmere.masking.streams import KeyStream
 from fallowmere.masking.verification import Acceptance
 from fallowmere.row_values import RowValues
 from tests.masking.uploads import ROW_SCORES, SOURCE, create_layout, create_upload, expand_table
@@ -80,7 +83,7 @@ def test_row_with_large_values_is_sent_in_every_round_after_its_turn():
     assert values == pytest.approx([0, 20, 5, 5], abs=0.3)
 
 
-@pytest.mark.parametrize(("bank_count", "expected_bits"), [(10, 8), (60, 9), (240, 10)])
+@pytest.mark.parametrize(("bank_count", "expected_bits"), [(10, 10), (60, 12), (240, 13)])
 def test_words_follow_the_cohort_at_the_precision_of_the_plain_codec(bank_count, expected_bits):
     uploads = [create_upload(seed) for seed in range(bank_count)]
     estimates = update_estimates({}, add_uploads(create_layout(bank_count), uploads).measure_mean_norms())
@@ -98,18 +101,53 @@ def test_rounding_has_no_bias_for_values_below_one_unit():
     assert mean @ upload["direction"] / np.square(upload["direction"]).sum() == pytest.approx(1, abs=0.01)
 
 
-@pytest.mark.parametrize("growth", [1, 2, 2.6, 3.5, 6, 12])
+@pytest.mark.parametrize("growth", [1, 2, 2.6, 3.5, 6, 12, 24])
 def test_sum_is_accurate_or_unusable(growth):
     layout = create_layout(60, {"direction": 0.04})
     upload = create_upload(0)
     upload["direction"] *= np.float32(growth * 0.04 * 100 / np.linalg.norm(upload["direction"]))
     total = add_uploads(layout, [upload] * 60)
-    assert total.is_usable == (growth < 2.9)
+    assert total.is_usable == (growth < 16)
     if total.is_usable:
         assert compute_relative_variance(total.decode()["direction"], 60 * upload["direction"]) < 0.05
     else:
         estimates = update_estimates({"direction": 0.04}, total.measure_mean_norms())
         assert add_uploads(create_layout(60, estimates), [upload] * 60).is_usable
+
+
+@pytest.mark.parametrize("excess", [-1, 0, 1])
+@pytest.mark.parametrize("sign", [1, -1])
+def test_single_wrapped_word_is_detected_exactly(sign, excess):
+    layout = create_layout(source=UploadLayout(SOURCE.segments[:1], 7))
+    [(_, span, bits)], uploads = layout.rotated_parts, []
+    largest = 2 ** (bits - 1) - (sign > 0)
+    for value in (100, largest + excess - 100):
+        share = encode_integers(layout, {"direction": np.zeros(3000, np.float32)}, KeyStream(b"", "rounding"))
+        integers = np.zeros(span.stop, np.int32)
+        integers[1500] = sign * value
+        share.words[span], share.elements[0] = (
+            integers,
+            compute_checksum(integers, layout.source.rotation_seed),
+        )
+        uploads.append(EncodedUpload(share))
+    assert add_encoded_uploads(layout.source, uploads).is_usable == (excess < 1)
+
+
+@pytest.mark.parametrize("has_checksums", [True, False])
+def test_no_sum_with_a_wrapped_word_is_usable(has_checksums):
+    source, wrapped_count = UploadLayout(SOURCE.segments[:1], 7), 0
+    settings = PlanSettings(contributor_count=60, min_narrowed_size=0, has_checksums=has_checksums)
+    layout = plan_layout(source, 2, settings, {"direction": 0.01}, {})
+    for seed, norm in enumerate(np.linspace(8, 28, 40)):
+        direction = create_upload(seed)["direction"]
+        upload = {"direction": direction * np.float32(norm / np.linalg.norm(direction))}
+        uploads = [encode_upload(layout, upload, KeyStream(bytes([index]), "")) for index in range(60)]
+        words = np.sum([item.values.words.view(np.int16) for item in uploads], axis=0, dtype=np.int16)
+        has_wrapped = bool((center_words(words.view(np.uint16), layout.parts[0].bits) != words).any())
+        wrapped_count += has_wrapped
+        is_usable = add_encoded_uploads(layout.source, uploads).is_usable
+        assert is_usable != has_wrapped if has_checksums else not (is_usable and has_wrapped)
+    assert 5 < wrapped_count < 35
 
 
 def test_turn_of_rotating_rows_fits_after_a_much_smaller_one():

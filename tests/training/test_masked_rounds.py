@@ -8,9 +8,11 @@ import pytest
 
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.errors import InputError
+from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.masked_sum import add_encoded_uploads
 from fallowmere.privacy.census import FINGERPRINT_SEGMENT, TOKEN_SEGMENT
 from fallowmere.privacy.keys import CategoryKey
+from fallowmere.protocol.settings import ABANDONED_COUNT_METRIC, is_final_round
 from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC
 from fallowmere.stages.masked_rounds import OVERFLOW_METRIC
 from fallowmere.stages.states import EvaluationState, TrainingState
@@ -70,15 +72,51 @@ def test_round_without_a_sum_is_repeated(create_masked, round_count):
     assert (simulator.state.stage, result.layout.segments, result.layout.is_masked) == (stage, segments, True)
 
 
-def test_overflow_skips_one_round(create_masked):
+def test_rounds_without_a_sum_count_towards_nothing(create_masked):
+    schedules = []
+    for skipped_indices in ((), (0, 5, 12, 13, 16)):
+        simulator, steps = create_masked(round_count=17), []
+        for index in range(17):
+            if index in skipped_indices:
+                metrics = simulator.commit_sum(add_uploads(simulator, ()))
+                assert not is_final_round(17, simulator.state.round, metrics)
+                assert (REPEATED_SUM_METRIC in metrics) == (index >= 13)
+            steps.append((type(simulator.state.stage), getattr(simulator.state.stage, "steps", ())))
+            metrics = simulator.run_round(simulator.bank_ids[:3])
+            assert is_final_round(17, simulator.state.round, metrics) == (index == 16)
+        assert metrics.get(ABANDONED_COUNT_METRIC, 0) == len(skipped_indices)
+        schedules.append(steps)
+    assert schedules[0] == schedules[1]
+
+
+def test_forged_checksum_voids_one_round_of_a_run(create_masked):
+    simulator, skips = create_masked(), []
+    for _ in range(2):
+        simulator.run_round(simulator.bank_ids[:3])
+    for _ in range(4):
+        uploads = [
+            simulator.train_bank(bank_id, simulator.get_view())[0] for bank_id in simulator.bank_ids[:3]
+        ]
+        uploads[0].values.elements[: MaskedLayout(simulator.result.layout).checksum_count] = 1
+        skips.append(simulator.commit_sum(add_encoded_uploads(simulator.result.layout, uploads))["skipped"])
+    assert skips == [1, 0, 0, 0]
+
+
+def test_overflow_abandons_one_round(create_masked):
     simulator = create_masked(cohort_size=60)
     for _ in range(4):
         simulator.run_round(simulator.bank_ids)
+    masking = simulator.state.header.masking
+    masking = msgspec.structs.replace(masking, estimates=dict.fromkeys(masking.estimates, 0.01))
+    simulator.state.header = msgspec.structs.replace(simulator.state.header, masking=masking)
+    simulator.commit_sum(add_uploads(simulator, ()))
     # Equal uploads add up to a much larger norm than independent ones.
     for is_overflow in (True, False):
         upload, _ = simulator.train_bank(simulator.bank_ids[0], simulator.get_view())
         metrics = simulator.commit_sum(add_encoded_uploads(simulator.result.layout, [upload] * 120))
         assert (OVERFLOW_METRIC in metrics, bool(metrics["skipped"])) == (is_overflow, is_overflow)
+        assert metrics[ABANDONED_COUNT_METRIC] == 2
+    assert simulator.result.layout.masking.has_checksums
 
 
 def test_whole_cohort_fits_after_a_round_with_few_banks(create_masked):

@@ -128,13 +128,22 @@ def test_stage_ends_early_if_its_uploads_exceed_the_free_bytes(simulator):
 
 
 @pytest.mark.parametrize(("applied_count", "expected_tree_count"), [(0, 0), (13, 4)])
-def test_lasting_skips_end_the_stage_with_the_complete_trees(simulator, applied_count, expected_tree_count):
+def test_lasting_overflows_end_the_stage_with_the_complete_trees(
+    simulator, applied_count, expected_tree_count
+):
     for _ in range(applied_count):
         simulator.run_round(simulator.bank_ids[-3:])
+    stage = simulator.state.stage
     for _ in range(ROUND_COUNT // 5 + 1):
-        assert isinstance(simulator.state.stage, TreeState)
         simulator.result = simulator.server.skip_round(simulator.state)
         simulator.state.apply_result(simulator.result)
+    assert simulator.state.stage == stage
+    # The first overflow is abandoned too.
+    for _ in range(ROUND_COUNT // 5 + 2):
+        assert isinstance(simulator.state.stage, TreeState)
+        upload, _ = simulator.train_bank(simulator.bank_ids[-1], simulator.get_view())
+        upload.values.words[:] = KeyStream(b"", "words").read_uint16(len(upload.values.words))
+        simulator.commit_sum(add_encoded_uploads(simulator.result.layout, [upload]))
     has_forest = NEW_FOREST in simulator.state.get_arrays()
     assert (count_trees(simulator) if has_forest else 0) == expected_tree_count
     assert simulator.run_round(simulator.bank_ids[-3:])["converged"]

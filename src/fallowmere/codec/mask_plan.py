@@ -51,6 +51,8 @@ class MaskPlan(msgspec.Struct, frozen=True):
             rows that are sent in every round.
         max_contributor_count: The most payloads for which the parts hold an exact sum.
         share_size, sum_size: The bytes of the masked part of a payload, and of a sum.
+        has_checksums: Whether each rotated part has a checksum. It is absent, not false, in a plan without
+            them, so that the plans of 8324d74 keep their digests.
     """
 
     parts: tuple[Part, ...]
@@ -58,3 +60,4 @@ class MaskPlan(msgspec.Struct, frozen=True):
     max_contributor_count: int
     share_size: int = 0
     sum_size: int = 0
+    has_checksums: bool | msgspec.UnsetType = msgspec.UNSET

@@ -101,6 +101,8 @@ class NormCheck:
         stream.read_bytes(sum(_count_sample_bytes(part) for part, _, _ in parts))
         signs = _draw_coefficients(SKETCH_SIZE * layout.checked_count, stream)
         self._projection = signs.reshape(SKETCH_SIZE, -1).astype(np.float32)
+        # A checksum may be any element, so it has no norm.
+        self._projection[:, : layout.checksum_count] = 0
         self._multiplier = int(stream.read_uint64(1)[0]) % 2**field.MULTIPLIER_BITS
         self._counter_starts = np.array([span.start for span in layout.counter_ranges])
         self._shifts = np.repeat([MAX_WORD_BITS - bits for _, _, bits in parts], SKETCH_SIZE).astype(np.uint8)

@@ -15,6 +15,7 @@ from fallowmere.codec.mask_plan import Part
 from fallowmere.codec.payload import encode_payload
 from fallowmere.codec.quantizer import derive_seed
 from fallowmere.codec.sparse import check_rows
+from fallowmere.masking.checksums import compute_checksum
 from fallowmere.masking.counters import estimate_mean_norm, find_counter
 from fallowmere.masking.field import center_elements, reduce_integers
 from fallowmere.masking.layout import MaskedLayout, count_integers
@@ -67,7 +68,7 @@ def encode_integers(layout: MaskedLayout, upload: Upload, stream: KeyStream) -> 
         share.elements[span.start + find_counter(segment, norm)] = 1
         entries[segment.name] = entry, (norm if segment.is_calibrating and norm else 1.0)
     spans = {part: span for part, span, _ in layout.rotated_parts} | dict(layout.exact_parts)
-    remainder, previous_unit = np.zeros(0), 1.0
+    remainder, previous_unit, checksums = np.zeros(0), 1.0, []
     for part in layout.parts:
         if part.is_residual:
             scaled = remainder * (previous_unit / part.unit)
@@ -80,6 +81,9 @@ def encode_integers(layout: MaskedLayout, upload: Upload, stream: KeyStream) -> 
             share.elements[spans[part]] = reduce_integers(integers.astype(np.int64))
         else:
             share.words[spans[part]] = integers.astype(np.uint16)
+            if layout.checksum_count:
+                checksums.append(compute_checksum(integers, layout.source.rotation_seed))
+    share.elements[: layout.checksum_count] = checksums
     return share
 
 

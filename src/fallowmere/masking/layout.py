@@ -5,10 +5,11 @@ A segment of the `UploadLayout` becomes one part, and a table two. A long part i
 further parts, each with the rounding error of the previous one.
 
     words      the values of each rotated part | each part's padding
-    elements   the values of each exact part, the norm counters | slack, two products for each group, noise
+    elements   a checksum of each rotated part, the values of each exact part, the norm counters
+               | slack, two products for each group, noise
 
 A sum has what precedes the bars. The rest serves only `checks`, in which each exact part is one *group*, and
-the counters are the last.
+the counters are the last. The checksums are in no group.
 """
 
 import math
@@ -122,17 +123,23 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
         ranges = _list_ranges([count_integers(part) for part, _ in parts])
         return [(part, span, bits) for (part, bits), span in zip(parts, ranges, strict=True)]
 
+    @property
+    def checksum_count(self) -> int:
+        """The number of leading elements that are checksums: one for each of `rotated_parts`, or none."""
+        return len(self.rotated_parts) if self.plan.has_checksums else 0
+
     @cached_property
     def exact_parts(self) -> list[tuple[Part, slice]]:
         """Each exact part, and its range of elements."""
         parts = [part for part in self.parts if part.bits is None]
-        return list(zip(parts, _list_ranges([part.size for part in parts]), strict=True))
+        ranges = _list_ranges([part.size for part in parts], self.checksum_count)
+        return list(zip(parts, ranges, strict=True))
 
     @cached_property
     def counter_ranges(self) -> list[slice]:
         """The elements that count the norms of each of `masked_segments`."""
         counts = [len(list_counter_buckets(segment)) for segment in self.masked_segments]
-        return _list_ranges(counts, sum(part.size for part, _ in self.exact_parts))
+        return _list_ranges(counts, self.checksum_count + sum(part.size for part, _ in self.exact_parts))
 
     @cached_property
     def group_bounds(self) -> list[int]:
@@ -148,7 +155,7 @@ class MaskedLayout(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def checked_count(self) -> int:
-        """The number of values and slack values in all groups."""
+        """The number of checksums, and of values and slack values in all groups."""
         return self.sum_format.element_count + SLACK_COUNT * len(self.group_bounds)
 
     @cached_property

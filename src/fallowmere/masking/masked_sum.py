@@ -13,14 +13,16 @@ from fallowmere.codec.integer_sum import FRAME_LENGTH, IntegerSum, add_frames
 from fallowmere.codec.layout import BUCKET_COUNT, MAX_CONTRIBUTORS, PayloadError, UploadLayout
 from fallowmere.codec.payload import get_bucket, parse_payload
 from fallowmere.hashing import Buffer
+from fallowmere.masking.checksums import compute_checksum
 from fallowmere.masking.counters import list_counter_buckets
 from fallowmere.masking.fixed_point import EncodedUpload, decode_integers
 from fallowmere.masking.layout import MaskedLayout, MaskedPayload, count_integers
 from fallowmere.masking.shares import Share, center_words
 
 _COUNT = struct.Struct("<H")
-# With this many deviations in a word's range, wrapped words add 7% to the energy. Random words have 1.7.
-_MIN_RANGE_DEVIATIONS = 3.1
+# Without checksums, a word's range must hold this many deviations of the sum. A word then wraps with
+# probability 3e-12.
+UNCHECKED_RANGE_DEVIATIONS = 7.0
 
 
 class MaskedSum:
@@ -147,16 +149,29 @@ class MaskedSum:
     @property
     def is_usable(self) -> bool:
         """Whether `decode` is the sum: no part has left its range."""
-        is_planned = self.payload_count <= self.masked_layout.plan.max_contributor_count
-        return is_planned and None not in self.measure_mean_norms().values()
+        return self.is_within_capacity and None not in self.measure_mean_norms().values()
 
-    def measure_mean_norms(self) -> dict[str, float | None]:
-        """Return each rotated part's norm over `payload_count` limits, or None if its words have wrapped."""
+    @property
+    def is_within_capacity(self) -> bool:
+        """Whether the layout is planned for `payload_count` payloads."""
+        return self.payload_count <= self.masked_layout.plan.max_contributor_count
+
+    def measure_mean_norms(self, range_deviations: float | None = None) -> dict[str, float | None]:
+        """Return each rotated part's norm over `payload_count` limits, or None if a word may have wrapped.
+
+        The part's checksum decides that. In a layout without checksums, or with `range_deviations`, a word's
+        range must instead hold that many deviations of the sum.
+        """
         norms: dict[str, float | None] = {}
-        for part, span, bits in self.masked_layout.rotated_parts:
-            integers = center_words(self._get_total().words[span], bits).astype(np.int64)
+        layout, total = self.masked_layout, self._get_total()
+        for index, (part, span, bits) in enumerate(layout.rotated_parts):
+            integers = center_words(total.words[span], bits).astype(np.int64)
             norm = math.sqrt(int(integers @ integers))
-            fits = _MIN_RANGE_DEVIATIONS * norm / math.sqrt(count_integers(part)) <= 2 ** (bits - 1)
+            if layout.checksum_count and range_deviations is None:
+                fits = compute_checksum(integers, self.layout.rotation_seed) == int(total.elements[index])
+            else:
+                required_range = (range_deviations or UNCHECKED_RANGE_DEVIATIONS) * norm
+                fits = required_range / math.sqrt(count_integers(part)) <= 2 ** (bits - 1)
             norms[part.name] = (
                 norm * part.unit / part.norm_limit / max(self.payload_count, 1) if fits else None
             )

@@ -1,8 +1,8 @@
 """Chooses each round's parts, units and word sizes from earlier sums alone (journal/masking.md).
 
 Words need to hold only the sum that will occur, not the largest possible one. The banks' directions are
-mostly independent noise, so that saves about 5 bits. A sum that does not fit is recognized by its norm, and
-its round is skipped.
+mostly independent noise, so that saves up to 2 bits. A sum that does not fit is recognized by its checksums,
+and the next round repeats its work.
 """
 
 import math
@@ -32,8 +32,8 @@ NormEstimates = Mapping[str, float]
 """The expected norm of each rotated part's mean over the banks, as a share of its limit. It is committed."""
 
 MAX_EXACT_SIZE = 512
-# The range of a word, in standard deviations of the largest possible sum and of the expected one.
-_WORST_CASE_DEVIATIONS, _EXPECTED_DEVIATIONS = 4.5, 9.0
+# The least range of a rotating part's word, in standard deviations of independent banks at the limit.
+_ROTATING_DEVIATIONS = 9.0
 # Rare rows have a small share of a table's norm. The whole limit would cost each of their words 2 bits.
 _ROTATING_LIMIT_SHARE = 0.25
 _USUAL_LIMIT_SHARE = 0.25
@@ -57,6 +57,11 @@ class PlanSettings(msgspec.Struct, frozen=True, kw_only=True):
             of its `row_capacity`.
         min_narrowed_size: A shorter dense part holds any sum. The banks can suddenly agree on the direction
             of a small matrix, and its wider words cost few bytes.
+        dense_deviations, table_deviations: The range of a word, in standard deviations of the sum that
+            earlier ones predict. The largest word of a sum has about 5. A dense part can grow fivefold in
+            one round, and a table's frequent rows by half as much.
+        worst_case_deviations: The largest range, in those of a cohort of equal uploads at the norm limit.
+        has_checksums: See `MaskPlan`.
     """
 
     contributor_count: int
@@ -66,11 +71,20 @@ class PlanSettings(msgspec.Struct, frozen=True, kw_only=True):
     frequent_row_factor: float = 4 / 3
     rotating_row_factor: float = 4
     min_narrowed_size: int = 4096
+    dense_deviations: float = 72.0
+    table_deviations: float = 36.0
+    worst_case_deviations: float = 8.0
+    has_checksums: bool = True
 
     @property
     def max_contributor_count(self) -> int:
-        """The most payloads in a sum. A top-up can double the cohort."""
-        return min(2 * (self.cohort_size or self.contributor_count), MAX_CONTRIBUTORS)
+        """The most payloads in a sum."""
+        return compute_capacity(self.cohort_size or self.contributor_count)
+
+
+def compute_capacity(cohort_size: int) -> int:
+    """Return the most payloads in a sum that is planned for `cohort_size`. A top-up can double the cohort."""
+    return min(2 * cohort_size, MAX_CONTRIBUTORS)
 
 
 def plan_layout(
@@ -118,6 +132,7 @@ def plan_layout(
             estimate = None if segment.is_calibrating else estimates.get(draft.name)
             parts.append(_choose_words(draft, segment, settings, estimate))
     plan = MaskPlan(tuple(parts), tuple(frequent_rows), settings.max_contributor_count)
+    plan = replace(plan, has_checksums=settings.has_checksums or msgspec.UNSET)
     unsized = MaskedLayout(replace(source, masking=plan))
     plan = replace(plan, share_size=unsized.payload_format.byte_count, sum_size=unsized.sum_format.byte_count)
     return MaskedLayout(replace(source, masking=plan))
@@ -162,15 +177,15 @@ def _choose_words(draft: Part, segment: Segment, settings: PlanSettings, estimat
     # The range must hold a whole cohort after a round that had only a quorum.
     range_count = max(count, settings.cohort_size or 0)
     limit_deviation = draft.norm_limit / math.sqrt(BLOCK_SIZE * count_blocks(draft.size))
-    deviations = _WORST_CASE_DEVIATIONS * range_count
+    deviations = settings.worst_case_deviations * range_count
     if estimate is None:
         # The precision must suffice for the smallest likely sum: that of independent banks with usual norms.
         estimate = _USUAL_LIMIT_SHARE / math.sqrt(count)
     elif draft.size >= settings.min_narrowed_size or segment.table_width is not None:
         # Turns of rotating rows differ tenfold in norm, so their words hold independent banks at the limit.
-        is_rotating = draft.turn is not None
-        expected_norm = max(estimate, 1 / math.sqrt(count)) if is_rotating else estimate
-        deviations = min(deviations, _EXPECTED_DEVIATIONS * expected_norm * range_count)
+        factor = settings.dense_deviations if segment.table_width is None else settings.table_deviations
+        min_deviations = 0.0 if draft.turn is None else _ROTATING_DEVIATIONS * (1 / math.sqrt(count))
+        deviations = min(deviations, max(factor * estimate, min_deviations) * range_count)
     word_range = max(deviations, MIN_RANGE_DEVIATIONS) * limit_deviation
     max_bits = settings.max_precision_bits if segment.table_width is None else settings.table_precision_bits
     # The relative variance of the plain codec is about 3 / 4**bits.

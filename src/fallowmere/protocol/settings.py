@@ -35,17 +35,24 @@ MAX_TIMEOUT_DOUBLINGS = 4
 CONVERGED_METRIC = "converged"
 # Reported before a round of an evaluation: the number of models that each bank then scores.
 NEXT_MODEL_COUNT_METRIC = "next_model_count"
+# Reported once a run has rounds without a usable sum: their number. They do not count towards its length.
+ABANDONED_COUNT_METRIC = "abandoned_round_count"
 # Without `rounds.count`: the length of a run without that metric, and the longest run with it.
 DEFAULT_ROUND_COUNT = 150
 MAX_AUTOMATIC_ROUND_COUNT = 1000
 
 
+def count_rounds(round_number: int, metrics: Mapping[str, float]) -> int:
+    """Return how many rounds count towards `rounds.count`, up to round `round_number` with `metrics`."""
+    return round_number - round(metrics.get(ABANDONED_COUNT_METRIC, 0))
+
+
 def is_final_round(round_count: int | None, round_number: int, metrics: Mapping[str, float]) -> bool:
     """Return whether a run whose `rounds.count` is `round_count` ends with the round that has `metrics`."""
     if round_count is not None:
-        return round_number >= round_count
+        return count_rounds(round_number, metrics) >= round_count
     if CONVERGED_METRIC not in metrics:
-        return round_number >= DEFAULT_ROUND_COUNT
+        return count_rounds(round_number, metrics) >= DEFAULT_ROUND_COUNT
     return metrics[CONVERGED_METRIC] == 1 or round_number >= MAX_AUTOMATIC_ROUND_COUNT
 
 

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -15,12 +15,12 @@ from fallowmere.codec.layout import UploadLayout
 from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.rows import HASH_BUCKET_COUNT
 from fallowmere.data.schema import Schema
-from fallowmere.masking.masked_sum import MaskedSum, create_empty_sum
+from fallowmere.masking.masked_sum import UNCHECKED_RANGE_DEVIATIONS, MaskedSum, create_empty_sum
 from fallowmere.masking.planning import PlanSettings, plan_layout, update_estimates
 from fallowmere.masking.rows import update_row_scores
 from fallowmere.row_values import RowValues
 from fallowmere.stages.interface import RunState, ServerStage, StageResult
-from fallowmere.stages.states import StageState, TreeState
+from fallowmere.stages.states import EvaluationState, StageState, TreeState
 
 OVERFLOW_METRIC = "masked_sum_overflowed"
 # A split's gain depends on small differences of large sums.
@@ -28,6 +28,29 @@ _TREE_PRECISION_BITS = 12
 _ROW_SCORES_PREFIX = "masking/row_scores/"
 # The tables send a half, a quarter and so on of their usual rows until this many uploads fit the budget.
 _MIN_UPLOAD_COUNT, _MAX_HALVING_COUNT = 3, 6
+# The trees' words have all 16 bits, so a wider range costs precision. Only a few banks come near their limit
+# together, so the range has a margin that does not grow beyond this many.
+_TREE_DEVIATIONS, _TREE_MARGIN_DEVIATIONS, _TREE_MARGIN_BANK_COUNT = 4.5, 3.5, 10
+# After an overflow, the words hold twice a cohort of equal uploads at the limit, and need no checksum.
+_RETRY_DEVIATIONS = 2.2 * UNCHECKED_RANGE_DEVIATIONS
+# The rules of 8324d74, by which the audit recomputes the rounds that it has merged.
+_LEGACY_EXPECTED_DEVIATIONS, _LEGACY_WORST_CASE_DEVIATIONS, _LEGACY_RANGE_DEVIATIONS = 9.0, 4.5, 3.1
+
+
+class RetryState(msgspec.Struct, frozen=True):
+    """What a run remembers of its rounds without a usable sum.
+
+    Attributes:
+        abandoned_count: The rounds that count neither towards `rounds.count` nor towards a stage's schedule.
+        has_overflowed: The last sum has left its range. If the next does too, some banks exceed their limits.
+            That round counts, so that they cannot keep the run from ending.
+        has_false_checksum: A checksum was wrong although its sum was far within its range, so a bank has
+            forged it. The run goes on without checksums, or that bank could void every other round.
+    """
+
+    abandoned_count: int = 0
+    has_overflowed: bool = False
+    has_false_checksum: bool = False
 
 
 class MaskingState(msgspec.Struct, frozen=True):
@@ -39,6 +62,7 @@ class MaskingState(msgspec.Struct, frozen=True):
         contributor_count: The number of payloads in the last sum, or 0.
         estimates: See `planning.NormEstimates`.
         spent_bytes: The payload bytes of a bank that was in every sum.
+        retries: Absent in a round that 8324d74 has merged.
     """
 
     stages: tuple[str, ...]
@@ -46,14 +70,41 @@ class MaskingState(msgspec.Struct, frozen=True):
     contributor_count: int = 0
     estimates: dict[str, float] = {}
     spent_bytes: int = 0
+    retries: RetryState | msgspec.UnsetType = msgspec.UNSET
 
-    def record_sum(self, total: MaskedSum) -> "MaskingState":
-        """Return this state after a round whose sum is the readable `total`."""
-        estimates = update_estimates(self.estimates, total.measure_mean_norms())
-        spent_bytes = self.spent_bytes + total.layout.payload_size
-        return replace(
-            self, contributor_count=total.payload_count, estimates=estimates, spent_bytes=spent_bytes
+    @property
+    def abandoned_count(self) -> int:
+        """See `RetryState`."""
+        return self.retries.abandoned_count if self.retries else 0
+
+    def record_sum(self, total: MaskedSum) -> tuple[Self, bool]:
+        """Return this state after a round whose sum is the readable `total`, and whether that is usable."""
+        norms = total.measure_mean_norms(None if self.retries else _LEGACY_RANGE_DEVIATIONS)
+        is_usable = total.is_within_capacity and None not in norms.values()
+        state = replace(
+            self,
+            contributor_count=total.payload_count,
+            estimates=update_estimates(self.estimates, norms),
+            spent_bytes=self.spent_bytes + total.layout.payload_size,
         )
+        if not (retries := self.retries):
+            return state, is_usable
+        is_forged = (
+            None in norms.values()
+            and None not in total.measure_mean_norms(UNCHECKED_RANGE_DEVIATIONS).values()
+        )
+        retries = RetryState(
+            retries.abandoned_count + (not is_usable and not retries.has_overflowed),
+            has_overflowed=not is_usable,
+            has_false_checksum=retries.has_false_checksum or is_forged,
+        )
+        return replace(state, retries=retries), is_usable
+
+    def record_missing_sum(self) -> Self:
+        """Return this state after a round without a sum."""
+        if not self.retries:
+            return self
+        return replace(self, retries=replace(self.retries, abandoned_count=self.abandoned_count + 1))
 
 
 class _TableUsage(NamedTuple):
@@ -89,15 +140,12 @@ def mask_layout(
     scores = {name: _get_row_scores(state.arrays, item) for name, item in usage.items()}
     if EFFECTS in scores:
         scores[EFFECTS] = _promote_rising_rows(scores[EFFECTS], state.arrays)
-    settings = PlanSettings(
-        contributor_count=masking.contributor_count or masking.cohort_size, cohort_size=masking.cohort_size
-    )
-    if isinstance(stage, TreeState):
-        # The Hessians of all banks point the same way, and their limit changes from round to round.
-        size = 1 + max(segment.size for segment in layout.segments)
-        settings = replace(settings, max_precision_bits=_TREE_PRECISION_BITS, min_narrowed_size=size)
+    settings = _choose_settings(layout, masking, stage)
+    estimates = {} if masking.retries and masking.retries.has_overflowed else masking.estimates
     for _ in range(1 + _MAX_HALVING_COUNT):
-        masked = plan_layout(layout, state.round, settings, masking.estimates, scores).source
+        masked = plan_layout(
+            layout, state.round - masking.abandoned_count, settings, estimates, scores
+        ).source
         if not usage or _MIN_UPLOAD_COUNT * masked.payload_size <= state.limits.budget_bytes:
             break
         settings = replace(
@@ -108,16 +156,59 @@ def mask_layout(
     return masked
 
 
-def merge_masked_sum(stage: ServerStage, state: RunState, total: MaskedSum, schema: Schema) -> StageResult:
-    """Return the result of `stage` for the readable `total`, with the new scores of the table rows."""
-    if not total.is_usable:
-        result = stage.merge_sum(state, create_empty_sum(total.layout))
-        return dataclasses.replace(result, metrics=result.metrics | {OVERFLOW_METRIC: 1.0})
-    result = stage.merge_sum(state, total)
-    if not result.is_applied:
-        return result
+def _choose_settings(layout: UploadLayout, masking: MaskingState, stage: StageState) -> PlanSettings:
+    cohort_size, retries = masking.cohort_size, masking.retries
+    settings = PlanSettings(
+        contributor_count=masking.contributor_count or cohort_size, cohort_size=cohort_size
+    )
+    if isinstance(stage, TreeState):
+        # The Hessians of all banks point the same way, and their limit changes from round to round.
+        margin = _TREE_MARGIN_DEVIATIONS * min(_TREE_MARGIN_BANK_COUNT / cohort_size, 1)
+        settings = replace(
+            settings,
+            max_precision_bits=_TREE_PRECISION_BITS,
+            min_narrowed_size=1 + max(segment.size for segment in layout.segments),
+            worst_case_deviations=_TREE_DEVIATIONS + margin,
+        )
+    if not retries:
+        return replace(
+            settings,
+            dense_deviations=_LEGACY_EXPECTED_DEVIATIONS,
+            table_deviations=_LEGACY_EXPECTED_DEVIATIONS,
+            worst_case_deviations=_LEGACY_WORST_CASE_DEVIATIONS,
+            has_checksums=False,
+        )
+    if retries.has_overflowed:
+        return replace(settings, worst_case_deviations=_RETRY_DEVIATIONS, has_checksums=False)
+    return replace(settings, has_checksums=not retries.has_false_checksum)
+
+
+def merge_masked_sum(
+    server: ServerStage,
+    stage: StageState,
+    state: RunState,
+    masking: MaskingState,
+    total: MaskedSum,
+    schema: Schema,
+) -> tuple[MaskingState, StageResult]:
+    """Return the next `masking`, and the result of `server`, which has `stage`, for the readable `total`.
+
+    An abandoned round never reaches `server`, so the next round repeats its step.
+    """
+    updated, is_usable = (
+        masking.record_sum(total) if total.payload_count else (masking.record_missing_sum(), True)
+    )
+    if updated.abandoned_count > masking.abandoned_count:
+        figures = stage.figures if isinstance(stage, EvaluationState) else {}
+        result = StageResult(stage, metrics=figures, is_applied=False)
+    else:
+        result = server.merge_sum(state, total if is_usable else create_empty_sum(total.layout))
+    if not is_usable:
+        return updated, dataclasses.replace(result, metrics=result.metrics | {OVERFLOW_METRIC: 1.0})
+    if not (result.is_applied and total.payload_count):
+        return updated, result
     scores = _add_row_scores(state.arrays, total, _list_table_usage(total.layout, state.scaling, schema))
-    return dataclasses.replace(result, changes={**result.changes, **scores})
+    return updated, dataclasses.replace(result, changes={**result.changes, **scores})
 
 
 def _add_row_scores(arrays: Arrays, total: MaskedSum, usage: Mapping[str, _TableUsage]) -> Changes:

@@ -26,12 +26,10 @@ def describe_next_round(stage: StageState, arrays: Arrays) -> dict[str, float]:
     return metrics
 
 
-def report_repeated_sum(
-    stage: StageState, next_stage: StageState, contributor_count: int
-) -> dict[str, float]:
-    """Return REPEATED_SUM_METRIC if each bank's next upload has nearly the values of the one just summed.
+def report_repeated_sum(stage: StageState, next_stage: StageState) -> dict[str, float]:
+    """Return REPEATED_SUM_METRIC if each bank's next upload has nearly the values of this round's.
 
     The difference of two such sums would reveal a bank that only one of them has. Other rounds draw new rows.
     """
     is_evaluation = isinstance(stage, EvaluationState) and isinstance(next_stage, EvaluationState)
-    return {REPEATED_SUM_METRIC: 1.0} if is_evaluation and contributor_count else {}
+    return {REPEATED_SUM_METRIC: 1.0} if is_evaluation else {}

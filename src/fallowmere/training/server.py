@@ -22,6 +22,7 @@ from fallowmere.masking.masked_sum import MaskedSum, UploadSum, create_empty_sum
 from fallowmere.models.dimensions import ColumnSelection, Dimensions
 from fallowmere.models.fraud import ModelSize, create_fraud_model
 from fallowmere.protocol.settings import (
+    ABANDONED_COUNT_METRIC,
     DEFAULT_COHORT_SIZE,
     FULL_BUDGET_BYTES,
 )
@@ -33,7 +34,7 @@ from fallowmere.stages.evaluation import EvaluationServer
 from fallowmere.stages.extension import ExtendingServer
 from fallowmere.stages.interface import NUMERICAL_ERRORS, RunState, ServerStage, StageResult
 from fallowmere.stages.masked_histograms import subtract_histogram_bytes
-from fallowmere.stages.masked_rounds import MaskingState, mask_layout, merge_masked_sum
+from fallowmere.stages.masked_rounds import MaskingState, RetryState, mask_layout, merge_masked_sum
 from fallowmere.stages.revision import create_revision_arrays
 from fallowmere.stages.schedule import EvaluatedTrainingServer, find_delivered_model
 from fallowmere.stages.screening import MIN_SCREENED_ROUND_COUNT, ScreeningServer
@@ -148,12 +149,15 @@ class ServerTrainer:
                 is_long = (self.round_count or MIN_SCREENED_ROUND_COUNT) >= MIN_SCREENED_ROUND_COUNT
                 if SCREENING_STAGE in self._masked_stages and export is None and is_long:
                     stage = replace(stage, precedes_screening=True)
-            state = ServerState()
+            state, masking = (
+                ServerState(),
+                MaskingState(self._masked_stages, self.cohort_size, retries=RetryState()),
+            )
             header = replace(
                 self._create_next_header(state, stage),
                 dimensions=learner.dimensions,
                 budget_bytes=budget_bytes,
-                masking=MaskingState(self._masked_stages, self.cohort_size) if self._masked_stages else UNSET,
+                masking=masking if self._masked_stages else UNSET,
             )
             arrays = learner.algorithm.initialize(parameters)
             if isinstance(learner.algorithm, Fallowmere):
@@ -220,11 +224,16 @@ class ServerTrainer:
             run_state = RunState(state.round, state.get_arrays(), state.scaling, state.header.limits)
             if header.masking:
                 leader = stored_header.masking if stored_header and stored_header.masking else self
-                header = replace(header, masking=replace(header.masking, cohort_size=leader.cohort_size))
+                is_legacy = isinstance(leader, MaskingState) and not leader.retries
+                retries = UNSET if is_legacy else header.masking.retries or RetryState()
+                masking = replace(header.masking, cohort_size=leader.cohort_size, retries=retries)
+                header = replace(header, masking=masking)
             stage_server = self._create_stage(state.stage, header)
-            if isinstance(total, MaskedSum) and header.masking and total.payload_count:
-                header = replace(header, masking=header.masking.record_sum(total))
-                result = merge_masked_sum(stage_server, run_state, total, self._schema)
+            if isinstance(total, MaskedSum) and header.masking:
+                masking, result = merge_masked_sum(
+                    stage_server, state.stage, run_state, header.masking, total, self._schema
+                )
+                header = replace(header, masking=masking)
             else:
                 result = stage_server.merge_sum(run_state, total)
             try:
@@ -235,11 +244,13 @@ class ServerTrainer:
                 delta = create_stage_delta(header, run_state, result)
             metrics = {"skipped": float(not result.is_applied)} | result.metrics
             if total.layout.is_masked:
-                metrics |= report_repeated_sum(state.stage, result.next_stage, contributor_count)
+                metrics |= report_repeated_sum(state.stage, result.next_stage)
+            if header.masking and header.masking.abandoned_count:
+                metrics[ABANDONED_COUNT_METRIC] = float(header.masking.abandoned_count)
             return self._create_result(state, delta, result.next_stage, metrics)
 
     def skip_round(self, state: ServerState, stored_header: StateHeader | None = None) -> RoundResult:
-        """Return the round after `state` if it has no readable sum. Nothing is applied."""
+        """Return the round after `state` if it has no readable sum. Nothing is applied, or counted."""
         return self.merge_round(state, create_empty_sum(state.header.layout), 0, stored_header)
 
     def export_model(self, state: ServerState, result: RoundResult | None = None) -> Buffer:
@@ -273,9 +284,7 @@ class ServerTrainer:
                 # The baselines train on the held-out rows. A header without a stage predates the evaluation.
                 if not isinstance(algorithm, Fallowmere) or header.stage is UNSET:
                     return training
-                server = EvaluatedTrainingServer(
-                    training, stage, model, algorithm, header.round_count or None
-                )
+                server = EvaluatedTrainingServer(training, stage, model, algorithm, _get_final_round(header))
                 budget = self._create_budget(header)
                 return ExtendingServer(server, stage, algorithm, budget) if budget else server
             case EvaluationState():
@@ -314,7 +323,7 @@ class ServerTrainer:
         algorithm, arrays = self._get_algorithm(header), self._convert_arrays(header, arrays)
         state = RunState(header.round, arrays, scaling, header.limits)
         stage = header.stage.evaluation if isinstance(header.stage, TreeState) else header.stage
-        delivered = stage and find_delivered_model(stage, header.round_count or None, state)
+        delivered = stage and find_delivered_model(stage, _get_final_round(header), state)
         return pack_model(
             ModelHeader(self._settings, self._schema, header.round, header.dimensions, header.probe_scores),
             delivered or algorithm.get_model(arrays),
@@ -379,6 +388,13 @@ class ServerTrainer:
             layout,
             metrics,
         )
+
+
+def _get_final_round(header: StateHeader) -> int | None:
+    """Return the round with which `rounds.count` ends the run, unless further rounds are abandoned."""
+    if not header.round_count:
+        return None
+    return header.round_count + (header.masking.abandoned_count if header.masking else 0)
 
 
 def _is_masked(header: StateHeader, stage: StageState) -> bool:
